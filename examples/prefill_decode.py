@@ -27,7 +27,6 @@ class Request:
     number: int
     pages: list[int]
     cache: stile.RegionHandle
-    layers_done: stile.RegionHandle
 
 
 def new_cache():
@@ -43,89 +42,93 @@ def attention(number, layer):
 # Prefill.
 
 
-def send(peer, cache, request):
-    """Issues each layer as soon as it is computed. The last add speaks for all of it."""
-    own_pages = np.arange(PAGES_PER_REQUEST)
+def send(node, peer, cache, request):
+    """Starts a transfer for each layer as soon as it is computed."""
+    own_pages, transfers = np.arange(PAGES_PER_REQUEST), []
     for layer in range(LAYERS):
         cache[layer, own_pages] = attention(request.number, layer)
-        peer.put_pages(
-            cache[layer],
-            request.cache.at(layer * PAGES * PAGE_BYTES),
-            own_pages * PAGE_BYTES,
-            np.array(request.pages) * PAGE_BYTES,
-            PAGE_BYTES,
-        )
-        peer.fence()
-        done = peer.add(request.layers_done.at(0), 1)
-    return done
+        ours = stile.PagePool(cache[layer], PAGE_BYTES)
+        theirs = stile.PagePool(request.cache, PAGE_BYTES, offset_bytes=layer * cache[0].nbytes)
+        pages = [(ours[own_pages], theirs[request.pages])]
+        transfers.append(node.push(peer, pages, notify=bytes([request.number, layer])))
+    return transfers
+
+
+def outcomes(transfers):
+    for transfer in transfers:
+        try:
+            transfer.wait(PATIENCE_S)
+            yield "ok"
+        except stile.BadKey as refusal:
+            yield refusal.code
 
 
 def prefill(decode_host_port, channel):
     cache = new_cache()
     with stile.Node() as node:
-        peer = node.connect(node.resolve(decode_host_port))
+        peer = node.resolve(decode_host_port)
 
         # Lane 0 stops in the middle of a page, and then dies for good.
         node.inject(stile.Fault.STALL, lane=0, after_bytes=PAGE_BYTES // 2)
-        done = send(peer, cache, channel.recv())
+        layers = send(node, peer, cache, channel.recv())
         node.inject(stile.Fault.KILL, lane=0)
-        done.wait(PATIENCE_S)
+        print("prefill: the first request says", *set(outcomes(layers)))
         reissued_bytes = node.snapshot().counters["reissued_bytes"]
         print(f"prefill: a lane died, and {reissued_bytes} bytes were sent again")
 
         # The network holds most of this request back, until decode has given its pages away.
         node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=PAGE_BYTES * 3)
-        done = send(peer, cache, channel.recv())
+        layers = send(node, peer, cache, channel.recv())
         channel.send("it is on its way")
         request = channel.recv()
         node.clear_faults()
-        try:
-            done.wait(PATIENCE_S)
-        except stile.BadKey as refusal:  # Had it come sooner, send() would have raised it.
-            print(f"prefill: the cancelled request was refused: {refusal.code}")
-            peer.reset()
+        print("prefill: the cancelled request was refused:", *set(outcomes(layers)) - {"ok"})
 
         channel.send("the late bytes have come and gone")
         channel.recv()
-        send(peer, cache, request).wait(PATIENCE_S)
+        layers = send(node, peer, cache, request)
+        print("prefill: the third request says", *set(outcomes(layers)))
 
 
 # Decode.
 
 
 class Admission:
-    """One request's right to write. Registering is cheap, so each gets keys of its own."""
+    """One request's right to write: a key to its own pages of each layer, and to no others."""
 
-    def __init__(self, node, cache, number, pages):
+    def __init__(self, region, cache, number, pages):
         self.cache = cache
-        self.access = node.register(cache, stile.Rights.WRITE)
-        self.layers_done = node.register(np.zeros(1, np.uint64), stile.Rights.ATOMIC)
-        self.request = Request(number, pages, self.access.handle, self.layers_done.handle)
+        places = [layer * PAGES + page for layer in range(LAYERS) for page in pages]
+        self.grant = region.grant([(place * PAGE_BYTES, PAGE_BYTES) for place in places])
+        self.request = Request(number, pages, self.grant.handle)
 
-    def receive(self):
-        for layer in range(LAYERS):
-            self.layers_done.wait_until(0, layer + 1, PATIENCE_S)
-            expected = attention(self.request.number, layer)
-            if not np.array_equal(self.cache[layer, self.request.pages], expected):
-                raise SystemExit(f"layer {layer} of request {self.request.number} is wrong")
+    def receive(self, node):
+        missing = set(range(LAYERS))
+        while missing:
+            number, layer = node.notifications.receive(timeout=PATIENCE_S).data
+            if number != self.request.number:  # It had landed before its request was cancelled.
+                continue
+            missing.remove(layer)
+            if not np.array_equal(self.cache[layer, self.request.pages], attention(number, layer)):
+                raise SystemExit(f"layer {layer} of request {number} is wrong")
         self.end()
 
     def end(self):
         """After this, no byte of the request lands, wherever in the network it is."""
-        self.access.revoke()
-        self.layers_done.revoke()
+        self.grant.revoke()
 
 
 def decode(node, channel):
     cache = new_cache()
+    region = node.register(cache, stile.Rights.WRITE)
     free_pages = np.random.default_rng(0).permutation(PAGES).tolist()
 
-    first = Admission(node, cache, FINISHES, free_pages[:PAGES_PER_REQUEST])
+    first = Admission(region, cache, FINISHES, free_pages[:PAGES_PER_REQUEST])
     channel.send(first.request)
-    first.receive()
+    first.receive(node)
 
     pages = free_pages[-PAGES_PER_REQUEST:]
-    second = Admission(node, cache, IS_CANCELLED, pages)
+    second = Admission(region, cache, IS_CANCELLED, pages)
     channel.send(second.request)
     channel.recv()
     while not cache[0, pages].any():  # Its user hangs up just as it begins to arrive.
@@ -133,13 +136,13 @@ def decode(node, channel):
     second.end()
 
     cache[:, pages] = 0
-    third = Admission(node, cache, REUSES_PAGES, pages)
+    third = Admission(region, cache, REUSES_PAGES, pages)
     channel.send(third.request)
     channel.recv()  # Only so that this example can show that they did no harm.
     if cache[:, pages].any():
         raise SystemExit("the cancelled request wrote to pages that were no longer its own")
     channel.send("go on")
-    third.receive()
+    third.receive(node)
 
 
 def main():

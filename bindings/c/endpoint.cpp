@@ -19,10 +19,6 @@ OptionalTag optional_tag(uint64_t tag) {
   return tag == STILE_NO_TAG ? OptionalTag() : Tag{tag};
 }
 
-RemoteAddress remote(stile_remote at) {
-  return {RegionKey{at.key}, at.offset, at.owner};
-}
-
 bool is_missing(const void* buffer, size_t size_bytes) {
   return buffer == nullptr && size_bytes != 0;
 }

@@ -50,6 +50,10 @@ inline Doorbell* from_c(stile_doorbell* doorbell) {
   return reinterpret_cast<Doorbell*>(doorbell);
 }
 
+inline RemoteAddress remote(stile_remote at) {
+  return {RegionKey{at.key}, at.offset, at.owner};
+}
+
 inline int64_t unix_ns(std::chrono::system_clock::time_point time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }

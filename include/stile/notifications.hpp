@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -22,6 +23,21 @@ inline constexpr std::size_t kMaxNotificationBytes = 4096;
 struct Notification {
   Address sender;  ///< Its Node::address(), with the incarnation that its handshake proved.
   std::vector<std::byte> data;
+};
+
+/// What Transfers puts before a notification, in a call to Service::transfers, so that it can
+/// repeat the call after a reset. Every node has that service. Its status is ok if this call or an
+/// earlier one has delivered the notification, try_again if none has, and not_found if it no longer
+/// knows.
+struct NotificationNumber {
+  /// So many of a stream's latest serials are remembered. No more may be in flight.
+  static constexpr std::size_t kRemembered = 256;
+
+  /// When it began, in nanoseconds since 1970, and no other stream's of its node. A clock that is
+  /// wrong can only turn an answer into not_found.
+  std::uint64_t stream = 0;
+  std::uint64_t serial = 0;  ///< From 1.
+  std::uint64_t repeat = 0;  ///< 1 if it has been sent before.
 };
 
 /// A node's one queue of notifications, from all its peers. Copies share the queue, any thread may

@@ -8,8 +8,8 @@
 //   function that returns no status does nothing instead, and returns 0 or NULL.
 // - Texts and arrays are copied, and are the caller's again on return. The memory
 //   of regions, puts and gets is not.
-// - Any number of threads may use an object at once, except a stile_config. None
-//   may be using it when it is freed.
+// - Any number of threads may use an object at once, except a stile_config or a
+//   stile_pages. None may be using it when it is freed.
 #pragma once
 
 #include "stile/c/address.h"
@@ -30,3 +30,4 @@
 #include "stile/c/shared_region.h"
 #include "stile/c/snapshot.h"
 #include "stile/c/status.h"
+#include "stile/c/transfers.h"

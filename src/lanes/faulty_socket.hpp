@@ -72,7 +72,7 @@ class FaultySocket {
   struct Store {
     explicit Store(bool much);
 
-    Pages pages;
+    MappedPages pages;
     MutableBytes held;
   };
 

@@ -33,7 +33,7 @@ class Shelf {
  private:
   friend class Scratch;
   struct Store {
-    Pages pages{3 * kBatchBytes, false};
+    MappedPages pages{3 * kBatchBytes, false};
     std::atomic<bool> taken{false};  // Its holder may have moved to another thread.
   };
 
@@ -43,7 +43,7 @@ class Shelf {
 
 class Scratch {
   struct Buffer {
-    Pages pages{2 * kBatchBytes, false};
+    MappedPages pages{2 * kBatchBytes, false};
     std::atomic<bool> orphaned{false};  // Its thread has ended.
   };
 

@@ -64,7 +64,7 @@ class PinnedPool : public std::enable_shared_from_this<PinnedPool> {
   const std::size_t buffer_bytes_;
   const Wake wake_;
   union {  // So that the destructor may leave it.
-    Pages pages_;
+    MappedPages pages_;
   };
 
   std::mutex mutex_;

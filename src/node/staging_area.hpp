@@ -79,7 +79,7 @@ class StagingArea final : public Task {
   Mutex mutex_;
   std::map<SocketAddress, Account, ByAddress> accounts_;  // Of the peers that have a share,
   std::map<Host, Account> hosts_;                         // and of their hosts.
-  std::optional<Pages> pages_;
+  std::optional<MappedPages> pages_;
   // The lowest free slot is taken first, so what is not needed is mostly at the end.
   Slots taken_;
   Slots used_;  // Since the last run.

@@ -6,7 +6,7 @@
 
 namespace stile {
 
-Pages::Pages(std::size_t bytes, bool huge) {
+MappedPages::MappedPages(std::size_t bytes, bool huge) {
   const std::size_t mapped_bytes = bytes + kHugePageBytes;
   void* const start = ::mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -16,11 +16,11 @@ Pages::Pages(std::size_t bytes, bool huge) {
   ::madvise(bytes_.data(), bytes, huge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
 }
 
-Pages::~Pages() {
+MappedPages::~MappedPages() {
   if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
 }
 
-void Pages::release(std::size_t offset, std::size_t size_bytes) const {
+void MappedPages::release(std::size_t offset, std::size_t size_bytes) const {
   ::madvise(&bytes_[offset], size_bytes, MADV_DONTNEED);
 }
 

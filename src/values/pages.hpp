@@ -10,13 +10,13 @@ namespace stile {
 
 inline constexpr std::size_t kHugePageBytes = 2 << 20;
 
-class Pages {
+class MappedPages {
  public:
   /// Only address space, until it is touched. Empty if there is none to be had.
-  Pages(std::size_t bytes, bool huge);
-  Pages(const Pages&) = delete;
-  Pages& operator=(const Pages&) = delete;
-  ~Pages();
+  MappedPages(std::size_t bytes, bool huge);
+  MappedPages(const MappedPages&) = delete;
+  MappedPages& operator=(const MappedPages&) = delete;
+  ~MappedPages();
 
   [[nodiscard]] MutableBytes bytes() const { return bytes_; }
   /// Gives the kernel back these bytes, which are whole pages.

@@ -28,7 +28,7 @@ class ThreadReserve {
   void await_claim() noexcept;
 
  private:
-  std::optional<Pages> pages_;
+  std::optional<MappedPages> pages_;
   std::atomic<bool> claimed_{false};
 };
 

@@ -26,6 +26,7 @@ void bind_endpoint(py::module_& module);
 void bind_notifications(py::module_& module);
 void bind_regions(py::module_& module);
 void bind_grants(py::module_& module);
+void bind_transfers(py::module_& module);
 void bind_services(py::module_& module);
 void bind_mooncake(py::module_& module);
 

@@ -149,6 +149,7 @@ PYBIND11_MODULE(_core, module) {
   bind_notifications(module);
   bind_grants(module);
   bind_regions(module);
+  bind_transfers(module);
   bind_services(module);
   bind_mooncake(module);
   list_no_instances(module);

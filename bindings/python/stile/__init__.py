@@ -41,10 +41,12 @@ from ._grant import Grant
 from ._memory import memory_at
 from ._node import Direction, Fault, Node
 from ._notifications import Notification, Notifications
+from ._pages import PagePool, Pages
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
 from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer
 from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, PortSnapshot, Snapshot
+from ._transfer import Transfer, TransferState
 from ._values import Address, RegionHandle, RemoteAddress, Rights
 
 __version__: str = _core.VERSION
@@ -54,6 +56,7 @@ __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Notification", "Notifications",
+    "Transfer", "TransferState", "PagePool", "Pages",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",

@@ -83,7 +83,7 @@ class Endpoint(Closing):
         self._peer = peer
         self._core: _core.Endpoint = _made or _core.Endpoint(node._core, peer.text)
         self._bell: _core.Bell = node._bell
-        self._work: EndpointWork = EndpointWork(node, peer.lanes[0], self._core)
+        self._work: EndpointWork = EndpointWork(node, peer, self._core)
 
     @property
     def peer(self) -> Address:

@@ -57,6 +57,8 @@ class Rejected(Error):
 
     So none of this one was applied: one that was refused part of the way through raises Cancelled.
     The error sticks to the endpoint until `reset()`.
+
+    Of a Transfer it says that a page was refused. Its other pages may have landed; nothing sticks.
     """
 
 

@@ -9,7 +9,7 @@ import sys
 import threading
 import weakref
 
-from . import _config, _core, _exit, _snapshot, _work
+from . import _config, _core, _exit, _snapshot, _transfer, _work
 from ._closing import Closing
 from ._config import Config
 from ._endpoint import Endpoint
@@ -20,6 +20,7 @@ from ._parent import Parent
 from ._region import Region
 from ._snapshot import Snapshot
 from ._values import Address, RegionHandle, Rights, encodable, expect, to_address
+from ._transfer import PagePairs, Transfer
 
 
 class Fault(enum.Enum):
@@ -46,8 +47,8 @@ class Node(Parent):
     """Listens on every lane, and applies what peers send on threads that never take the GIL.
 
     Any thread may use it. The end of a `with` block, and the interpreter's exit, wait for the work
-    of its endpoints and then close it. In a forked child it, and all that came from it, raises
-    Closed; the child may start a node of its own.
+    of its endpoints and transfers, and then close it. In a forked child it, and all that came from
+    it, raises Closed; the child may start a node of its own.
     """
 
     def __init__(self, config: Config = Config()):
@@ -55,6 +56,7 @@ class Node(Parent):
         self._address = Address(self._core.address())
         self._bell = _core.Bell(self._core)
         self._notifications = Notifications(self._core)
+        self._transfers = _core.Transfers(self._core)
         self._dependents: set[Closing] = set()
         _nodes.add(self)
         if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
@@ -98,6 +100,36 @@ class Node(Parent):
         relay or NAT is in between. For a host's name, use `resolve()` first.
         """
         return Endpoint(self, to_address(peer))
+
+    def push(
+        self,
+        peer: Address | str,
+        pages: PagePairs,
+        *,
+        notify: Buffer | None = None,
+        deadline: float = 2,
+    ) -> Transfer:
+        """Writes each (local, remote) of `pages` to the peer, as one transfer. Returns at once.
+
+        `local` is a buffer and `remote` a RemoteAddress, or either is some pages of a PagePool.
+        Transfers have no order among themselves, and one that fails, fails alone.
+
+        `notify` is up to 4 KiB for the peer's `notifications`, sent once every page has landed.
+        `deadline` is for how many seconds the peer may be silent: two or more. Until then what it
+        has not confirmed is sent again, to the same process only.
+        """
+        return _transfer.start(self, to_address(peer), pages, notify, deadline, pull=False)
+
+    def pull(
+        self,
+        peer: Address | str,
+        pages: PagePairs,
+        *,
+        notify: Buffer | None = None,
+        deadline: float = 2,
+    ) -> Transfer:
+        """As `push()`, but it fills each `local` from its `remote`."""
+        return _transfer.start(self, to_address(peer), pages, notify, deadline, pull=True)
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
@@ -158,6 +190,7 @@ class Node(Parent):
         """
         for work in _work.of(self):
             work.abandon()
+        self._transfers.close()
         _close_all(self._dependents)
         self._core.close()
         _close_all(self._dependents)  # What other threads have made meanwhile.

@@ -1,7 +1,7 @@
 """What the objects that a node makes need of it. They import this, and never `_node`."""
 
 from ._closing import Closing
-from ._core import Bell
+from ._core import Bell, Transfers
 from ._core import Node as CoreNode
 from ._errors import Closed
 
@@ -11,6 +11,7 @@ class Parent(Closing):
 
     _core: CoreNode
     _bell: Bell
+    _transfers: Transfers
     _dependents: set[Closing]
 
     def _adopt(self, dependent: Closing) -> None:

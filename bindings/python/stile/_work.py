@@ -1,7 +1,8 @@
-"""Work that an endpoint has accepted either goes on to its outcome or is reported.
+"""Work that a node has accepted either goes on to its outcome or is reported.
 
-An endpoint that is dropped with work outstanding leaves it here as an orphan, with its buffers
-and its node. One thread, which exists only while there are orphans, lets each go when it is done.
+An endpoint or a transfer that is dropped with work outstanding leaves it here as an orphan, with
+its buffers and its node. One thread, which exists only while there are orphans, lets each go when
+it is done.
 
 The collector can drop an endpoint between any two bytecodes of any thread. So nothing on that
 path waits for a lock, and the thread comes from `_thread`: `Thread.start()` would.
@@ -20,6 +21,7 @@ import weakref
 from collections.abc import Callable
 
 from . import _core, _waiting
+from ._values import Address
 
 _log = logging.getLogger("stile")
 
@@ -51,19 +53,21 @@ class Work(abc.ABC):
         """Cancels what is outstanding, though its owner has not asked for that."""
 
 
-class EndpointWork(Work):
-    """The part of an Endpoint that can outlive it."""
+class DroppableWork(Work):
+    """Work that goes on when the object that stands for it is dropped."""
 
-    def __init__(self, node: object, peer: str, core: _core.Endpoint):
+    _noun: str
+
+    def __init__(self, node: object, peer: Address, core: _core.Endpoint | _core.PageTransfer):
         self.core = core
         self.dropped = False
-        self._peer = peer
+        self.peer = peer
         self._being_logged: list[tuple[int, str, str]] = []
         super().__init__(node)
 
-    def finish(self) -> None:
-        if last := self.core.last_outstanding():
-            _waiting.block(functools.partial(self.core.wait, last), None)
+    @abc.abstractmethod
+    def wait(self, seconds: float) -> bool:
+        """False if some of what has been accepted so far is outstanding after that long."""
 
     def report(self) -> None:
         taken: list[tuple[int, str, str]] = []
@@ -83,14 +87,9 @@ class EndpointWork(Work):
 
     def _log(self, losses: list[tuple[int, str, str]]) -> None:
         for count, code, message in losses:
-            line = "%d operation(s) to %s failed, and nobody waited for them: %s: %s"
-            _log.error(line, count, self._peer, code, message)
+            line = "%d %s(s) to %s failed, and nobody waited for them: %s: %s"
+            _log.error(line, count, self._noun, self.peer.lanes[0], code, message)
         losses.clear()
-
-    def abandon(self) -> None:
-        self.core.close()
-        if not self.core.can_hear_of_loss():
-            self.report()
 
     def drop(self) -> None:
         """Nobody can wait for it any more. If this is interrupted, it may be called again."""
@@ -99,7 +98,7 @@ class EndpointWork(Work):
             return
         if is_exiting():  # Nobody would wait for the thread.
             self.finish()
-        if not self.core.last_outstanding():
+        if self.wait(0):
             self.report()
             return
         # The collector clears weak references to whatever it finalizes.
@@ -108,8 +107,28 @@ class EndpointWork(Work):
             start_thread(_tend)  # Failing that, the work waits for the next try, or the exit.
 
 
+class EndpointWork(DroppableWork):
+    """The part of an Endpoint that can outlive it."""
+
+    _noun = "operation"
+    core: _core.Endpoint
+
+    def wait(self, seconds: float) -> bool:
+        last = self.core.last_outstanding()
+        return last is None or (seconds > 0 and self.core.wait(last, seconds))
+
+    def finish(self) -> None:
+        if last := self.core.last_outstanding():
+            _waiting.block(functools.partial(self.core.wait, last), None)
+
+    def abandon(self) -> None:
+        self.core.close()
+        if not self.core.can_hear_of_loss():
+            self.report()
+
+
 _everything: weakref.WeakValueDictionary[int, Work] = weakref.WeakValueDictionary()
-_orphans: dict[int, EndpointWork] = {}
+_orphans: dict[int, DroppableWork] = {}
 _tending = _thread.allocate_lock()  # Held by the one thread that tends them.
 _sweeping = _thread.allocate_lock()  # Held while it may have a failure in hand, not yet logged.
 _starting: set[object] = set()  # One for each thread that may exist and has not yet run.
@@ -117,7 +136,7 @@ _exiting = False
 
 
 def of(node: object | None) -> list[Work]:
-    """That of one node's endpoints, or of all."""
+    """That of one node, or of all."""
     # Other threads may change the dictionary meanwhile, which an iterator would not survive.
     alive = (reference() for reference in _everything.valuerefs())
     return [work for work in alive if work and (node is None or work.node is node)]
@@ -167,7 +186,7 @@ def before_a_sudden_end(is_finalizing: Callable[[], bool] = sys.is_finalizing) -
     while _sweeping.locked() and time.monotonic() < give_up_at:
         time.sleep(0.001)
     for work in of(None) if _sweeping.locked() else ():
-        if isinstance(work, EndpointWork):
+        if isinstance(work, DroppableWork):
             work.take_over_report()
 
 
@@ -196,8 +215,8 @@ def _tend() -> None:
 def _sweep() -> None:
     patience_s = _SWEEP_EVERY_S
     for key, work in _orphans.copy().items():
-        if last := work.core.last_outstanding():
-            work.core.wait(last, patience_s)
+        if not work.wait(0):
+            work.wait(patience_s)
             patience_s = 0
             continue
         with _sweeping:

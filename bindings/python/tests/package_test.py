@@ -53,7 +53,8 @@ def test_everything_public_has_a_docstring():
 
 
 def test_the_code_in_the_documents_runs():
-    for document in ("README.md", "docs/python.md", "docs/mooncake.md", "docs/grants.md"):
+    pages = "python", "mooncake", "grants", "transfers"
+    for document in ("README.md", *(f"docs/{page}.md" for page in pages)):
         blocks = re.findall(r"```python\n(.*?)```", (ROOT / document).read_text(), re.S)
         assert blocks
         run_program("\n".join(blocks))
@@ -68,6 +69,11 @@ def test_the_example_survives_a_dead_lane_and_a_cancelled_request():
 def test_the_benchmark_runs_and_checks_its_blocks():
     options = "--seconds", "0.2", "--ring-mib", "32"
     assert "wrong=0" in run(sys.executable, ROOT / "bench/python_pair.py", *options)
+
+
+def test_the_benchmark_of_transfers_runs_and_checks_its_pages():
+    options = "--seconds", "0", "--rounds", "1"
+    assert "pull" in run(sys.executable, ROOT / "bench/python_transfers.py", *options)
 
 
 def test_pip_installs_the_source_archive_without_downloading_anything(tmp_path):

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/calls/notification_ledger.hpp"
 #include "node/mutex.hpp"
 #include "stile/doorbell.hpp"
 #include "stile/notifications.hpp"
@@ -47,6 +48,8 @@ class NotificationQueue {
   [[nodiscard]] Result<bool> wait(std::chrono::nanoseconds timeout);
   [[nodiscard]] Result<int> descriptor();
   [[nodiscard]] std::size_t size() const { return size_.load(); }
+
+  NotificationLedger ledger;
 
  private:
   struct Entry {

@@ -11,7 +11,8 @@ namespace node {
 
 bool Services::add(Service service, CallHandler& handler) {
   const std::lock_guard lock(mutex_);
-  return service != Service::notifications && entries_.try_emplace(service, handler).second;
+  const bool built_in = service == Service::notifications || service == Service::transfers;
+  return !built_in && entries_.try_emplace(service, handler).second;
 }
 
 void Services::remove(Service service) {

@@ -33,6 +33,9 @@ class SessionCalls final : public protocol::Calls {
   void notify(Bytes data) override;
 
  private:
+  [[nodiscard]] Errc try_notify(Bytes data);
+  [[nodiscard]] Errc notify_once(Bytes request);
+
   Services& services_;
   NotificationQueue& notifications_;
   const protocol::SessionId session_;

@@ -1,0 +1,160 @@
+"""A request's pages, pushed or pulled as one piece of work, with one outcome."""
+
+from __future__ import annotations
+
+import enum
+from collections.abc import Generator, Iterable
+from typing import Any, TypeAlias
+
+from . import _core, _waiting
+from ._closing import Owner
+from ._errors import Timeout
+from ._memory import Buffer, borrow
+from ._pages import Pages
+from ._parent import Parent
+from ._values import Address, RemoteAddress, expect
+from ._work import DroppableWork
+
+PagePairs: TypeAlias = Iterable[tuple[Buffer | Pages, RemoteAddress | Pages]]
+"""Each is (local, remote), whichever way the bytes go."""
+
+# Other threads get a turn after so many buffers have been let go.
+_CHUNK = 1024
+
+
+class TransferState(enum.Enum):
+    """What a transfer is doing.
+
+    It is HELD while the peer has no room for its notification, and RETRYING while the peer is
+    silent and the deadline has not passed.
+    """
+
+    MOVING = 0
+    HELD = 1
+    RETRYING = 2
+    DONE = 3
+
+
+class _TransferWork(DroppableWork):
+    """The part of a Transfer that can outlive it."""
+
+    _noun = "transfer"
+    node: Parent
+    core: _core.PageTransfer
+
+    def __init__(self, node: Parent, peer: Address):
+        self.held: list[_core.Memory | None] = []
+        super().__init__(node, peer, _core.PageTransfer())
+
+    def wait(self, seconds: float) -> bool:
+        idle = self.core.wait(seconds)
+        if idle and self.core.is_done():  # Or it has yet to start.
+            self.let_go()
+        return idle
+
+    def let_go(self) -> None:
+        while self.held:
+            del self.held[-_CHUNK:]
+
+    def finish(self) -> None:
+        _waiting.block(self.wait, None)
+
+    def abandon(self) -> None:
+        self.node._transfers.close()
+        self.wait(0)
+        if self.dropped:
+            self.report()
+
+
+class Transfer(Owner):
+    """What `Node.push()` and `Node.pull()` return. Call `wait()`, or await it, or ignore it.
+
+    It keeps its buffers alive, but until it is done a push's must not change, and a pull's must not
+    be used. It goes on when it is dropped, and a failure that nobody has seen is then logged.
+    """
+
+    __slots__ = ("_work",)
+
+    def __init__(self, node: Parent, peer: Address):
+        self._work = _TransferWork(node, peer)
+
+    @property
+    def state(self) -> TransferState:
+        """What it is doing now."""
+        state = TransferState(self._work.core.state())
+        return TransferState.DONE if self.done() else state
+
+    @property
+    def landed_bytes(self) -> int:
+        """How many of its bytes, from the first on, are known to have landed."""
+        return self._work.core.landed_bytes()
+
+    def done(self) -> bool:
+        """Whether it has finished, well or badly. Its buffers are then yours again."""
+        return self._work.wait(0)
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Sleeps until every page has landed, and its notification has arrived.
+
+        Raises its error, after which some pages may have landed, or Timeout after `timeout`
+        seconds. Neither a timeout, nor Ctrl-C, nor cancelling a task that awaits it, stops it.
+        """
+        if not _waiting.block(self._work.wait, timeout):
+            raise Timeout(f"peer {self._work.peer.lanes[0]}: not finished after {timeout} s")
+        self._work.core.raise_error()
+
+    def cancel(self) -> None:
+        """Sends no more of it, and returns at once. Other transfers go on.
+
+        It is done when the peer has answered for what was sent. If that was all of it, it succeeds.
+        If it raises Cancelled, no more of it lands, and it is never announced.
+        """
+        self._work.core.cancel()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        yield from _waiting.suspend(
+            self._work.node._bell, self._work.core.is_done, id(self), 0
+        ).__await__()
+        self.wait()
+
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        if hasattr(self, "_work"):  # Unless __init__ raised.
+            self._work.drop()
+            self._work.wait(0)
+
+    def __repr__(self) -> str:
+        return f"<stile.Transfer with {self._work.peer}>"
+
+
+def start(
+    node: Parent,
+    peer: Address,
+    pages: PagePairs,
+    notify: Buffer | None,
+    deadline: float,
+    *,
+    pull: bool,
+) -> Transfer:
+    """If this raises, it has started nothing, unless the exception is a signal handler's."""
+    if notify is not None and type(notify) is not bytes:
+        notify = bytes(memoryview(borrow(notify, writable=False)))  # type: ignore[arg-type]
+    how = pull, notify, float(deadline)
+    transfer = Transfer(node, peer)  # First, so that a MemoryError has started nothing.
+    work, pairs = transfer._work, _core.PagePairs()
+    try:
+        for local, remote in pages:
+            there = remote._pages if isinstance(remote, Pages) else expect(RemoteAddress, remote)
+            if isinstance(local, Pages):
+                work.held.append(local._memory)
+                pairs.add(local._pages, there)
+            else:
+                work.held.append(borrow(local, writable=pull))
+                pairs.add(work.held[-1], there)
+        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how)
+    except BaseException:
+        if work.core.wait(0):
+            work.let_go()  # A traceback must not keep the caller from closing its memory.
+        raise
+    return transfer

@@ -1,0 +1,116 @@
+// A request's pages, pushed or pulled as one piece of work, with one outcome.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "stile/address.hpp"
+#include "stile/doorbell.hpp"
+#include "stile/error.hpp"
+#include "stile/pages.hpp"
+#include "stile/process_local.hpp"
+
+namespace stile {
+
+class Node;
+namespace handoff {
+class Dispatcher;
+struct Job;
+}  // namespace handoff
+
+struct TransferOptions {
+  static constexpr std::chrono::seconds kLeastDeadline{2};
+
+  /// Up to 4 KiB for the peer's Notifications, sent once every page has landed. It is copied.
+  /// It arrives at most once, and exactly once if the transfer says ok.
+  std::optional<std::span<const std::byte>> notify{};
+  /// For how long the peer may be silent, counted as for an endpoint: from the later of its last
+  /// answer and the transfer's start. Until then what it has not confirmed is sent again. It is no
+  /// limit on a transfer that is moving, or waiting for the peer to take its notifications.
+  std::chrono::nanoseconds deadline = kLeastDeadline;
+};
+
+enum class TransferState : std::uint8_t {
+  moving,
+  held,      ///< Its pages have landed, and the peer has no room for its notification yet.
+  retrying,  ///< The peer is silent, and the deadline has not passed.
+  done,
+};
+
+/// Copies stand for the same transfer, and any thread may use them. Dropping the last one does not
+/// cancel it. They may outlive their Transfers.
+///
+/// | Outcome | Its pages | Its notification |
+/// |---|---|---|
+/// | ok | All landed, and no copy lands again | Arrived once |
+/// | A rejection, or `cancelled` by cancel() | Some may have landed; no more will | Never arrives |
+/// | Any other error, or `cancelled` by a close | Some may yet land | At most once, after them all
+/// |
+class Transfer {
+ public:
+  explicit Transfer(std::shared_ptr<handoff::Job> job);
+
+  /// Once it is, well or badly, its memory is the caller's again.
+  [[nodiscard]] bool done() const { return state() == TransferState::done; }
+
+  /// Sleeps until it is done, and gives its outcome. That is never try_again, which here means
+  /// that the time ran out first, and the transfer goes on.
+  [[nodiscard]] Status wait(
+      std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max()) const;
+
+  /// Sends no more of it, and returns at once. It is done when the peer has answered for what was
+  /// sent, or has been silent for two seconds. If that was all of it, it still says ok.
+  void cancel() const;
+
+  [[nodiscard]] TransferState state() const;
+  /// How many of its bytes, from the first on, are known to have landed.
+  [[nodiscard]] std::uint64_t landed_bytes() const;
+
+ private:
+  detail::ProcessLocal<handoff::Job> job_;
+};
+
+/// Runs any number of transfers, to any peers. No call waits for the network or says try_again,
+/// and any thread may make them. A call that returns an error has started nothing.
+///
+/// **Transfers are independent.** They have no order among themselves, a short one passes a long
+/// one, and one that is refused or cancelled fails alone. There is nothing to reset.
+///
+/// **A transfer goes to one process:** the owner of its remote pages, or else the one that its
+/// address names, or else the first that answers. If that is replaced, the transfer fails.
+///
+/// **A failed push does not land over a later one** of this object's, to the same process by the
+/// same address.
+///
+/// It has one thread, from the first transfer on, and one endpoint for each peer in use. In a
+/// forked child it, and its transfers, give `closed`.
+class Transfers {
+ public:
+  /// `node` must not have been moved or destroyed when push() or pull() is called. `doorbell`, if
+  /// given, rings after each transfer is done, and must last until close().
+  explicit Transfers(Node& node, Doorbell* doorbell = nullptr);
+  Transfers(Transfers&&) noexcept = default;
+  Transfers& operator=(Transfers&& other) noexcept;
+  ~Transfers();
+
+  /// Writes local pages, which must not change until it is done, to the peer's. With no pages it
+  /// only notifies.
+  [[nodiscard]] Result<Transfer> push(const Address& peer, Pages from, Pages to,
+                                      const TransferOptions& options = {});
+  /// Reads the peer's pages into local ones. Its notification tells the peer that they are read.
+  [[nodiscard]] Result<Transfer> pull(const Address& peer, Pages from, Pages to,
+                                      const TransferOptions& options = {});
+
+  /// Cancels what is unfinished, and hangs up. On return every transfer is done. It does not wait
+  /// for the network. The destructor does the same.
+  void close();
+
+ private:
+  detail::ProcessLocal<handoff::Dispatcher> dispatcher_;
+};
+
+}  // namespace stile

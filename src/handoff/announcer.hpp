@@ -1,0 +1,41 @@
+// The notifications of the transfers to one peer, once their pages have landed.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "handoff/job.hpp"
+#include "stile/endpoint.hpp"
+
+namespace stile::handoff {
+
+/// Each is numbered, so that one whose fate is unknown can be sent again. A peer that is full
+/// refuses them, and is then asked with one at a time, less and less often.
+class Announcer {
+ public:
+  Announcer();
+
+  void add(Job& job);
+  /// Null if none may be sent now.
+  [[nodiscard]] Job* next(Instant now);
+  /// When next() will have one though nothing else happens.
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] Status send(Job& job, Endpoint& endpoint, Tag tag);
+  /// One of these follows each that was sent. The job is then in no queue.
+  void handle_answer(Job& job, Errc status, Instant now);
+  void handle_no_answer() { --in_flight_; }
+
+ private:
+  static constexpr std::size_t kMostInFlight = 128;
+
+  const std::uint64_t stream_;
+  std::uint64_t last_serial_ = 0;
+  JobList<QueueHook> waiting_;
+  std::size_t in_flight_ = 0;
+  std::size_t limit_ = kMostInFlight;
+  Duration backoff_{};  // Not zero while the peer is full.
+  Instant ask_again_at_{};
+};
+
+}  // namespace stile::handoff

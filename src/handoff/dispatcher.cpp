@@ -1,0 +1,131 @@
+#include "handoff/dispatcher.hpp"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <array>
+
+#include "values/thread.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile::handoff {
+namespace {
+
+Instant clock_now() {
+  return std::chrono::steady_clock::now();
+}
+
+}  // namespace
+
+Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) return fail(Errc::closed, "these transfers, or their node, have been closed");
+  if (!thread_.joinable()) {
+    try {
+      thread_ = values::start_thread([this] { run(); });
+    } catch (const std::system_error& error) {
+      return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+    }
+  }
+  const std::uint64_t owner = job->pages.owner();
+  Feeder& feeder = feeder_for(peer, owner != 0 ? owner : peer.incarnation);
+  const Instant now = clock_now();
+  feeder.add(job, now);
+  feed_from_caller(feeder, now);
+  return {};
+}
+
+void Dispatcher::cancel(Job& job) {
+  const std::lock_guard lock(mutex_);
+  if (Feeder* const feeder = job.feeder) {
+    feeder->cancel(job);
+    feed_from_caller(*feeder, clock_now());
+  }
+}
+
+void Dispatcher::close() {
+  const values::Uncancellable uncancellable;
+  const std::lock_guard closing(closing_);
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    for (auto& [process, feeder] : feeders_) feeder.close();
+    feeders_.clear();
+  }
+  doorbell_.ring();
+  if (thread_.joinable()) thread_.join();
+}
+
+Feeder& Dispatcher::feeder_for(const Address& peer, std::uint64_t process) {
+  for (auto [at, end] = feeders_.equal_range(process); at != end; ++at) {
+    if (at->second.peer() == peer) return at->second;
+  }
+  Address pinned = peer;
+  pinned.incarnation = process;
+  return feeders_
+      .emplace(std::piecewise_construct, std::tuple(process),
+               std::forward_as_tuple(node_.connect(pinned, completions_, Refusals::soft), process,
+                                     shared_))
+      ->second;
+}
+
+void Dispatcher::feed_from_caller(Feeder& feeder, Instant now) {
+  feeder.feed(now);
+  if (feeder.deadline() >= wake_at_) return;
+  wake_at_ = feeder.deadline();
+  doorbell_.ring();
+}
+
+void Dispatcher::run() {
+  ::pthread_setname_np(::pthread_self(), "stile-transfers");
+  for (;;) {
+    const std::uint32_t seen = doorbell_.rings();
+    std::unique_lock lock(mutex_);
+    if (closed_) return;
+    const bool more = handle_completions();
+    Feeders lapsed = handle_timeouts();
+    const Instant wake_at = wake_at_;
+    lock.unlock();
+    lapsed.clear();  // Closing an endpoint can wait for the node's threads.
+    if (!more) doorbell_.wait(seen, wake_at - clock_now());
+  }
+}
+
+/// True if there may be more.
+bool Dispatcher::handle_completions() {
+  std::array<Completion, 64> completions;
+  const std::size_t count = completions_.poll(completions);
+  const Instant now = clock_now();
+  for (std::size_t at = 0; at < count; ++at) {
+    Feeder& feeder = Feeder::of(completions[at]);
+    feeder.handle_completion(completions[at], now);
+    if (at + 1 < count && completions[at + 1].tag == completions[at].tag) continue;
+    feeder.feed(now);
+    wake_at_ = std::min(wake_at_, feeder.deadline());
+  }
+  return count == completions.size();
+}
+
+/// Gives the feeders that are no longer needed.
+Dispatcher::Feeders Dispatcher::handle_timeouts() {
+  Feeders lapsed;
+  const Instant now = clock_now();
+  if (now < wake_at_) return lapsed;
+  wake_at_ = kNever;
+  for (auto next = feeders_.begin(); next != feeders_.end();) {
+    const auto place = next++;
+    Feeder& feeder = place->second;
+    if (feeder.has_lapsed(now)) {
+      lapsed.insert(feeders_.extract(place));
+      continue;
+    }
+    // Whether it is due or not, so that the ticks of many silent peers fall together.
+    feeder.handle_timeout(now);
+    feeder.feed(now);
+    wake_at_ = std::min(wake_at_, feeder.deadline());
+  }
+  return lapsed;
+}
+
+}  // namespace stile::handoff

@@ -1,0 +1,308 @@
+#include "handoff/feeder.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <new>
+#include <utility>
+
+namespace stile::handoff {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// This bounds how long a call takes, and the lock is held. Each completion brings more.
+constexpr std::uint64_t kMostAtOnce = 8 * kBatchWeight;
+
+/// How often silence is counted during an outage.
+constexpr Duration kTick = 20ms;
+/// A longer tick means that this process was stopped or starved, which is not the peer's silence.
+constexpr Duration kLongestTick = 100ms;
+
+constexpr Duration kIdleKept = 1min;
+/// Only its own endpoint's reset shuts out a write that failed, until that write has expired.
+constexpr Duration kDoubtKept = 1h;
+
+/// `visit` may finish the job.
+template <typename Visit>
+void for_each(JobList<MemberHook>& jobs, const Visit& visit) {
+  for (auto next = jobs.begin(); next != jobs.end();) visit(*next++);
+}
+
+/// An endpoint's own words would tell the caller to reset it.
+std::string_view meaning(Errc code) {
+  switch (code) {
+    case Errc::bad_key:
+      return "a handle was revoked, or is not of the process that is there; get a fresh one";
+    case Errc::out_of_bounds:
+      return "a page is not inside its region or grant";
+    case Errc::access_denied:
+      return "the rights of a region or grant do not allow the transfer";
+    case Errc::cancelled:
+      return "the transfer was cancelled";
+    case Errc::peer_failed:
+      return "it was silent for too long, and the transfer may or may not have arrived";
+    case Errc::peer_restarted:
+      return "the process that the transfer was for has been replaced, or has forgotten us; get a "
+             "fresh address and handles";
+    case Errc::origin_failed:
+      return "this node ran out of memory, and the transfer may or may not have arrived";
+    default:
+      return describe(code);
+  }
+}
+
+}  // namespace
+
+Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared)
+    : endpoint_(std::move(endpoint)), pinned_(process != 0), process_(process), shared_(shared) {}
+
+Feeder& Feeder::of(const Completion& completion) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): issue() made it from a pointer.
+  return *reinterpret_cast<Feeder*>(completion.tag);
+}
+
+void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
+  Job& added = *job;
+  added.self = std::move(job);
+  added.feeder = this;
+  if (pinned_) added.process = process_;
+  added.started_at = used_at_ = now;
+  if (silence_counted_to_) added.state = TransferState::retrying;
+  jobs_.push_back(added);
+  advance(added);
+}
+
+void Feeder::cancel(Job& job) noexcept {
+  if (!job.error) job.error = explain(Errc::cancelled);
+  advance(job);
+}
+
+void Feeder::feed(Instant now) noexcept {
+  while (state_ == State::sound) {
+    Job* const job = announcer_.next(now);
+    const auto send = [&](Tag tag) { return announcer_.send(*job, endpoint_, tag); };
+    if (job == nullptr || !issue({Kind::notification, job}, send)) break;
+  }
+  // Pages that name their owner reach nobody else. All other work waits to see who answers.
+  const auto may_send = [this] {
+    return state_ == State::sound || (state_ == State::fresh && pinned_);
+  };
+  const std::uint64_t most_used = window_.used() + kMostAtOnce;
+  while (may_send() && window_.used() < most_used && !backlog_.empty() && window_.has_room() &&
+         issue_pages(backlog_.next(), now)) {
+  }
+  if (jobs_.empty() || !issued_.empty()) return;
+  if (state_ == State::fresh) issue({}, [this](Tag tag) { return endpoint_.ping(tag); });
+  if (state_ == State::broken) {
+    issue({}, [this](Tag tag) {
+      return endpoint_.reset(tag).map([this] { state_ = State::resetting; });
+    });
+  }
+}
+
+/// False if the endpoint will take nothing more for now.
+template <typename Call>
+bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
+  const std::size_t before = issued_.size();
+  try {
+    issued_.push_back(issued);
+    const Status accepted = call(Tag{reinterpret_cast<std::uintptr_t>(this)});
+    if (accepted && issued.job != nullptr) {
+      ++issued.job->in_flight;
+      issued.job->process = process_;
+    }
+    if (accepted) return true;
+    issued_.pop_back();
+    // Whether its queue is full or an error has stuck, a completion will bring us back.
+    if (before > 0) return false;
+    const bool was_a_reset = std::exchange(state_, State::broken) == State::broken;
+    if (was_a_reset) fail_all(explain(Errc::cancelled, ": its node has been closed"));
+    return false;
+  } catch (const std::bad_alloc&) {
+    if (issued_.size() > before) issued_.pop_back();
+    if (issued.job == nullptr) {
+      fail_all(explain(Errc::origin_failed));
+    } else {
+      issued.job->error = explain(Errc::origin_failed);
+      advance(*issued.job);
+    }
+    return true;
+  }
+}
+
+bool Feeder::issue_pages(Job& job, Instant now) noexcept {
+  return issue({.kind = Kind::pages, .job = &job, .at = now}, [&](Tag tag) {
+    const bool push = job.pages.direction() == Direction::push;
+    const Batch batch = push
+                            ? job.pages.expand(job.fed_bytes, kBatchWeight, process_, shared_.puts)
+                            : job.pages.expand(job.fed_bytes, kBatchWeight, process_, shared_.gets);
+    return (push ? endpoint_.put(shared_.puts, tag) : endpoint_.get(shared_.gets, tag)).map([&] {
+      issued_.back().batch = batch;
+      window_.take(batch.weight);
+      backlog_.handle_fed(job, batch);
+    });
+  });
+}
+
+void Feeder::handle_completion(const Completion& completion, Instant now) noexcept {
+  const Issued issued = issued_.front();
+  issued_.pop_front();
+  window_.give_back(issued.batch.weight);
+  if (issued.job != nullptr) --issued.job->in_flight;
+  used_at_ = now;
+
+  const bool refused = issued.kind == Kind::pages && completion.value != 0;
+  if (!completion.ok() && !refused && state_ != State::draining) {
+    state_ = State::draining;
+    const std::optional<Error> stuck = endpoint_.error();
+    const std::string_view story = stuck ? stuck->message() : "";
+    failure_ = explain(completion.code, story.substr(std::min(story.find("; lane"), story.size())));
+  }
+  if (state_ == State::draining) {
+    handle_no_answer(issued);
+    if (issued_.empty()) handle_failure(now);
+  } else if (issued.job == nullptr) {
+    handle_greeted();
+  } else {
+    handle_answer(issued, completion, now);
+  }
+}
+
+void Feeder::handle_answer(const Issued& issued, const Completion& completion,
+                           Instant now) noexcept {
+  state_ = State::sound;
+  // Not at a reset already: a peer that takes nothing else would then be tried for ever.
+  if (std::exchange(has_been_silent_, false)) {
+    for (Job& each : jobs_) each.silence = {};
+  }
+  Job& job = *issued.job;
+  const auto status = static_cast<Errc>(completion.value);
+  if (issued.kind == Kind::notification) {
+    announcer_.handle_answer(job, status, now);
+    if (job.serial != 0) job.error = explain(Errc::peer_failed, ": it no longer knows which");
+  } else if (completion.ok()) {
+    window_.handle_delay(issued.batch.weight, now - issued.at);
+    if (!job.error || job.error->code() == Errc::cancelled) job.landed_bytes += issued.batch.bytes;
+  } else if (!job.error || job.error->code() == Errc::cancelled) {
+    job.error = explain(status);
+  }
+  advance(job);
+}
+
+void Feeder::handle_no_answer(const Issued& issued) noexcept {
+  if (issued.job == nullptr) return;
+  issued.job->in_doubt = true;
+  if (issued.kind == Kind::notification) {
+    announcer_.handle_no_answer();
+  } else if (issued.job->pages.direction() == Direction::push) {
+    writes_in_doubt_ = true;
+  }
+}
+
+// A ping or a reset has succeeded, and nothing else is issued.
+void Feeder::handle_greeted() noexcept {
+  const std::uint64_t answered = endpoint_.peer_incarnation();
+  if (!pinned_) process_ = answered;
+  state_ = process_ == answered ? State::sound : State::broken;
+  writes_in_doubt_ = false;
+  silence_counted_to_.reset();
+  for_each(jobs_, [&](Job& job) {
+    job.in_doubt = false;
+    job.state = TransferState::moving;
+    if (job.process == 0 || job.process == answered) return;
+    job.error = explain(Errc::peer_restarted);
+    finish(job);
+  });
+}
+
+// The endpoint has failed, and has given back all that it had.
+void Feeder::handle_failure(Instant now) noexcept {
+  state_ = State::broken;
+  if (failure_.code() != Errc::peer_failed) return fail_all(failure_);
+  if (silence_counted_to_) return;
+  silence_counted_to_ = now;
+  has_been_silent_ = true;
+  // All first: the backlog is sorted by what is about to change.
+  for (Job& job : jobs_) Backlog::remove(job);
+  for_each(jobs_, [&](Job& job) {
+    job.fed_bytes = job.landed_bytes;
+    job.silence += std::min<Duration>(TransferOptions::kLeastDeadline, now - job.started_at);
+    if (job.silence >= job.deadline) job.error = failure_;
+    advance(job);
+  });
+  for (Job& job : jobs_) job.state = TransferState::retrying;
+  if (jobs_.empty()) silence_counted_to_.reset();
+}
+
+void Feeder::handle_timeout(Instant now) noexcept {
+  if (!silence_counted_to_) return;
+  const Instant since = std::max(*std::exchange(silence_counted_to_, now), now - kLongestTick);
+  for_each(jobs_, [&](Job& job) {
+    job.silence += now - std::max(since, job.started_at);
+    if (job.silence < job.deadline) return;
+    job.error = failure_;
+    finish(job);
+  });
+}
+
+Instant Feeder::deadline() const {
+  if (is_idle()) return used_at_ + (writes_in_doubt_ ? kDoubtKept : kIdleKept);
+  if (silence_counted_to_) return *silence_counted_to_ + kTick;
+  // With anything issued, a completion comes first, and may be what the endpoint needs for room.
+  return state_ == State::sound && issued_.empty() ? announcer_.deadline() : kNever;
+}
+
+/// Puts a job where its next step will find it, or ends it.
+void Feeder::advance(Job& job) noexcept {
+  if (job.error) Backlog::remove(job);
+  if (!job.error && job.unfed_bytes() > 0) {
+    if (!job.QueueHook::is_linked()) backlog_.add(job);
+    return;
+  }
+  if (job.in_flight > 0) return;
+  if (job.landed_bytes == job.pages.size_bytes() && !job.notification) {
+    job.error.reset();  // It was cancelled too late.
+  } else if (!job.error) {
+    return announcer_.add(job);
+  } else if ((job.in_doubt || job.serial != 0) && job.error->code() != Errc::peer_failed) {
+    // A refusal or a cancellation would say that no more of it arrives.
+    job.error = failure_;
+  }
+  finish(job);
+}
+
+void Feeder::finish(Job& job) noexcept {
+  const std::shared_ptr<Job> last = std::move(job.self);
+  Backlog::remove(job);
+  job.MemberHook::unlink();
+  if (jobs_.empty()) silence_counted_to_.reset();
+  job.feeder = nullptr;
+  job.pages = {};
+  job.notification.reset();
+  job.state = TransferState::done;
+  job.doorbell.ring();
+  if (shared_.doorbell != nullptr) shared_.doorbell->ring();
+}
+
+/// Only when the endpoint has none of their memory.
+void Feeder::fail_all(const Error& error) noexcept {
+  for_each(jobs_, [&](Job& job) {
+    job.error = error;
+    finish(job);
+  });
+}
+
+void Feeder::close() noexcept {
+  endpoint_.close();
+  if (!jobs_.empty()) fail_all(explain(Errc::cancelled, ": its sender has been closed"));
+}
+
+Error Feeder::explain(Errc code, std::string_view detail) const noexcept try {
+  return {code, fmt::format("peer {}: {}{}", endpoint_.peer().lanes.front().socket.to_string(),
+                            meaning(code), detail)};
+} catch (const std::exception&) {
+  return Error(code);
+}
+
+}  // namespace stile::handoff

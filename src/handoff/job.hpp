@@ -1,0 +1,57 @@
+// One transfer, as its peer's feeder sees it.
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set_hook.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "handoff/page_map.hpp"
+#include "stile/transfers.hpp"
+#include "values/time.hpp"
+
+namespace stile::handoff {
+
+class Feeder;
+
+// Its queues are intrusive, so that a transfer can be moved among them, or failed, with no memory.
+using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+template <typename Tag>
+using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, AutoUnlink>;
+using MemberHook = ListHook<struct Member>;  ///< Among its peer's unfinished transfers.
+using QueueHook = ListHook<struct Queued>;   ///< In the backlog, or among the announcements.
+using SizeHook = boost::intrusive::set_base_hook<AutoUnlink>;
+
+struct Job : MemberHook, QueueHook, SizeHook {
+  // For any thread.
+  std::weak_ptr<Dispatcher> dispatcher;
+  std::atomic<TransferState> state{TransferState::moving};
+  std::atomic<std::uint64_t> landed_bytes{0};
+  Doorbell doorbell;
+
+  // Under the dispatcher's lock.
+  /// Once it has one, no more of it is sent. Any thread may read it when the state is `done`.
+  std::optional<Error> error;
+  std::shared_ptr<Job> self;  ///< Until it is done.
+  Feeder* feeder = nullptr;   ///< Likewise.
+  std::uint64_t process = 0;  ///< The only one that it may go to, once that is known.
+  PageMap pages;
+  std::optional<std::vector<std::byte>> notification;  ///< Until it has arrived.
+  std::uint64_t serial = 0;                            ///< Not 0 while that may have arrived.
+  std::uint64_t fed_bytes = 0;
+  std::size_t in_flight = 0;  ///< Batches and calls.
+  bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
+  Instant started_at;
+  Duration deadline{};
+  Duration silence{};  ///< How much of the deadline is used up.
+
+  [[nodiscard]] std::uint64_t unfed_bytes() const { return pages.size_bytes() - fed_bytes; }
+};
+
+template <typename Hook>
+using JobList = boost::intrusive::list<Job, boost::intrusive::base_hook<Hook>,
+                                       boost::intrusive::constant_time_size<false>>;
+
+}  // namespace stile::handoff

@@ -1,0 +1,91 @@
+#include "stile/transfers.hpp"
+
+#include <fmt/core.h>
+
+#include "handoff/dispatcher.hpp"
+
+namespace stile {
+namespace {
+
+using handoff::Direction;
+using handoff::PageMap;
+
+Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatcher,
+                       const Address& peer, Result<PageMap> pages, const TransferOptions& options) {
+  if (dispatcher.inherited()) return Birth::refusal();
+  if (!pages) return tl::unexpected(pages.error());
+  if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
+  if (options.deadline < TransferOptions::kLeastDeadline) {
+    return fail(Errc::invalid_argument,
+                "a transfer's deadline is two seconds or more; to give up sooner, cancel it");
+  }
+  if (options.notify && options.notify->size() > kMaxNotificationBytes) {
+    return fail(Errc::invalid_argument, fmt::format("a notification has up to {} bytes, not {}",
+                                                    kMaxNotificationBytes, options.notify->size()));
+  }
+  auto job = std::make_shared<handoff::Job>();
+  job->dispatcher = dispatcher.share();
+  job->pages = std::move(*pages);
+  job->deadline = options.deadline;
+  if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
+  return dispatcher->submit(peer, job).map([&] { return Transfer(std::move(job)); });
+}
+
+}  // namespace
+
+Transfer::Transfer(std::shared_ptr<handoff::Job> job) : job_(std::move(job)) {}
+
+Status Transfer::wait(std::chrono::nanoseconds timeout) const {
+  if (job_.inherited()) return Birth::refusal();
+  // It rings once, after it is done.
+  const std::uint32_t seen = job_->doorbell.rings();
+  if (!done() && timeout.count() > 0) job_->doorbell.wait(seen, timeout);
+  if (!done()) return fail(Errc::try_again);
+  return job_->error ? Status(tl::unexpected(*job_->error)) : Status();
+}
+
+void Transfer::cancel() const {
+  if (done()) return;
+  if (const auto dispatcher = job_->dispatcher.lock()) dispatcher->cancel(*job_);
+}
+
+TransferState Transfer::state() const {
+  return job_.inherited() ? TransferState::done : job_->state.load();
+}
+
+std::uint64_t Transfer::landed_bytes() const {
+  return job_->landed_bytes;
+}
+
+Transfers::Transfers(Node& node, Doorbell* doorbell)
+    : dispatcher_(std::make_shared<handoff::Dispatcher>(node, doorbell)) {}
+
+Transfers& Transfers::operator=(Transfers&& other) noexcept {
+  if (this != &other) {
+    close();
+    dispatcher_ = std::move(other.dispatcher_);
+  }
+  return *this;
+}
+
+Transfers::~Transfers() {
+  close();
+}
+
+Result<Transfer> Transfers::push(const Address& peer, Pages from, Pages to,
+                                 const TransferOptions& options) {
+  return start(dispatcher_, peer, PageMap::make(Direction::push, std::move(from), std::move(to)),
+               options);
+}
+
+Result<Transfer> Transfers::pull(const Address& peer, Pages from, Pages to,
+                                 const TransferOptions& options) {
+  return start(dispatcher_, peer, PageMap::make(Direction::pull, std::move(from), std::move(to)),
+               options);
+}
+
+void Transfers::close() {
+  if (dispatcher_.usable()) dispatcher_->close();
+}
+
+}  // namespace stile
