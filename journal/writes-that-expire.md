@@ -70,5 +70,6 @@ At first it failed at once with `bad_key`. But a caller who has fetched a restar
 | `Squatter.KnownIssueAMemberThatAnswersFirstPassesForThePeer` | `Squatter.AMemberThatAnswersFirstGetsNoWorkThatIsAnothers`: the same scene, now expected to pass |
 | The simulator's *doubt-ends* | The same at the process that answered. A replaced one may read, and may end a read that it had begun. The older weathers have no living replaced process |
 | Its *liveness* | A held reset is no standstill. *deadline* bounds the hold, and *spurious* requires a second process for it |
-| The history's `meeting_the_replacement_ends_the_wait`, `work_moves_to_the_fallback` and its two rules on the times of trains | A reset after work that failed at a process which died is excused until 2.07 s after that failure (`Timeline.expiring`) |
+| The history's `meeting_the_replacement_ends_the_wait`, `work_moves_to_the_fallback` and its two rules on the times of trains | A reset after work that failed at a process which died is excused until 2.07 s after that failure (`Timeline.expiring`). In one history that excused 47 steps, all resets, the longest of 2,056 ms |
+| The Python history took any success after a restart as a meeting with the new process | Not a reset that was issued while its predecessor lived. One was answered by a process that died 1.4 s later, before the reset completed, and the `peer_restarted` that followed was right |
 | The origin's fuzzer ended with `cancel()` | With `close()`, as the node does |

@@ -181,6 +181,14 @@ def _met_a_shortage(run, transfer):
     )
 
 
+def _may_have_reset_at_a_predecessor(run, transfer, life):
+    """A reset that waits for old writes to expire can outlast the process that answered it."""
+    return transfer.begin.what == "reset" and any(
+        each.number < life.number and transfer.begin.at_ns < each.end.at_ns
+        for each in run.timeline.lives_of(life.node)
+    )
+
+
 def reason_for_failing(run, transfer):
     window, code, at_ns = run.window_of(transfer), transfer.finish.code, transfer.finish.at_ns
     if code == "interrupted":
@@ -194,7 +202,7 @@ def reason_for_failing(run, transfer):
     if code == "peer_restarted" and not any(
         each.finish.at_ns < transfer.begin.at_ns and each.finish.at_ns > window.life.start.at_ns
         for each in run.neighbours(transfer)
-        if each.ok
+        if each.ok and not _may_have_reset_at_a_predecessor(run, each, window.life)
     ):
         return "the first since a restart"
     if code in ("failed", "origin_failed") and _met_a_shortage(run, transfer):
