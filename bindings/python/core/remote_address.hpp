@@ -21,12 +21,12 @@ struct pybind11::detail::type_caster<stile::RemoteAddress> {
   }
 
  private:
-  static std::uint64_t field(handle source, PyObject*& interned, const char* name) {
-    if (interned == nullptr) interned = PyUnicode_InternFromString(name);
+  static std::uint64_t field(handle source, PyObject*& interned, const char* called) {
+    if (interned == nullptr) interned = PyUnicode_InternFromString(called);
     if (interned == nullptr) throw error_already_set();
     make_caster<std::uint64_t> number;
     if (!number.load(getattr(source, interned), /*convert=*/false)) {
-      throw type_error(std::string("a RemoteAddress's ") + name +
+      throw type_error(std::string("a RemoteAddress's ") + called +
                        " must be an integer from 0 to 2**64 - 1");
     }
     return number;
