@@ -48,22 +48,22 @@ const Spelling* AddressVector::find(fi_addr_t index) const {
   return index < addresses_.size() && addresses_[index] ? &*addresses_[index] : nullptr;
 }
 
-int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* indices,
-                          std::uint64_t flags, void* errors) {
-  return insert_names(names, count, indices, flags, errors, false);
+bool AddressVector::is_contested(const Address& address, std::uint64_t since) const {
+  return since != edition_ && std::ranges::any_of(address.lanes, [&](const LaneAddress& lane) {
+           return sockets_.at({lane.socket.ip, lane.socket.port}).contested_in > since;
+         });
 }
 
-int AddressVector::insert_names(const void* names, std::size_t count, fi_addr_t* indices,
-                                std::uint64_t flags, void* errors, bool by_hand) {
+int AddressVector::insert_each(std::size_t count, fi_addr_t* indices, std::uint64_t flags,
+                               void* errors, const auto& spell) {
   if (!within(flags, FI_MORE | FI_SYNC_ERR)) return -FI_EOPNOTSUPP;
   const auto held = domain_->progress().lock();
   int inserted = 0;
   for (std::size_t i = 0; i < count; ++i) {
     fi_addr_t index = FI_ADDR_NOTAVAIL;
     const int status = guard([&] {
-      std::optional<Spelling> spelling = from_name(static_cast<const Name*>(names) + i);
+      std::optional<Spelling> spelling = spell(i);
       if (!spelling) return -FI_EINVAL;
-      spelling->by_hand |= by_hand;
       index = add(std::move(*spelling));
       return 0;
     });
@@ -74,22 +74,41 @@ int AddressVector::insert_names(const void* names, std::size_t count, fi_addr_t*
   return inserted;
 }
 
+int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* indices,
+                          std::uint64_t flags, void* errors) {
+  return insert_each(count, indices, flags, errors, [names](std::size_t at) {
+    return from_name(static_cast<const Name*>(names) + at);
+  });
+}
+
 // The node is an address as Stile prints it, ports and all, so there is no service.
 int AddressVector::insert_text(const char* text, const char* service, fi_addr_t* index,
                                std::uint64_t flags, void* error) {
   if (text == nullptr || service != nullptr) return -FI_EINVAL;
-  const Result<Address> address = Address::parse(text);
-  if (!address) warn(address.error().message());
-  const Name name = address ? to_name({*address}).value_or(Name{}) : Name{};
-  return insert_names(&name, 1, index, flags, error, true);
+  return insert_each(1, index, flags, error, [text](std::size_t) -> std::optional<Spelling> {
+    Result<Address> address = Address::parse(text);
+    if (address) return Spelling{std::move(*address)};
+    warn(address.error().message());
+    return std::nullopt;
+  });
 }
 
 fi_addr_t AddressVector::add(Spelling spelling) {
-  if (vacant_.empty()) {
-    addresses_.emplace_back(std::move(spelling));
-    return addresses_.size() - 1;
+  // All that can throw comes first.
+  const Address& address = spelling.address;
+  for (const auto& [socket, fallback] : address.lanes)
+    sockets_.try_emplace({socket.ip, socket.port});
+  if (vacant_.empty()) addresses_.emplace_back();
+  const fi_addr_t index =
+      vacant_.empty() ? addresses_.size() - 1 : vacant_.extract(vacant_.begin()).value();
+
+  ++edition_;
+  for (const auto& [socket, fallback] : address.lanes) {
+    SocketUse& use = sockets_.at({socket.ip, socket.port});
+    const std::uint64_t last = std::exchange(use.process, address.incarnation);
+    if (use.addresses++ > 0 && (last == 0 || last != use.process))
+      last_contest_ = use.contested_in = edition_;
   }
-  const fi_addr_t index = vacant_.extract(vacant_.begin()).value();
   addresses_[index] = std::move(spelling);
   return index;
 }
@@ -101,6 +120,10 @@ int AddressVector::remove(fi_addr_t* indices, std::size_t count, std::uint64_t f
     if (find(index) == nullptr) return -FI_EINVAL;
     for (RdmEndpoint* endpoint : endpoints_) endpoint->forget(index);
     vacant_.insert(index);
+    for (const auto& [socket, fallback] : addresses_[index]->address.lanes) {
+      const auto use = sockets_.find({socket.ip, socket.port});
+      if (--use->second.addresses == 0) sockets_.erase(use);
+    }
     addresses_[index].reset();
   }
   return FI_SUCCESS;
@@ -110,7 +133,7 @@ int AddressVector::look_up(fi_addr_t index, void* name, std::size_t* room) {
   const auto held = domain_->progress().lock();
   const Spelling* spelling = find(index);
   if (spelling == nullptr) return -FI_EINVAL;
-  const Name found = to_name(*spelling).value_or(Name{});
+  const Name found = to_name(*spelling);
   copy_out(&found, sizeof found, name, room);  // Here, a name that is cut short is no error.
   return FI_SUCCESS;
 }

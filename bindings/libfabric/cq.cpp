@@ -185,7 +185,9 @@ ssize_t Cq::read_error(fi_cq_err_entry* into, std::uint64_t /*flags*/) {
     entry.err_data = last_message_.data();
     copy_text(outcome.error->message(), last_message_);
   }
-  std::memcpy(into, &entry, legacy ? offsetof(fi_cq_err_entry, err_data_size) : sizeof entry);
+  // Later releases have added fields, which a caller that was built with an earlier one lacks.
+  std::memcpy(into, &entry,
+              offsetof(fi_cq_err_entry, err_data_size) + (legacy ? 0 : sizeof entry.err_data_size));
   entries_.pop_front();
   --errors_;
   return 1;

@@ -48,15 +48,8 @@ int Domain::open(Fabric& fabric, const fi_info& info, fid_domain** out, void* co
     return Node::start(config);
   });
   if (!node) return explain(node.error());
-  const std::optional<Name> name =
-      to_name({.address = node->address(), .mark = mark_of(node->incarnation())});
-  if (!name) {
-    warn("the lanes do not fit a name of 64 bytes: one takes 7 with IPv4, and 19 with IPv6");
-    return -FI_EINVAL;
-  }
-
-  auto domain =
-      std::make_unique<Domain>(fabric, std::move(*node), *name, info.domain_attr->mr_mode);
+  const Name name = to_name({{node->address().lanes, node->incarnation()}});
+  auto domain = std::make_unique<Domain>(fabric, std::move(*node), name, info.domain_attr->mr_mode);
   if (const Status served = domain->serve_control_socket(); !served) return explain(served.error());
   domain->fid.context = context;
   *out = domain.release();
@@ -67,7 +60,7 @@ Domain::Domain(Fabric& fabric, Node node, const Name& name, int mr_mode)
     : fabric_(fabric),
       node_(std::move(node)),
       name_(name),
-      virtual_addresses_((mr_mode & (FI_MR_BASIC | FI_MR_VIRT_ADDR)) != 0) {
+      virtual_addresses_((mr_mode & (kBasicRegions | FI_MR_VIRT_ADDR)) != 0) {
   ops = &domain_table;
   mr = &registration_table;
 }

@@ -23,15 +23,14 @@ bool is_ours(const char* name) {
 }
 
 bool can_meet(const fi_tx_attr& tx) {
-  return within(tx.caps, kCaps) && within(tx.op_flags, kOperationFlags) &&
-         tx.msg_order == FI_ORDER_NONE && tx.comp_order == FI_ORDER_NONE &&
-         tx.inject_size <= kMaxInjectBytes && tx.size <= kMaxOperations &&
+  return within(tx.caps, kCaps) && within(tx.op_flags, kOperationFlags) && tx.msg_order == 0 &&
+         tx.comp_order == 0 && tx.inject_size <= kMaxInjectBytes && tx.size <= kMaxOperations &&
          tx.iov_limit <= kMaxSegments && tx.rma_iov_limit <= kMaxSegments;
 }
 
 // Nothing is ever posted for receiving, so the limits on that bind nobody.
 bool can_meet(const fi_rx_attr& rx) {
-  return within(rx.caps, kCaps) && rx.msg_order == FI_ORDER_NONE && rx.comp_order == FI_ORDER_NONE;
+  return within(rx.caps, kCaps) && rx.msg_order == 0 && rx.comp_order == 0;
 }
 
 bool can_meet(const fi_ep_attr& ep) {
@@ -65,9 +64,9 @@ bool can_meet(const fi_info& hints) {
 /// choosing its own is turned down.
 std::optional<int> choose_mr_mode(std::uint32_t version, const fi_domain_attr* wanted) {
   const bool legacy = version < FI_VERSION(1, 5);
-  if (wanted == nullptr) return legacy ? FI_MR_BASIC : FI_MR_PROV_KEY;
-  if (wanted->mr_mode == FI_MR_BASIC || (legacy && wanted->mr_mode == FI_MR_UNSPEC)) {
-    return FI_MR_BASIC;
+  if (wanted == nullptr) return legacy ? kBasicRegions : FI_MR_PROV_KEY;
+  if (wanted->mr_mode == kBasicRegions || (legacy && wanted->mr_mode == 0)) {
+    return kBasicRegions;
   }
   if ((wanted->mr_mode & FI_MR_PROV_KEY) == 0) return std::nullopt;
   return wanted->mr_mode & (FI_MR_PROV_KEY | FI_MR_VIRT_ADDR);

@@ -17,6 +17,9 @@ inline constexpr std::size_t kMaxSegments = 32;
 inline constexpr std::size_t kMaxAtomicWords = 64;
 inline constexpr std::size_t kMaxErrorBytes = 4096;
 
+/// FI_MR_BASIC, which the headers of libfabric 2 warn of.
+inline constexpr int kBasicRegions = 1;
+
 /// Every completion is FI_DELIVERY_COMPLETE, which includes the two weaker levels.
 inline constexpr std::uint64_t kOperationFlags = FI_COMPLETION | FI_INJECT | FI_INJECT_COMPLETE |
                                                  FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE |

@@ -8,16 +8,22 @@
 #include <cstdint>
 #include <optional>
 
-#include "spellings.hpp"
+#include "stile/address.hpp"
 
 namespace stile::fabric {
 
-/// For each lane a byte of flags, a port and an IP address; then zeros. If five or more are left,
-/// the last four tell whose name it is, or that it was text. Older providers do not read them.
+/// What was inserted in an address vector.
+struct Spelling {
+  Address address;          ///< With no incarnation it is text, and may lead to any process.
+  bool is_partial = false;  ///< It had more lanes than a name has room for.
+};
+
+/// For each lane a byte of flags, a port and an IP address; then zeros. The first lane's flags also
+/// say whether lanes were left out, and whether the last eight bytes are an incarnation.
 using Name = std::array<std::uint8_t, FI_NAME_MAX>;
 
-/// There is room for nine IPv4 lanes, or for three IPv6 lanes and one IPv4.
-[[nodiscard]] std::optional<Name> to_name(const Spelling& spelling);
+/// Beside an incarnation there is room for eight IPv4 lanes, or for two IPv6 lanes and two IPv4.
+[[nodiscard]] Name to_name(Spelling spelling);
 /// Reads one Name. Gives only addresses that are valid.
 [[nodiscard]] std::optional<Spelling> from_name(const void* name);
 

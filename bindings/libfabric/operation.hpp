@@ -14,8 +14,6 @@
 
 namespace stile::fabric {
 
-struct Route;
-
 struct Part {
   enum class Kind : std::uint8_t { put, get, atomic, ping };
 
@@ -45,9 +43,6 @@ struct Operation {
   /// at both ends of each remote segment.
   std::vector<Part> checks{};
   std::vector<Part> parts{};
-
-  std::uint64_t number = 0;  ///< How many its libfabric endpoint had accepted before it.
-  Route* route = nullptr;    ///< The record of the index that it was posted by.
 
   // Its Peer's. Checks count as parts here.
   std::size_t issued = 0;

@@ -1,13 +1,11 @@
-// One libfabric endpoint's operations on one peer: a stile::Endpoint, and what is outstanding on
-// it.
+// One libfabric endpoint's stream to one process: a stile::Endpoint, and what is outstanding on it.
 //
-// Parts complete in the order of issue, so a tag need only name the peer: the part is the one at
-// the front. An operation is issued as it is accepted, unless it must be held: behind a fence
-// until the reads ahead of it have filled their buffers, until the node has said
-// who it is (see PeerTable), until the Order lets it go, or until it has no Leftovers.
+// Every part names that process as its owner, so Stile sends it nowhere else. Parts complete in the
+// order of issue, so a tag need only name the peer: the part is the one at the front. An operation
+// is issued as it is accepted, unless it must be held: behind a fence until the reads ahead of it
+// have filled their buffers, or behind a probe, or until the process has no Leftovers.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <deque>
 #include <memory>
@@ -15,15 +13,11 @@
 
 #include "counter.hpp"
 #include "cq.hpp"
+#include "lane_sets.hpp"
 #include "operation.hpp"
-#include "order.hpp"
-#include "spellings.hpp"
 #include "stile/endpoint.hpp"
-#include "stile/node.hpp"
 
 namespace stile::fabric {
-
-class PeerTable;
 
 /// Where an endpoint's outcomes go. Any of them may be missing.
 struct Audience {
@@ -37,52 +31,39 @@ struct Audience {
 };
 
 /// All of it needs the domain's lock. It must be retired before it is destroyed.
-class Peer final : public Recipient, public Waiter, public std::enable_shared_from_this<Peer> {
+class Peer final : public Recipient {
  public:
-  Peer(Domain& domain, PeerTable& table, const Address& address, const Audience& audience);
+  /// The address has the incarnation. Takes `connected`, if given, which that process has answered.
+  Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience);
 
-  /// All the lanes that its node is known to have. A stranger's is just an address.
-  [[nodiscard]] const NodeName& name() const { return name_; }
-  void set_name(NodeName name) noexcept;
-  /// The last incarnation that its name had, where work of its endpoint may yet land.
-  [[nodiscard]] std::uint64_t last_run() const { return last_run_; }
-  /// The lanes that its node last told of, if it was reached at one of them.
-  [[nodiscard]] const std::optional<Address>& told() const { return told_; }
-  /// What its node last said of itself, wherever it was reached.
-  [[nodiscard]] const std::shared_ptr<const NodeName>& listed() const { return listed_; }
-  void set_listed(const std::shared_ptr<const NodeName>& listed) noexcept { listed_ = listed; }
-  /// What it goes by now.
+  [[nodiscard]] std::uint64_t process() const { return address_.incarnation; }
+  /// With the lanes of every index that has stood for the process.
   [[nodiscard]] const Address& address() const { return address_; }
-  /// What its endpoint was last given: that, or a lone lane from which it has learnt more.
-  [[nodiscard]] const Address& given() const { return given_; }
-  /// Its endpoint has all the lanes that its node told of.
-  [[nodiscard]] bool has_every_lane() const;
-  /// And no others. Behind a relay or a selection, a standby that has taken over cannot be told
-  /// from a successor.
-  [[nodiscard]] bool can_tell_a_successor() const;
-  /// For the operation that is about to be accepted: takes up the lanes of its address.
-  void go_by(const Address& address);
+  void add_lanes(const Address& address);
+  /// Ahead of the next operation, asks the process for the rest of its lanes.
+  void learn_lanes() { learns_ = true; }
 
-  /// Its node has not answered since it was made or reset.
-  [[nodiscard]] bool is_stranger() const { return stranger_; }
-  /// It has been reset, and has had nothing to do since.
-  [[nodiscard]] bool is_resting() const { return owes_reset_ && !stuck_ && operations_.empty(); }
-  /// It has issued something that has yet to be reported.
-  [[nodiscard]] bool is_busy() const { return released_ > 0; }
-  [[nodiscard]] bool is_asking() const { return question_ == Question::sent; }
-  [[nodiscard]] bool is_retired() const { return retired_; }
-  [[nodiscard]] bool holds_a_fence() const { return held_fences_ > 0; }
+  /// Asks whether the process is still there. One that is stuck cannot, and has no answer.
+  void probe() noexcept;
+  /// The same, but it goes on with whichever process answers, and so does the work that it holds.
+  void follow() noexcept;
+  [[nodiscard]] bool is_probing() const { return probe_.listing != nullptr; }
+  [[nodiscard]] bool is_following() const { return follows_; }
+  /// The process has not been lost, or has answered the last probe.
+  [[nodiscard]] bool has_answered() const { return answered_; }
+  /// New work needs an answer first. What a stuck one accepts just fails.
+  [[nodiscard]] bool may_be_lost() const { return !answered_ && !stuck_; }
 
   [[nodiscard]] std::size_t outstanding() const { return operations_.size(); }
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool is_stuck() const { return stuck_.has_value(); }
+  [[nodiscard]] bool is_clear() const { return !stuck_ && operations_.empty(); }
   /// Whether an operation has been reported as failed, since the last reset.
   [[nodiscard]] bool failed() const { return failed_; }
+  /// From the process's last Peer, whose error has yet to be read.
+  void inherit_failure();
   /// Needs nothing to be outstanding.
   void reset();
-  /// Makes it a stranger again, unless it has failed or has something under way.
-  void ask_again();
-  /// One that is resting asks its node though it has no work. It rests on if nobody answers.
-  void ask_alone();
 
   /// If this throws, nothing was issued. Whatever else goes wrong is the operation's outcome.
   void accept(Operation&& operation);
@@ -90,78 +71,58 @@ class Peer final : public Recipient, public Waiter, public std::enable_shared_fr
   void retire();
   /// The audience hears no more, and nothing more is issued.
   void abandon();
-  /// Takes over the lanes, the failure and the operations of one that is not busy, and hangs that
-  /// up. If this throws, it has taken only the lanes. Call advance() afterwards.
-  void absorb(Peer& other);
-  /// Retires one that has nothing outstanding, without waiting. It must be kept while it is asking.
-  void hang_up();
 
   /// Issues what need wait no longer, and reports what has ended.
   void advance() noexcept;
   /// Fails what is held.
   void give_up(const Error& error) noexcept;
   void complete(const Completion& completion) noexcept override;
-  void remind() noexcept override;
 
  private:
-  /// Hears the node's address, which a stranger asks for, and a Peer ahead of the Leftovers'
-  /// resets or while it waits for the Order.
-  struct Scout final : Recipient {
-    explicit Scout(Peer& sender) : peer(sender) {}
+  struct Probe final : Recipient {
+    explicit Probe(Peer& sender) : peer(sender) {}
     using Recipient::tag;
-    void complete(const Completion& completion) noexcept override;
+    void complete(const Completion& completion) noexcept override { peer.end_probe(completion); }
 
     Peer& peer;
-    std::unique_ptr<std::array<char, Endpoint::kAddressBytes>> answer;
+    std::unique_ptr<AddressText> listing;  ///< While one is outstanding.
   };
-  enum class Question : std::uint8_t { none, sent, answered };
 
-  [[nodiscard]] bool has_learnt() const;
-  [[nodiscard]] bool has_learnt_more_than(const Address& address) const;
-  [[nodiscard]] Status ask();
-  void meet(std::string_view answer);
-  void change_endpoints();
-  [[nodiscard]] bool is_cancelled();
-  void drop_needless_question();
+  [[nodiscard]] Status pay_reset();
+  [[nodiscard]] Status send_probe();
+  void end_probe(const Completion& completion) noexcept;
+  void fail_probe(const Error& error);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
-  [[nodiscard]] bool awaits_leftovers();
+  [[nodiscard]] bool needs_a_probe() const;
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
-  void fail_unanswered(const Error& error);
   void report();
+  [[nodiscard]] Errc outcome_of(const Completion& completion, bool had_an_owner) const;
   [[nodiscard]] Error explain(Errc code) const;
   [[nodiscard]] std::optional<Error> endpoint_error() const;
 
-  Node& node_;
-  PeerTable& table_;
-  Order& order_;
   Progress& progress_;
   Leftovers& leftovers_;
   const Audience* audience_;
-  NodeName name_;
-  std::uint64_t last_run_ = 0;
-  std::optional<Address> told_;
-  std::shared_ptr<const NodeName> listed_;
   Address address_;
-  Address given_;
-  Endpoint endpoint_;
-  Scout scout_{*this};
-
   std::deque<Operation> operations_;
+  Probe probe_{*this};
+  Endpoint endpoint_;  // After all that can throw, since it may be taken from another.
+
   std::size_t released_ = 0;  // So many at the front are not held.
   std::size_t reading_ = 0;   // Of those, the reads and fetches.
   std::size_t held_fences_ = 0;
   std::size_t parts_ = 0;
-  std::uint64_t cleared_edition_ = 0;  // Of the leftovers, when none was for this node.
 
-  std::optional<Error> stuck_;          // For whatever has not been issued.
-  Question question_ = Question::none;  // For the first operation that is held.
-  bool stranger_ = true;
+  std::optional<Error> stuck_;  // For whatever has not been issued.
+  bool answered_ = true;
+  bool probed_ = false;  // For the first operation that is held.
+  bool follows_ = false;
+  bool learns_ = false;
   bool failed_ = false;
   bool a_part_has_failed_ = false;  // Since the last reset. A call may have met the error sooner.
-  bool asks_again_ = false;         // Its question was under way already, and may be about to fail.
   bool owes_reset_ = false;
-  bool in_doubt_ = false;  // A part has failed, and none has succeeded since.
+  bool in_doubt_ = false;  // A part has failed, and nothing has succeeded since.
   bool retired_ = false;
 };
 

@@ -1,39 +1,38 @@
-// Which Peer each index of a libfabric endpoint leads to.
+// Which process each index of a libfabric endpoint stands for, and the one Peer of each process.
 //
-// Two indices may lead to one node, and their text need not show it. So a Peer starts as a
-// stranger, which holds its operations and asks its node for all of its lanes, and for its
-// incarnation. The answer shows which other Peers are that node, and they become one, with what
-// they hold in the order of posting. They then share their lanes and their error, and a fence costs
-// no round trip. But no fence depends on their being joined: see Order.
+// A fence orders one Peer's work and no other's. That is sound because work is accepted only once
+// its process is known. A name has its incarnation. Text must be answered first, and so must an
+// index whose process has been lost, or one that shares a socket with another process's address.
+// An index that is asked again keeps its process unless that is lost.
 //
-// Ports change hands when a node restarts. So after a failure, all of this is found out again.
+// The vector's only index has no other to be out of order with. So when that is asked again, its
+// work is accepted at once, and an index that is inserted meanwhile waits in its place.
 #pragma once
+
+#include <rdma/fabric.h>
 
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <utility>
+#include <set>
 #include <vector>
 
+#include "address_vector.hpp"
 #include "peer.hpp"
+#include "question.hpp"
 
 namespace stile::fabric {
 
-/// All of it needs the domain's lock. Any collect() may make two of its Peers one.
+/// All of it needs the domain's lock.
 class PeerTable {
  public:
   PeerTable(Domain& domain, const Audience& audience) : domain_(domain), audience_(audience) {}
   PeerTable(const PeerTable&) = delete;
   PeerTable& operator=(const PeerTable&) = delete;
 
-  /// Where an operation on that index goes, until the next collect(). Null if it must wait.
-  [[nodiscard]] Peer* find(fi_addr_t index, const Address& address);
-  /// If this throws, nothing was issued.
-  void post(fi_addr_t index, const Spelling& spelling, Peer& peer, Operation&& operation);
-
-  /// A stranger's node has answered.
-  void introduce(Peer& stranger, NodeName name);
-  [[nodiscard]] Order& order() { return order_; }
+  /// Where an operation on that index goes, or the status with which its call is refused.
+  [[nodiscard]] tl::expected<Peer*, int> find(const AddressVector& vector, fi_addr_t index,
+                                              bool is_fenced);
 
   /// Empties an index. If this throws, it has not.
   void forget(fi_addr_t index);
@@ -43,32 +42,27 @@ class PeerTable {
   void wind_up();
 
  private:
-  using Shared = std::shared_ptr<Peer>;
-  using LaneKey = std::pair<decltype(SocketAddress::ip), std::uint16_t>;
+  struct Slot {
+    std::shared_ptr<Peer> peer;            ///< Only slots have shares of it.
+    std::unique_ptr<Question> question{};  ///< One that nobody answered stays until recover().
+    std::uint64_t edition = 0;             ///< The vector's insertions up to this one are heeded.
+    std::uint64_t fences_edition = 0;      ///< Likewise by heed_predecessors().
+  };
 
-  [[nodiscard]] bool may_be_behind_a_fence(const Peer& peer, const Operation& operation);
-  void renew(fi_addr_t index, const Address& address);
-  [[nodiscard]] Shared find_or_make(const Address& address);
-  [[nodiscard]] std::vector<Shared> find_all(const Address& address) const;
-  [[nodiscard]] std::vector<Shared> find_joinable(const Address& address) const;
-  [[nodiscard]] std::vector<Shared> find_all(const NodeName& name) const;
-  void ask_those_that_rest(const Address& address);
-  void doubt_predecessors(const Peer& peer);
-  void gather(const Shared& into);
-  void merge(const Shared& other, const Shared& into);
-  void dismiss(const Shared& peer, const Shared& heir);
-  void rename(Peer& peer, NodeName name);
-  void unlist(const Peer& peer);
+  [[nodiscard]] tl::expected<Peer*, int> resolve(const AddressVector& vector, fi_addr_t index);
+  [[nodiscard]] int heed_predecessors(const AddressVector& vector, const Peer& peer);
+  void ask(Slot& slot, const Address& address, std::uint64_t edition);
+  [[nodiscard]] int heed_answer(Slot& slot, const Spelling& spelling);
+  void attach(Slot& slot, const Address& address, Endpoint* connected);
+  void detach(Slot& slot);
+  [[nodiscard]] bool is_following();
 
   Domain& domain_;
   const Audience& audience_;
-  Order order_;
-
-  std::vector<Shared> by_index_;           // Nothing else keeps a share of a Peer that is in use.
-  std::multimap<LaneKey, Peer*> by_lane_;  // Each lane of each name.
-  std::vector<Shared> dismissed_;          // Kept until their questions have completed.
-  std::vector<Shared> spares_;  // They rest with no index, for the lanes that they have learnt.
-  bool has_fenced_ = false;
+  std::vector<Slot> slots_;
+  std::map<std::uint64_t, std::weak_ptr<Peer>> by_process_;
+  std::set<std::uint64_t> failed_and_removed_;  // Until every error has been read.
+  Peer* follower_ = nullptr;  // The only Peer, while its process may differ from its key.
 };
 
 }  // namespace stile::fabric

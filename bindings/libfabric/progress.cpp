@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <array>
 #include <csignal>
 #include <memory>
@@ -16,12 +15,6 @@ constexpr std::size_t kMostParts = 1'000'000;
 /// The rest is kept for peers that have few, so that a stuck one cannot shut them out.
 constexpr std::size_t kSharedParts = 1U << 19U;
 constexpr std::size_t kFewParts = 256;
-
-/// Most waits are over by then.
-constexpr Instant::duration kReminderDelay = std::chrono::milliseconds(100);
-/// Or what hundreds of waiters do when reminded would slow down what they wait for. The last of
-/// 1,024 must still be in time for the 250 ms by which a failure may be late.
-constexpr Instant::duration kReminderSpacing = std::chrono::microseconds(80);
 
 }  // namespace
 
@@ -69,27 +62,6 @@ void Progress::hold() {
   if (held_++ == 0) needed_.notify_one();
 }
 
-void Progress::set_reminder(Waiter& waiter) {
-  if (waiter.due_) return;
-  Instant due = now() + kReminderDelay;
-  if (!reminders_.empty()) due = std::max(due, reminders_.rbegin()->first + kReminderSpacing);
-  reminders_.emplace(due, &waiter);
-  waiter.due_ = due;
-}
-
-void Progress::cancel_reminder(Waiter& waiter) noexcept {
-  if (waiter.due_) reminders_.erase({*waiter.due_, &waiter});
-  waiter.due_.reset();
-}
-
-void Progress::remind_those_due() noexcept {
-  while (!reminders_.empty() && reminders_.begin()->first <= now()) {
-    Waiter& waiter = *reminders_.begin()->second;
-    cancel_reminder(waiter);
-    waiter.remind();
-  }
-}
-
 void Progress::run() {
   auto locked = lock();
   for (;;) {
@@ -97,13 +69,9 @@ void Progress::run() {
     if (stopping_) return;
     const std::uint32_t seen = doorbell_.rings();
     collect();
-    remind_those_due();
     if (held_ == 0) continue;
-    // A reminder that is set meanwhile is due after this, so it need not ring.
-    Instant::duration sleep = kReminderDelay;
-    if (!reminders_.empty()) sleep = std::min(sleep, reminders_.begin()->first - now());
     locked.unlock();
-    doorbell_.wait(seen, sleep);
+    doorbell_.wait(seen, std::chrono::hours(1));
     locked.lock();
   }
 }

@@ -10,12 +10,9 @@
 #include <condition_variable>
 #include <cstddef>
 #include <mutex>
-#include <optional>
-#include <set>
 #include <thread>
 #include <utility>
 
-#include "clock.hpp"
 #include "stile/completion.hpp"
 #include "stile/doorbell.hpp"
 
@@ -34,23 +31,6 @@ class Recipient {
   ~Recipient() = default;
 
   [[nodiscard]] Tag tag() { return {std::bit_cast<std::uint64_t>(this)}; }
-};
-
-/// One that holds an operation back, and wants to know if that lasts.
-class Waiter {
- public:
-  Waiter(const Waiter&) = delete;
-  Waiter& operator=(const Waiter&) = delete;
-
-  virtual void remind() noexcept = 0;
-
- protected:
-  Waiter() = default;
-  ~Waiter() = default;
-
- private:
-  friend class Progress;
-  std::optional<Instant> due_;
 };
 
 class Progress {
@@ -116,11 +96,6 @@ class Progress {
   void hold();
   void release() { --held_; }
 
-  /// It is reminded once, a moment after the first such call.
-  void set_reminder(Waiter& waiter);
-  void cancel_reminder(Waiter& waiter) noexcept;
-  void remind_those_due() noexcept;
-
  private:
   void run();
 
@@ -131,7 +106,6 @@ class Progress {
   std::size_t parts_ = 0;
 
   std::size_t held_ = 0;
-  std::set<std::pair<Instant, Waiter*>> reminders_;
   bool stopping_ = false;
   std::condition_variable needed_;
   std::thread thread_;

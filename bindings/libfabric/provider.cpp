@@ -20,8 +20,13 @@ int get_info_guarded(std::uint32_t version, const char* node, const char* servic
   return guard([&] { return get_info(version, node, service, flags, hints, out); });
 }
 
+/// libfabric passes over a provider whose API is older than the one asked for, and itself refuses
+/// what is newer than the library. Releases 1 and 2 only append to their structures, and every new
+/// capability or flag is turned down here, so any of their versions will do.
+constexpr std::uint32_t kNewestApi = FI_VERSION(2, 0xffff);
+
 fi_provider provider{.version = FI_VERSION(STILE_VERSION_MAJOR, STILE_VERSION_MINOR),
-                     .fi_version = FI_VERSION(1, 17),
+                     .fi_version = kNewestApi,
                      .name = kName,
                      .getinfo = get_info_guarded,
                      .fabric = open_fabric};

@@ -122,17 +122,13 @@ tl::expected<Peer*, int> RdmEndpoint::admit(const Request& request) {
   if (!initiates_ || !within(request.flags, kOperationFlags | kSilent)) {
     return tl::unexpected(-FI_EOPNOTSUPP);
   }
-  const Spelling* const spelling = vector_->find(request.peer);
-  if (spelling == nullptr) return tl::unexpected(-FI_EINVAL);
-  Peer* peer = peers_.find(request.peer, spelling->address);
-  if (peer != nullptr && !peer->has_room()) {
-    domain_->progress().collect();
-    peer = peers_.find(request.peer, spelling->address);
-  }
-  if (peer == nullptr || !peer->has_room() || (audience_.queue && !audience_.queue->has_room())) {
+  const tl::expected<Peer*, int> peer =
+      peers_.find(*vector_, request.peer, (request.flags & FI_FENCE) != 0);
+  if (!peer) return peer;
+  if (!(*peer)->has_room()) domain_->progress().collect();
+  if (!(*peer)->has_room() || (audience_.queue && !audience_.queue->has_room())) {
     return tl::unexpected(-FI_EAGAIN);
   }
-  peer->go_by(spelling->address);
   return peer;
 }
 

@@ -42,7 +42,7 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
       if (!peer) return peer.error();
       Operation operation = operation_for(request);
       add_parts(operation);
-      peers_.post(request.peer, *vector_->find(request.peer), **peer, std::move(operation));
+      (*peer)->accept(std::move(operation));
       return FI_SUCCESS;
     });
   }

@@ -1,6 +1,6 @@
 # A libfabric peer's private first lane was put first, and another node answered
 
-**Status:** fixed in part: the origin must itself list that very lane.
+**Status:** fixed, since [an index stands for one process](../an-index-is-a-process.md). `ForeignFirstLane.NorDoesOneThatLeadsToAThirdNode` shows it. The rest of this entry is from before that.
 
 **Found by** independent testing of [the joining of a selection and a relay](fabric-selection-and-relay-fail-a-sound-peer.md). For a selection it was a regression from that; for a lone lane it is older.
 

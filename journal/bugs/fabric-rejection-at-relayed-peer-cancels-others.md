@@ -1,6 +1,6 @@
 # A write that a node behind a relay rejected cancelled a sound peer's libfabric fence
 
-**Status:** fixed in part: a write with a wrong key still does that, as does a first write to a region that gets no answer.
+**Status:** fixed, since [an index stands for one process](../an-index-is-a-process.md). `Recovery.NorDoesAWrongKeyThere` shows it. The rest of this entry is from before that.
 
 **Found by** independent testing of [the fence's invariant](fabric-add-passes-block-by-later-lane-after-restart.md), as a regression from it.
 

@@ -1,6 +1,6 @@
 # A selection of lanes and a relay were joined into an address that their node refused
 
-**Status:** fixed in part: selections that lack the node's first lane still fail if the relay is down when another address is joined.
+**Status:** fixed, since [an index stands for one process](../an-index-is-a-process.md). `Model.ARelayThatIsDownFailsNoSelectionThatLacksTheFirstLane` shows it. The rest of this entry is from before that.
 
 **Found by** independent testing of the libfabric provider.
 

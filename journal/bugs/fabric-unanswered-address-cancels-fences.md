@@ -1,6 +1,6 @@
 # A libfabric address that has never been answered cancels the fences of sound peers
 
-**Status:** open.
+**Status:** fixed, since [an index stands for one process](../an-index-is-a-process.md). `Recovery.NorForTextThatHasNeverBeenAnswered` shows it. The rest of this entry is from before that.
 
 **Found by** making [the fence safe](fabric-add-passes-block-by-later-lane-after-restart.md). It is the price of that.
 

@@ -1,5 +1,5 @@
-// Random programs, in random Worlds, over the whole provider. The checker knows nothing of
-// addresses: a write is for the process whose key it has.
+// Random programs, in random Worlds, over the whole provider. The checker never looks inside it: a
+// write is for the process whose key it has, unless its index may have stood for another.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rdma/fi_endpoint.h>
@@ -9,10 +9,10 @@
 #include <cstdlib>
 #include <ctime>
 #include <random>
+#include <set>
 
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
-#include "libfabric/spellings.hpp"
 #include "support/heap.hpp"
 
 namespace stile::test {
@@ -25,6 +25,9 @@ struct Index {
   Address address;
   const Process* made_for = nullptr;
   bool is_removed = false;
+  std::set<const Process*> has_led_to{made_for};
+  std::set<const Process*> may_stand_for{
+      made_for};  ///< Those, less the dead that it was asked past.
 };
 
 /// Its number is its offset. Times are counts of writes posted.
@@ -32,10 +35,13 @@ struct Write {
   const Index* by = nullptr;
   const Process* to = nullptr;
   bool is_fenced = false;
+  bool may_be_misdirected = false;
+  bool was_passed = false;
   bool has_landed = false;
   std::optional<int> outcome{};
   std::size_t read_at = kNever;
   std::size_t acknowledged_at = kNever;
+  std::size_t cleared_at = kNever;  ///< Of all its process's indices.
 };
 
 /// A libfabric application, and the checker of what it is promised.
@@ -58,11 +64,11 @@ class Program {
     for (fid* object : {&endpoint_->fid, &queue_->fid, &vector_->fid}) fi_close(object);
   }
 
-  const Index& insert(const Address& address, const Process& process, bool as_text,
-                      std::uint32_t mark = 0) {
-    Index& added = indices.emplace_back(Index{0, address, &process});
-    const fabric::Name name =
-        fabric::to_name({.address = address, .mark = mark}).value_or(fabric::Name{});
+  /// With an incarnation it is a name, and otherwise text.
+  const Index& insert(Address address, const Process& process, bool as_text) {
+    address.incarnation = as_text ? 0 : process.number;
+    Index& added = add(address, process);
+    const fabric::Name name = fabric::to_name({address});
     const std::string text = address.to_string();
     require((as_text ? fi_av_insertsvc(vector_, text.c_str(), nullptr, &added.index, 0, nullptr)
                      : fi_av_insert(vector_, &name, 1, &added.index, 0, nullptr)) == 1,
@@ -73,7 +79,7 @@ class Program {
 
   /// Text that fi_av_lookup has made a name of.
   void insert_by_lookup(const Address& address, const Process& process) {
-    Index& text = indices.emplace_back(Index{0, address, &process});
+    Index& text = add(address, process);
     fabric::Name name{};
     std::size_t bytes = name.size();
     require(fi_av_insertsvc(vector_, address.to_string().c_str(), nullptr, &text.index, 0,
@@ -85,40 +91,62 @@ class Program {
     note(fmt::format("index {} is looked up from text {}", text.index, address.to_string()));
   }
 
+  /// Comes after each change in the World.
+  void note_where_indices_lead() {
+    for (Index& index : indices) {
+      for (const Process& process : world_.processes) {
+        // The lanes of one process's indices are pooled, and its successor may be met by any.
+        const auto leads_there = [&](const Index& other) {
+          return world_.reaches(other.address, process, false) && are_kin(index, other);
+        };
+        const bool is_alone = std::ranges::count(indices, false, &Index::is_removed) == 1;
+        if (is_alone ? std::ranges::none_of(indices, leads_there) : !leads_there(index)) continue;
+        index.has_led_to.insert(&process);
+        index.may_stand_for.insert(&process);
+      }
+    }
+  }
+
   void remove(Index& index) {
     note(fmt::format("remove {}", index.index));
     require(fi_av_remove(vector_, &index.index, 1, 0) == 0, "a removal");
     index.is_removed = true;
   }
 
+  /// Lets the index be answered first, if it must be.
   void write(const Index& by, const Process& to, std::uint64_t key, bool is_fenced) {
+    if (try_write(by, to, key, is_fenced) != -FI_EAGAIN) return;
+    drain();
+    require(try_write(by, to, key, is_fenced) != -FI_EAGAIN, "an index is never answered");
+  }
+
+  ssize_t try_write(const Index& by, const Process& to, std::uint64_t key, bool is_fenced) {
     const std::size_t number = writes_.size();
     for (Write& each : writes_) {
       if (each.outcome && each.by->is_removed) acknowledge(each);
     }
     const iovec local{&word_, sizeof word_};
     const fi_rma_iov remote{number, sizeof word_, key};
-    Write& added = writes_.emplace_back(Write{&by, &to, is_fenced});
+    Write& added =
+        writes_.emplace_back(Write{&by, &to, is_fenced, by.may_stand_for != std::set{&to}});
     const fi_msg_rma message{&local, nullptr, 1, by.index, &remote, 1, &added};
     const std::clock_t start = std::clock();
     const ssize_t status = fi_writemsg(endpoint_, &message, is_fenced ? FI_FENCE : 0);
     posting_time += std::clock() - start;
-    if (status == -FI_EAGAIN) return writes_.pop_back();
+    if (status == -FI_EAGAIN || status == -FI_EHOSTUNREACH || status == -FI_ECONNRESET) {
+      was_refused_ |= status != -FI_EAGAIN;
+      note(fmt::format("a write by {} is refused with {}", by.index, -status));
+      writes_.pop_back();
+      return status;
+    }
     require(status == 0, "a write");
     note(fmt::format("write {} by {} to {}, key {}{}", number, by.index, to.number, key,
                      is_fenced ? ", fenced" : ""));
+    return status;
   }
 
   /// Lets the provider hear of what has completed.
   void poll() { fi_cq_read(queue_, nullptr, 0); }
-
-  void let_a_moment_pass() {
-    note("a moment passes");
-    poll();
-    world_.time += std::chrono::milliseconds(200);
-    const auto held = domain_.progress().lock();
-    domain_.progress().remind_those_due();
-  }
 
   bool read_one() {
     fi_cq_err_entry entry{};
@@ -129,6 +157,7 @@ class Program {
     note(fmt::format("the write by {} ends with {}", ended.by->index, entry.err));
     require(!ended.outcome, "a write has two outcomes");
     require(entry.err != 0 || ended.has_landed, "a write has succeeded, and not landed");
+    if (entry.err == FI_ECANCELED) check_cancellation(ended);
     ended.outcome = entry.err;
     ended.read_at = writes_.size();
     return true;
@@ -138,7 +167,7 @@ class Program {
     if (fi_enable(endpoint_) != 0) return;
     note("enable");
     for (Write& each : writes_) {
-      if (each.outcome) acknowledge(each);
+      if (each.outcome) clear(each);
     }
   }
 
@@ -149,7 +178,7 @@ class Program {
     for (Write& each : writes_) {
       each.outcome = each.outcome.value_or(FI_ECANCELED);
       each.read_at = std::min(each.read_at, writes_.size());
-      acknowledge(each);
+      clear(each);
     }
     open();
   }
@@ -166,6 +195,10 @@ class Program {
 
   [[nodiscard]] std::size_t posted() const { return writes_.size(); }
 
+  [[nodiscard]] std::size_t succeeded() const {
+    return std::ranges::count(writes_, std::optional(0), &Write::outcome);
+  }
+
   /// Of the first `count` writes.
   void require_those_for_silent_nodes_to_have_ended(std::size_t count) {
     while (read_one()) continue;
@@ -178,13 +211,15 @@ class Program {
 
   /// Whether it succeeds, with nothing else going on.
   bool signal(const Index& by, const Process& to) {
+    const std::size_t before = posted();
     write(by, to, to.key(0), true);
     drain();
-    return writes_.back().outcome == 0;
+    return posted() > before && writes_.back().outcome == 0;
   }
 
   [[nodiscard]] bool any_has_failed() const {
-    return std::ranges::any_of(writes_, [](const Write& each) { return each.outcome != 0; });
+    return was_refused_ ||
+           std::ranges::any_of(writes_, [](const Write& each) { return each.outcome != 0; });
   }
 
   void note(const std::string& line) {
@@ -210,6 +245,44 @@ class Program {
             "a new endpoint");
   }
 
+  /// Text, or a process's first name, makes the indices that share a socket with it be asked again.
+  Index& add(const Address& address, const Process& process) {
+    const auto is_shared = [&](const LaneAddress& lane) { return has_lane(address, lane.socket); };
+    const auto has_its_incarnation = [&](const Index& other) {
+      return other.address.incarnation == address.incarnation;
+    };
+    if (address.incarnation == 0 || std::ranges::none_of(indices, has_its_incarnation)) {
+      for (Index& other : indices) {
+        if (std::ranges::none_of(other.address.lanes, is_shared)) continue;
+        std::erase_if(other.may_stand_for, [](const Process* each) { return !each->is_alive; });
+      }
+    }
+    return indices.emplace_back(Index{0, address, &process});
+  }
+
+  static bool are_kin(const Index& one, const Index& other) {
+    return std::ranges::find_first_of(one.has_led_to, other.has_led_to) != one.has_led_to.end();
+  }
+
+  /// Only a removal cancels a write, or an earlier failure at its own process.
+  void check_cancellation(const Write& cancelled) {
+    std::size_t number = 0;
+    while (&writes_[number] != &cancelled) ++number;
+    const auto is_the_cause = [&](const Write& earlier) {
+      return earlier.outcome != 0 && earlier.cleared_at > number &&
+             are_kin(*earlier.by, *cancelled.by);
+    };
+    require(cancelled.by->is_removed ||
+                std::any_of(writes_.begin(), writes_.begin() + static_cast<std::ptrdiff_t>(number),
+                            is_the_cause),
+            fmt::format("write {} was cancelled for another process's failure", number));
+  }
+
+  void clear(Write& write) const {
+    acknowledge(write);
+    write.cleared_at = std::min(write.cleared_at, writes_.size());
+  }
+
   void acknowledge(Write& write) const {
     write.acknowledged_at = std::min(write.acknowledged_at, writes_.size());
   }
@@ -217,10 +290,17 @@ class Program {
   /// All that is ahead of its fence has landed, unless the program knew better when it posted this.
   void check_order(const Process& at, std::size_t number) {
     note(fmt::format("write {} lands", number));
+    require(!writes_[number].was_passed, fmt::format("write {} has been passed", number));
     bool is_fenced = writes_[number].is_fenced;
     for (std::size_t earlier = number; earlier-- > 0;) {
-      const Write& other = writes_[earlier];
+      Write& other = writes_[earlier];
       if (other.to != &at || other.acknowledged_at <= number) continue;
+      // One that went astray is excused, unless by the same index, for as long as it never lands.
+      const bool is_excused = other.may_be_misdirected && other.by != writes_[number].by;
+      if (is_excused && !other.has_landed) {
+        other.was_passed |= is_fenced;
+        continue;
+      }
       require(!is_fenced || other.has_landed,
               fmt::format("write {} has passed write {}", number, earlier));
       is_fenced |= other.is_fenced;
@@ -238,6 +318,7 @@ class Program {
   World& world_;
   std::deque<Write> writes_;
   std::uint64_t word_ = 0;
+  bool was_refused_ = false;
   fabric::Fabric fabric_;
   fabric::Domain domain_{fabric_, Node::start({}).value(), {}, FI_MR_PROV_KEY};
   fid_av* vector_ = nullptr;
@@ -252,7 +333,7 @@ SocketAddress socket_at(unsigned network, unsigned machine, unsigned port) {
 /// One seed's history. There are three places for a node, of which two may share a machine.
 class History {
  public:
-  /// With `lanes_mislead`, a name may have no lane that its node lists. Without, none has a mark.
+  /// With `lanes_mislead`, a name may have no lane that its node lists.
   /// With `relays_mislead`, text may have a relay beside other lanes, and relays are turned.
   History(unsigned seed, bool has_faults, bool lanes_mislead, bool is_timed, bool relays_mislead)
       : random_(seed),
@@ -262,7 +343,7 @@ class History {
     for (unsigned place = 0; place < running_.size(); ++place) start(place);
     for (int turn = 0; turn < 200 && program.broken.empty(); ++turn) {
       take_a_turn();
-      if (is_timed && one_in(10)) program.let_a_moment_pass();
+      if (has_faults) program.note_where_indices_lead();
       if (is_timed && one_in(40)) let_two_seconds_pass();
     }
     world_.down.clear();
@@ -279,15 +360,15 @@ class History {
 
   [[nodiscard]] bool is_taken(const SocketAddress& socket) const {
     return std::ranges::any_of(world_.processes, [&](const Process& process) {
-      return process.is_alive && (fabric::has_lane(process.address, socket) ||
-                                  fabric::has_lane(process.former, socket));
+      return process.is_alive &&
+             (has_lane(process.address, socket) || has_lane(process.former, socket));
     });
   }
 
   // There are so few ports that a successor often has some of the old ones, and so has a neighbour.
   void start(unsigned place) {
     const unsigned machine = shares_a_machine_ ? std::min(place, 1U) : place;
-    Process process{world_.processes.size() + 1, has_old_nodes_ && one_in(2), {}};
+    Process process{world_.processes.size() + 1, {}};
     process.relay = running_[place] != nullptr ? running_[place]->relay : socket_at(9, place, 1);
     process.has_the_private_lane = place == 0;
     if (has_private_lanes_ && machine == place) {
@@ -300,8 +381,8 @@ class History {
       process.address.lanes.push_back({socket_at(network, machine, port)});
     }
     running_[place] = &world_.processes.emplace_back(process);
-    program.note(fmt::format("{} {} starts at {}", process.is_old ? "old process" : "process",
-                             process.number, process.address.to_string()));
+    program.note(
+        fmt::format("process {} starts at {}", process.number, process.address.to_string()));
   }
 
   void kill(Process& process) {
@@ -312,13 +393,13 @@ class History {
 
   void renumber(Process& process) {
     renumber(process, process.address.lanes.front().socket);
-    if (!lanes_mislead_ || process.is_old) return;
+    if (!lanes_mislead_) return;
     for (LaneAddress& lane : process.address.lanes) renumber(process, lane.socket);
   }
 
   void renumber(Process& process, SocketAddress& socket) {
     // If it has the lane from another, that may be all that shows where an old address leads.
-    const auto had_it = [&](const Process& each) { return fabric::has_lane(each.address, socket); };
+    const auto had_it = [&](const Process& each) { return has_lane(each.address, socket); };
     if (socket == World::private_lane() || process.address.lanes.size() == 1 ||
         std::ranges::count_if(world_.processes, had_it) > 1) {
       return;
@@ -346,8 +427,7 @@ class History {
     if (is_ambiguous && !(has_faults_ && process.has_the_private_lane)) return;
     if (lanes_mislead_ && spelling != 0 && one_in(2))
       return program.insert_by_lookup(address, process);
-    const bool has_mark = lanes_mislead_ && !process.is_old;
-    program.insert(address, process, spelling != 0, has_mark ? fabric::mark_of(process.number) : 0);
+    program.insert(address, process, spelling != 0 && (is_ambiguous || !one_in(3)));
   }
 
   Index* any_index() {
@@ -362,13 +442,21 @@ class History {
   void write(const Index& index) {
     const Process* const named = world_.named_by(index.address, false);
     const Process* const to = named == nullptr ? index.made_for : named;
-    const bool is_turned = relays_mislead_ && fabric::has_lane(index.address, to->relay);
+    const bool is_turned = relays_mislead_ && has_lane(index.address, to->relay);
     if (to != index.made_for && !is_turned &&
         (index.made_for->is_alive || to->number <= index.made_for->last_seen)) {
       return;
     }
     const std::uint64_t key = has_faults_ && one_in(30) ? 1000 + below(1000) : to->key(below(2));
-    program.write(index, *to, key, one_in(3));
+    const bool is_fenced = one_in(3);
+    if (has_faults_) program.note_where_indices_lead();
+    if (program.try_write(index, *to, key, is_fenced) != -FI_EAGAIN || one_in(3)) return;
+    for (int round = 0; round < 2; ++round) {
+      for (World::Stream* stream : world_.busy()) {
+        if (stream->work.front().kind != Work::Kind::put) world_.step(*stream, true);
+      }
+    }
+    program.try_write(index, *to, key, is_fenced);
   }
 
   void take_a_turn() {
@@ -438,8 +526,6 @@ class History {
   /// that it had posted before to a silent node may need two seconds more.
   void let_two_seconds_pass() {
     hear_answers();
-    program.let_a_moment_pass();
-    hear_answers();
     const std::size_t posted = program.posted();
     program.note(fmt::format("two seconds begin after {} writes", posted));
     for (World::Stream* stream : world_.busy()) stream->work.front().is_overdue = true;
@@ -474,7 +560,6 @@ class History {
   const bool has_faults_;
   const bool lanes_mislead_;
   const bool relays_mislead_;
-  const bool has_old_nodes_ = one_in(3);
   const bool has_private_lanes_ = one_in(3);
   const bool shares_a_machine_ = one_in(2);
   unsigned renumberings_ = 0;
@@ -531,20 +616,23 @@ std::clock_t cost_of_first_signals(bool as_text) {
   Program program(world);
   const std::clock_t start = std::clock();
   for (unsigned place = 0; place < 512; ++place) {
-    Process& process = world.processes.emplace_back(Process{place + 1, false, {}});
+    Process& process = world.processes.emplace_back(Process{place + 1, {}});
     for (unsigned network = 0; network < 4; ++network) {
       process.address.lanes.push_back({socket_at(network, place / 8, 7000 + place % 8)});
     }
-    const Index& index =
-        program.insert(process.address, process, as_text, fabric::mark_of(process.number));
-    program.write(index, process, process.key(0), true);
+    const Index& index = program.insert(process.address, process, as_text);
+    program.try_write(index, process, process.key(0), true);
   }
   const std::vector<World::Stream*> asking = world.busy();
   for (auto stream = asking.rbegin(); stream != asking.rend(); ++stream) {
     world.step(**stream, true);
     program.poll();
   }
+  for (const Index& index : program.indices) {
+    if (as_text) program.write(index, *index.made_for, index.made_for->key(0), true);
+  }
   program.drain();
+  EXPECT_EQ(program.posted(), 512U);
   EXPECT_EQ(program.broken, "");
   EXPECT_FALSE(program.any_has_failed());
   return std::clock() - start;
@@ -555,33 +643,9 @@ TEST(Model, FencesThatAwaitHundredsOfFirstAnswersCostLittleMoreThanThoseThatNeed
 }
 
 Process& start_node(World& world, unsigned place) {
-  Process& process = world.processes.emplace_back(Process{place + 1, false, {}});
+  Process& process = world.processes.emplace_back(Process{place + 1, {}});
   process.address.lanes.push_back({socket_at(0, place / 8, 7000 + place % 8)});
   return process;
-}
-
-TEST(Model, AFenceThatIsCancelledDoesNotWaitForItsQuestion) {
-  World world;
-  Program program(world);
-  Process& node = start_node(world, 0);
-  Process& dead = start_node(world, 1);
-  dead.is_alive = false;
-  const Index& name = program.insert(node.address, node, false);
-  ASSERT_TRUE(program.signal(name, node));
-  node.is_paused = true;
-  program.write(program.insert(dead.address, dead, true), dead, dead.key(0), false);
-  World::Stream& unanswered = *world.busy().at(0);
-  program.write(name, node, node.key(0), true);
-  program.let_a_moment_pass();
-  ASSERT_EQ(world.busy().size(), 2U);
-  world.step(unanswered, false);
-  program.require_those_for_silent_nodes_to_have_ended(program.posted());
-  EXPECT_EQ(program.broken, "");
-
-  program.drain();
-  node.is_paused = false;
-  program.enable();
-  EXPECT_TRUE(program.signal(name, node));
 }
 
 /// A node is used by two of its lanes and by a relay, which is down from when the two are joined.
@@ -596,8 +660,9 @@ void expect_a_selection_to_outlive_a_relay(bool relay_is_first) {
                      &program.insert({{{node.relay}}}, node, true)};
   if (relay_is_first) std::ranges::reverse(indices);
   ASSERT_TRUE(program.signal(*indices[0], node));
-  for (const Index* index : indices) program.write(*index, node, node.key(0), false);
+  for (const Index* index : indices) program.try_write(*index, node, node.key(0), false);
   world.step(*world.busy().at(1), true);
+  ASSERT_EQ(program.try_write(*indices[1], node, node.key(0), false), 0);
   world.down.push_back(node.relay);
   program.drain();
   EXPECT_FALSE(program.any_has_failed()) << relay_is_first;
@@ -608,28 +673,7 @@ TEST(Model, ASelectionInAnyOrderStillWorksOnceItHasBeenJoinedWithARelay) {
   expect_a_selection_to_outlive_a_relay(true);
 }
 
-TEST(Model, ARelayComesFirstBesideASelectionThatLacksTheNodesFirstLane) {
-  World world;
-  Program program(world);
-  Process& node = start_node(world, 0);
-  for (const unsigned network : {1, 2}) node.address.lanes.push_back({socket_at(network, 0, 7000)});
-  node.relay = socket_at(9, 0, 1);
-  const std::vector<LaneAddress>& lanes = node.address.lanes;
-  ASSERT_TRUE(program.signal(program.insert({{lanes[1], lanes[2]}}, node, true), node));
-  ASSERT_TRUE(program.signal(program.insert({{{node.relay}}}, node, true), node));
-  EXPECT_EQ(world.streams.front()->address, (Address{{{node.relay}, lanes[1], lanes[2]}}));
-}
-
-// A relay that comes first may never be dialled, and at another port the lane leads nowhere.
-TEST(Model, AFirstLaneStaysFirstIfWeListOnlyItsIpAddress) {
-  const Address node{{{socket_at(0, 0, 7100)}, {socket_at(1, 1, 7000)}}};
-  const Address here{{{socket_at(0, 0, 7000)}, {socket_at(1, 2, 7000)}}};
-  const Address joined{{node.lanes[1], node.lanes[0], {socket_at(9, 0, 1)}}};
-  EXPECT_EQ(fabric::anchor(joined, node, here).lanes[0].socket, node.lanes[0].socket);
-}
-
-// Expected to fail: the node knows the joined address only once the relay has answered for it.
-TEST(Model, KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane) {
+TEST(Model, ARelayThatIsDownFailsNoSelectionThatLacksTheFirstLane) {
   World world;
   Program program(world);
   Process& node = start_node(world, 0);
@@ -640,12 +684,10 @@ TEST(Model, KnownIssueARelayThatIsDownFailsSelectionsThatLackTheFirstLane) {
   ASSERT_TRUE(program.signal(program.insert({{{node.relay}}}, node, true), node));
   world.down.push_back(node.relay);
   const Index& further = program.insert({{lanes[2], lanes[2]}}, node, true);
-  EXPECT_FALSE(program.signal(further, node));  // It should have succeeded.
-  program.enable();
   EXPECT_TRUE(program.signal(further, node));
 }
 
-TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {
+TEST(Model, NoneOfAThousandPeersWaitsForTextThatIsNeverAnsweredOrFailsWithIt) {
   constexpr unsigned kPeers = 1024;
   World world;
   Program program(world);
@@ -654,15 +696,19 @@ TEST(Model, EachOfAThousandPeersThatWaitHasAskedItsNodeWithinAMoment) {
     program.write(program.insert(node.address, node, false), node, node.key(0), false);
   }
   program.drain();
-  const Process& slow = start_node(world, kPeers);
-  program.write(program.insert(slow.address, slow, true), slow, slow.key(0), false);
-  for (const Index& index : program.indices) {
-    program.write(index, *index.made_for, index.made_for->key(0), true);
+  Process& dead = start_node(world, kPeers);
+  dead.is_alive = false;
+  const Index& text = program.insert(dead.address, dead, true);
+  for (const int refusal : {FI_EAGAIN, FI_EHOSTUNREACH}) {
+    ASSERT_EQ(program.try_write(text, dead, dead.key(0), false), -refusal);
+    const std::size_t asking = world.busy().size();
+    for (const Index& index : program.indices) {
+      if (&index != &text) program.write(index, *index.made_for, index.made_for->key(0), true);
+    }
+    EXPECT_EQ(world.busy().size(), kPeers + asking);
+    program.drain();
   }
-  program.let_a_moment_pass();
-  EXPECT_EQ(world.busy().size(), kPeers + 1);
-  program.drain();
-  EXPECT_FALSE(program.any_has_failed());
+  EXPECT_EQ(program.succeeded(), 3 * kPeers);
 }
 
 /// The processor time of 100 handoffs to each of 64 nodes, each in a new region.

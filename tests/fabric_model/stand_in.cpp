@@ -1,6 +1,5 @@
 // As much of Stile's API as the provider links to, played by the World.
 #include "fabric_model/world.hpp"
-#include "libfabric/clock.hpp"
 #include "stile/control.hpp"
 #include "stile/node.hpp"
 
@@ -26,11 +25,6 @@ tl::unexpected<Error> not_played() {
 }
 
 }  // namespace
-
-fabric::Instant fabric::now() {
-  const World& world = World::current();
-  return std::this_thread::get_id() == world.thread ? world.time : Instant();
-}
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
     : outbound_(std::move(outbound), birth) {}
@@ -68,20 +62,19 @@ Status Endpoint::get_address(std::span<char, kAddressBytes> into, Tag tag) {
 }
 
 std::uint64_t Endpoint::peer_incarnation() const {
-  return outbound_->met->number;
+  return outbound_->met != nullptr ? outbound_->met->number : 0;
 }
 
 Status Endpoint::reset(OptionalTag tag) {
   World::current().fail(*outbound_, Errc::cancelled);
   outbound_->error.reset();
-  outbound_->met = nullptr;
+  outbound_->is_bound = false;
   return submit(*outbound_, {Work::Kind::reset, tag});
 }
 
 Status Endpoint::redirect(const Address& peer) {
   outbound_->address = peer;
   outbound_->learnt = nullptr;
-  outbound_->was_redirected = true;
   return {};
 }
 

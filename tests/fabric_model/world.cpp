@@ -1,15 +1,11 @@
 #include "fabric_model/world.hpp"
 
 #include <algorithm>
-#include <cstring>
 #include <string>
-
-#include "libfabric/spellings.hpp"
+#include <utility>
 
 namespace stile::test {
 namespace {
-
-using fabric::has_lane;
 
 World* the_world = nullptr;
 
@@ -20,11 +16,13 @@ bool is_key_of(const Process& process, RegionKey key) {
 void tell_address(const Process& process, std::span<char> answer) {
   std::ranges::fill(answer, '\0');
   std::ranges::copy(process.address.to_string(), answer.begin());
-  const std::uint64_t incarnation = process.is_old ? 0 : process.number;
-  std::memcpy(answer.last(sizeof incarnation).data(), &incarnation, sizeof incarnation);
 }
 
 }  // namespace
+
+bool has_lane(const Address& address, const SocketAddress& socket) {
+  return std::ranges::find(address.lanes, socket, &LaneAddress::socket) != address.lanes.end();
+}
 
 World::World() {
   the_world = this;
@@ -49,6 +47,11 @@ bool World::reaches(const SocketAddress& socket, const Process& process, bool no
   return socket == process.relay || has_lane(process.address, socket);
 }
 
+bool World::reaches(const Address& address, const Process& process, bool now) const {
+  return std::ranges::any_of(
+      address.lanes, [&](const LaneAddress& lane) { return reaches(lane.socket, process, now); });
+}
+
 const Process* World::named_by(const Address& address, bool now) const {
   const SocketAddress& first = address.lanes.front().socket;
   const Process* found = nullptr;
@@ -56,10 +59,7 @@ const Process* World::named_by(const Address& address, bool now) const {
     const auto is_its_own = [&](const LaneAddress& lane) {
       return has_lane(process.address, lane.socket) || has_lane(process.former, lane.socket);
     };
-    const auto leads_there = [&](const LaneAddress& lane) {
-      return reaches(lane.socket, process, now);
-    };
-    if (std::ranges::none_of(address.lanes, leads_there)) continue;
+    if (!reaches(address, process, now)) continue;
     if (std::ranges::all_of(address.lanes, is_its_own)) return &process;
     // Behind a relay it cannot tell that it is not the one sought.
     if (has_lane(address, process.relay) && reaches(process.relay, process, now)) return &process;
@@ -68,17 +68,18 @@ const Process* World::named_by(const Address& address, bool now) const {
   return found;
 }
 
+// The process that is wanted answers by any lane. Once it is lost, whoever matches does.
 const Process* World::answerer(const Stream& stream) const {
-  const Process* const learnt = stream.learnt;
-  if (learnt != nullptr && learnt->is_alive && named_by(learnt->address, true) == learnt) {
-    return learnt;
+  const auto put = std::ranges::find(stream.work, Work::Kind::put, &Work::kind);
+  const std::uint64_t wanted =
+      stream.is_bound || put == stream.work.end() ? stream.address.incarnation : put->at.owner;
+  const auto process = std::ranges::find(processes, wanted, &Process::number);
+  if (process != processes.end() &&
+      (reaches(stream.address, *process, true) ||
+       (stream.learnt == &*process && reaches(process->address, *process, true)))) {
+    return &*process;
   }
-  const Process* const named = named_by(stream.address, true);
-  // A newcomer will not do while a write is in doubt, but for the caller's word.
-  const auto is_in_doubt = [&](const LateWrite& write) {
-    return write.stream == &stream && write.at != named && write.at->is_alive && !write.at->is_old;
-  };
-  return !stream.was_redirected && std::ranges::any_of(late_writes_, is_in_doubt) ? nullptr : named;
+  return named_by(stream.address, true);
 }
 
 std::vector<World::Stream*> World::busy() const {
@@ -95,24 +96,25 @@ void World::step(Stream& stream, bool is_patient) {
     if (!is_patient) fail(stream, Errc::peer_failed);
     return;
   }
-  if (stream.met != nullptr && stream.met != process) return fail(stream, Errc::peer_restarted);
+  if (stream.is_bound && stream.met != process) return fail(stream, Errc::peer_restarted);
+  const Work work = stream.work.front();
+  if (work.kind == Work::Kind::put && work.at.owner != process->number)
+    return fail(stream, Errc::bad_key);
   stream.met = process;
-  stream.was_redirected = false;
+  stream.is_bound = true;
+  stream.address.incarnation = process->number;
   const bool is_lone = stream.address.lanes.size() == 1;
   const bool follows = is_lone ? has_lane(process->address, stream.address.lanes.front().socket)
                                : stream.address == process->address;
   if (follows) stream.learnt = process;
 
-  const Work work = stream.work.front();
   if (work.kind == Work::Kind::put) {
     if (!is_key_of(*process, work.at.key)) return fail(stream, Errc::bad_key);
     on_landing(*process, work.at.offset, false);
   } else if (work.kind == Work::Kind::question) {
     tell_address(*process, work.answer);
   } else if (work.kind == Work::Kind::reset) {
-    std::erase_if(late_writes_, [&](const LateWrite& write) {
-      return write.stream == &stream && write.at == process;
-    });
+    std::erase_if(late_writes_, [&](const LateWrite& write) { return write.stream == &stream; });
   }
   stream.work.pop_front();
   if (work.tag) completions.push_back({work.tag->value});
@@ -121,8 +123,8 @@ void World::step(Stream& stream, bool is_patient) {
 void World::fail(Stream& stream, Errc code) {
   if (stream.work.empty()) return;
   const Work& first = stream.work.front();
-  if (first.kind == Work::Kind::put && stream.met != nullptr && stream.met->is_paused &&
-      is_key_of(*stream.met, first.at.key)) {
+  if (first.kind == Work::Kind::put && stream.is_bound && stream.met->is_paused &&
+      first.at.owner == stream.met->number && is_key_of(*stream.met, first.at.key)) {
     late_writes_.push_back({&stream, stream.met, first.at});
   }
   stream.error = Error(code);

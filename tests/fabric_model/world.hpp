@@ -16,7 +16,6 @@ namespace stile::test {
 
 struct Process {
   std::uint64_t number = 0;
-  bool is_old = false;  ///< Of wire version 5, whose address has no incarnation.
   Address address;
   Address former{};  ///< The lanes that it had before they were renumbered.
   SocketAddress relay{};
@@ -44,15 +43,17 @@ struct Work {
 /// What a stile::Endpoint is here.
 class stile::node::Outbound {
  public:
-  Address address;
+  Address address;  ///< Its incarnation is the process that it prefers.
   std::deque<test::Work> work;
   std::optional<Error> error;
-  const test::Process* met = nullptr;     ///< Since the last reset.
+  const test::Process* met = nullptr;     ///< The last to answer,
+  bool is_bound = false;                  ///< and whether that was since the last reset.
   const test::Process* learnt = nullptr;  ///< It has all the lanes of that one.
-  bool was_redirected = false;            ///< Since it last met anyone.
 };
 
 namespace stile::test {
+
+[[nodiscard]] bool has_lane(const Address& address, const SocketAddress& socket);
 
 class World {
  public:
@@ -68,6 +69,8 @@ class World {
 
   /// Whom an address names. With `now`, only by a lane that is up.
   [[nodiscard]] const Process* named_by(const Address& address, bool now) const;
+  [[nodiscard]] bool reaches(const SocketAddress& socket, const Process& process, bool now) const;
+  [[nodiscard]] bool reaches(const Address& address, const Process& process, bool now) const;
   [[nodiscard]] std::vector<Stream*> busy() const;
   /// Does the first of its work. If nobody answers, that fails or, if `is_patient`, waits.
   void step(Stream& stream, bool is_patient);
@@ -82,9 +85,7 @@ class World {
 
   std::vector<std::shared_ptr<Stream>> streams;
   std::deque<Completion> completions;
-  std::chrono::steady_clock::time_point time{};
-  /// The provider's own thread finds no completions and sees no time pass,
-  /// or it would have a say in the order.
+  /// The provider's own thread finds no completions, or it would have a say in the order.
   const std::thread::id thread = std::this_thread::get_id();
 
  private:
@@ -94,7 +95,6 @@ class World {
     RemoteAddress to;
   };
 
-  [[nodiscard]] bool reaches(const SocketAddress& socket, const Process& process, bool now) const;
   [[nodiscard]] const Process* answerer(const Stream& stream) const;
 
   std::vector<LateWrite> late_writes_;

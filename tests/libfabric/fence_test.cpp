@@ -41,6 +41,10 @@ bool a_block_tears(const Handoffs& handoffs) {
     std::copy_n(&link.target.name[kLaneBytes], kLaneBytes, alias.begin());
   }
   const fi_addr_t signaller = handoffs.signal_by_alias ? link.port.insert(alias) : writer;
+  for (const fi_addr_t index : {signaller, writer}) {
+    link.peer = index;
+    ok(-link.port.outcome(retry([&] { return link.write({}, 0); })));
+  }
   for (unsigned n = 1; n <= handoffs.most_blocks; ++n) {
     const std::vector<std::byte> block = pattern(kBlockBytes, n);
     const Fault fault{.action = handoffs.fault, .lane = n % 3, .duration = 20ms};

@@ -1,5 +1,7 @@
 // What fi_getinfo() offers, and what it turns down.
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <rdma/providers/fi_prov.h>
 
 #include <cstdlib>
 #include <functional>
@@ -25,6 +27,16 @@ TEST(Info, WithoutHintsItOffersOneSidedOperationsWithFencesAndNothingElse) {
   EXPECT_EQ(info->domain_attr->data_progress, FI_PROGRESS_AUTO);
   EXPECT_EQ(info->domain_attr->mr_mode, FI_MR_PROV_KEY);
   EXPECT_EQ(info->domain_attr->cq_data_size, 0U);
+}
+
+// libfabric passes over a provider that declares less than the application asks for.
+TEST(Info, TheProviderDeclaresEveryVersionOfTheSecondRelease) {
+  void* const library = dlopen(PROVIDER_PATH "/libstile-fi.so", RTLD_NOW);
+  ASSERT_NE(library, nullptr);
+  const auto start = reinterpret_cast<fi_provider* (*)()>(dlsym(library, "fi_prov_ini"));
+  EXPECT_EQ(start()->fi_version, FI_VERSION(3U, 0U) - 1);
+  EXPECT_TRUE(get_info(nullptr));
+  dlclose(library);
 }
 
 TEST(Info, OnlyThePrimaryCapabilitiesThatWereAskedForComeBack) {
@@ -113,13 +125,13 @@ TEST_F(Configured, ABadFileMeansNoOffer) {
   EXPECT_FALSE(get_info(usual_hints().get()));
 }
 
-TEST_F(Configured, NineIpv4LanesFitANameAndTenDoNot) {
-  configure_lanes(9);
-  const Port port;
-  EXPECT_EQ(port.insert(port.name()), 0U);
-  configure_lanes(10);
-  fid_domain* domain = nullptr;
-  EXPECT_EQ(fi_domain(port.fabric.get(), port.info.get(), &domain, nullptr), -FI_EINVAL);
+TEST_F(Configured, ANodeHasANameHoweverManyLanesItHas) {
+  for (const int lanes : {8, 9, 16}) {
+    configure_lanes(lanes);
+    const Port port;
+    const fi_addr_t self = port.insert(port.name());
+    EXPECT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, self, 0, 0, nullptr)), 0);
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "libfabric/support/target.hpp"
 #include "support/forked_child.hpp"
 #include "support/mapping.hpp"
+#include "support/peer_process.hpp"
 
 namespace stile::test {
 namespace {
@@ -86,6 +87,35 @@ TEST(Names, ThreeIpv6LanesAndAnIpv4FallbackSurviveATripThroughAName) {
   room = 4;
   EXPECT_STREQ(fi_av_straddr(port.addresses.get(), name.data(), text.data(), &room), "[fd");
   EXPECT_EQ(room, address.size() + 1);
+}
+
+TEST(Names, OneKeepsItsWholeIncarnationAndAFallbackThoughLanesMustGo) {
+  const Port port;
+  fi_addr_t index = 0;
+  ASSERT_EQ(
+      fi_av_insertsvc(port.addresses.get(), "[::1]:1,[::1]:2,[::1]:3,+[::1]:4@7edcba9876543210",
+                      nullptr, &index, 0, nullptr),
+      1);
+  Name name{};
+  std::size_t room = name.size();
+  ok(fi_av_lookup(port.addresses.get(), index, name.data(), &room));
+  std::array<char, 100> text{};
+  room = text.size();
+  EXPECT_STREQ(fi_av_straddr(port.addresses.get(), name.data(), text.data(), &room),
+               "[::1]:1,+[::1]:4@7edcba9876543210");
+}
+
+TEST(Names, TheLanesThatDoNotFitAreLearnt) {
+  Link link;
+  ok(fi_av_remove(link.port.addresses.get(), &link.peer, 1, 0));
+  link.target.restart(private_lanes(10));
+  const std::size_t named = link.target.address().lanes.size();
+  ASSERT_EQ(named, 8U);
+  link.peer = link.port.insert(link.target.name);
+  ASSERT_EQ(link.port.outcome(link.add_one(0, 0)), 0);
+  for (unsigned lane = 0; lane < named; ++lane) must(link.target.control().inject({.lane = lane}));
+  EXPECT_EQ(link.port.outcome(link.add_one(0, 0)), 0);
+  EXPECT_EQ(link.target.word(0), 2U);
 }
 
 TEST(AddressVectors, BadNamesAreLeftOutAndTheRestCountUp) {

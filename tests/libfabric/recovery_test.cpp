@@ -1,11 +1,11 @@
 // Going on after a peer has been away: by fi_enable, by its address vector, or by a new endpoint.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "libfabric/support/target.hpp"
@@ -28,6 +28,34 @@ class Recovery : public testing::Test, protected Link {
  protected:
   static constexpr std::size_t kOldBytes = 32 * kKiB;
   static constexpr std::size_t kWord = kOldBytes - 8;
+
+  // These wait for the index to be answered, if it must be.
+  [[nodiscard]] ssize_t write(ConstBytes from, std::uint64_t at, void* context = nullptr) const {
+    return retry([&] { return Link::write(from, at, context); });
+  }
+  [[nodiscard]] ssize_t add_one(std::uint64_t at, std::uint64_t flags,
+                                void* context = nullptr) const {
+    return retry([&] { return Link::add_one(at, flags, context); });
+  }
+  [[nodiscard]] ssize_t ping(fi_addr_t by) const {
+    return retry([&] { return fi_read(port.ep(), nullptr, 0, nullptr, by, 0, 0, nullptr); });
+  }
+  [[nodiscard]] ssize_t write_by(fi_addr_t by, std::uint64_t at, std::uint64_t key,
+                                 void* context = nullptr) const {
+    return retry([&] { return try_write_by(by, at, key, context); });
+  }
+  [[nodiscard]] ssize_t store_by(fi_addr_t by, std::uint64_t key, std::uint64_t value,
+                                 std::uint64_t flags = 0) const {
+    const iovec local{&value, 8};
+    const fi_rma_iov remote{0, 8, key};
+    const fi_msg_rma message{&local, nullptr, 1, by, &remote, 1};
+    return retry([&] { return fi_writemsg(port.ep(), &message, flags | FI_INJECT); });
+  }
+
+  [[nodiscard]] ssize_t try_write_by(fi_addr_t by, std::uint64_t at, std::uint64_t key,
+                                     void* context = nullptr) const {
+    return fi_write(port.ep(), few.data(), 8, nullptr, by, at, key, context);
+  }
 
   [[nodiscard]] nlohmann::json status() const {
     return nlohmann::json::parse(must(target.control().status()));
@@ -67,11 +95,18 @@ class Recovery : public testing::Test, protected Link {
     return some;
   }
 
-  [[nodiscard]] fi_addr_t insert(const Address& address) const {
+  /// As text, which leads to whoever answers, unless it is given an incarnation.
+  [[nodiscard]] fi_addr_t insert(Address address, std::uint64_t incarnation = 0) const {
+    address.incarnation = incarnation;
     fi_addr_t index = FI_ADDR_NOTAVAIL;
     ok(fi_av_insertsvc(port.addresses.get(), address.to_string().c_str(), nullptr, &index, 0,
                        nullptr));
     return index;
+  }
+
+  /// As a name of the target's process, which needs no answer.
+  [[nodiscard]] fi_addr_t name(const Address& lanes) const {
+    return insert(lanes, target.address().incarnation);
   }
 
   /// Strands a write that went by two lanes alone, and takes those down. Gives that index.
@@ -120,13 +155,11 @@ class Recovery : public testing::Test, protected Link {
     EXPECT_EQ(port.outcome(add_one(counter, 0)), 0);
   }
 
-  void use(fi_addr_t index) const {
-    ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, index, 0, 0, nullptr)), 0);
-  }
+  void use(fi_addr_t index) const { ASSERT_EQ(port.outcome(ping(index)), 0); }
 
   /// The two are in different regions, so their keys do not show that they are for one node.
   void post_a_block_and_its_signal(fi_addr_t writer, fi_addr_t signaller) {
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, writer, 8, target.second_key, nullptr));
+    ok(write_by(writer, 8, target.second_key));
     peer = signaller;
     ok(add_one(0, FI_FENCE));
   }
@@ -137,17 +170,42 @@ class Recovery : public testing::Test, protected Link {
     EXPECT_EQ(target.word(0), 0U);
   }
 
+  void expect_both_to_land() {
+    await("the signal has landed", [&] { return read_counter(target.word(0)) == 1; });
+    EXPECT_TRUE(same(target.bytes(8, 8), few));
+    for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, 0);
+  }
+
+  /// So the program does not signal, and the refusal stops no other index.
+  void expect_a_block_to_be_refused(fi_addr_t writer, int error) {
+    EXPECT_EQ(write_by(writer, 8, target.second_key), -error);
+    EXPECT_TRUE(port.queue_is_empty());
+    EXPECT_TRUE(untouched(target.bytes(0, 16)));
+  }
+
+  /// The error of a call, whether it was refused or has an entry.
+  [[nodiscard]] int failure(ssize_t posted) const {
+    return posted < 0 ? static_cast<int>(-posted) : port.next().error;
+  }
+
   /// Tries a dead node again and again. Each time, a fenced write to a sound one ends first.
   void expect_no_delay(fi_addr_t dead, std::uint64_t dead_key, fi_addr_t sound, std::uint64_t key) {
-    const iovec local{const_cast<std::byte*>(few.data()), 8};
-    const fi_rma_iov remote{0, 8, key};
-    const fi_msg_rma signal{&local, nullptr, 1, sound, &remote, 1};
-    for (int round = 0; round < 2; ++round) {
-      ok(fi_write(port.ep(), few.data(), 8, nullptr, dead, 0, dead_key, nullptr));
-      ASSERT_EQ(port.outcome(fi_writemsg(port.ep(), &signal, FI_FENCE)), 0) << round;
-      ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
-      ok(fi_enable(port.ep()));
-    }
+    ok(try_write_by(dead, 0, dead_key));
+    ASSERT_EQ(port.outcome(store_by(sound, key, 1, FI_FENCE)), 0);
+    ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+    ASSERT_EQ(port.outcome(store_by(sound, key, 2, FI_FENCE)), 0);
+    ok(fi_enable(port.ep()));
+    expect_no_delay_while_asking(dead, dead_key, sound, key);
+  }
+
+  void expect_no_delay_while_asking(fi_addr_t dead, std::uint64_t dead_key, fi_addr_t sound,
+                                    std::uint64_t key) {
+    ASSERT_EQ(try_write_by(dead, 0, dead_key), -FI_EAGAIN);
+    ASSERT_EQ(port.outcome(store_by(sound, key, 3, FI_FENCE)), 0);
+    ASSERT_EQ(try_write_by(dead, 0, dead_key), -FI_EAGAIN);
+    ASSERT_EQ(write_by(dead, 0, dead_key), -FI_EHOSTUNREACH);
+    ASSERT_EQ(port.outcome(store_by(sound, key, 4, FI_FENCE)), 0);
+    ok(fi_enable(port.ep()));
   }
 
   void expect_that_a_new_write_stays() {
@@ -194,6 +252,9 @@ TEST_F(Recovery, APeerThatIsInsertedAgainFailsWhileItIsAwayAndWorksWhenItIsBack)
     reinsert();
   }
   target.restart();
+  EXPECT_EQ(port.outcome(add_one(0, 0)), FI_ECONNRESET);  // The name is its predecessor's.
+  EXPECT_EQ(target.word(0), 1U);
+  ok(fi_enable(port.ep()));
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
   EXPECT_EQ(target.word(0), 2U);
 }
@@ -300,7 +361,9 @@ TEST_F(Recovery, ALoneLaneThatIsDownIsHelpedByASelectionWhoseNodeHasRestarted) {
   ASSERT_EQ(port.outcome(add_one(0, 0)), FI_ECONNRESET);
   must(target.control().inject({.lane = 0}));
   ok(fi_enable(port.ep()));
-  peer = insert(selection({0}));
+  use(peer);
+  expect_a_block_to_be_refused(insert(selection({0})), FI_EHOSTUNREACH);  // Text may be anyone's.
+  peer = name(selection({0}));
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
   EXPECT_EQ(target.word(0), 1U);
 }
@@ -312,8 +375,8 @@ TEST_F(Recovery, ASelectionBringsItsLanesToALoneOneThatIsDownThoughAnotherEndpoi
   ok(fi_enable(other.get()));
   ASSERT_EQ(port.outcome(fi_read(other.get(), nullptr, 0, nullptr, peer, 0, 0, nullptr)), 0);
   must(target.control().inject({.lane = 0}));
-  const fi_addr_t two = insert(selection({0, 1}));
-  peer = insert(selection({0}));
+  const fi_addr_t two = name(selection({0, 1}));
+  peer = name(selection({0}));
   ok(add_one(0, 0));
   peer = two;
   ok(add_one(0, FI_FENCE));
@@ -338,7 +401,7 @@ TEST_F(Recovery, AWholeNameJoinsTwoBusySelectionsAndIsFencedBehindBoth) {
   const fi_addr_t whole = peer;
   target.process().stop();
   for (const unsigned lane : {0, 1}) {
-    peer = insert(selection({lane}));
+    peer = name(selection({lane}));
     ok(add_one(0, 0));
   }
   peer = whole;
@@ -356,12 +419,12 @@ TEST_F(Recovery, AnAddressThatJoinsTwoBusyPeersWaitsForOneOfThem) {
   for (const fi_addr_t index : indices) use(index);
   for (Target* each : {&target, &other}) each->process().stop();
   for (const fi_addr_t index : indices) {
-    ok(fi_read(port.ep(), nullptr, 0, nullptr, index, 0, 0, nullptr));
+    ok(ping(index));
   }
   peer = insert({{{first.front()}, {second.front()}}});
-  EXPECT_EQ(write({}, 0), -FI_EAGAIN);
+  EXPECT_EQ(Link::write({}, 0), -FI_EAGAIN);
   for (Target* each : {&target, &other}) each->process().signal(SIGCONT);
-  await("it is accepted", [&] { return write({}, 0) == 0; });
+  await("it is accepted", [&] { return Link::write({}, 0) == 0; });
 }
 
 TEST_F(Recovery, TwoSelectionsWithNoLaneInCommonAreOnePeer) {
@@ -379,7 +442,7 @@ TEST_F(Recovery, TwoSelectionsWithNoLaneInCommonAreOnePeer) {
 }
 
 TEST_F(Recovery, WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrderOfPosting) {
-  const std::array indices{insert(selection({0})), insert(selection({1})), insert(selection({2}))};
+  const std::array indices{name(selection({0})), name(selection({1})), name(selection({2}))};
   must(target.control().inject({.lane = 0}));
   std::array<std::uint64_t, 30> fetched{};
   const std::uint64_t one = 1;
@@ -401,37 +464,27 @@ TEST_F(Recovery, WhatSelectionsPostBeforeTheirNodeHasAnsweredIsAppliedInTheOrder
   for (std::size_t n = 0; n < fetched.size(); ++n) EXPECT_EQ(fetched[n], n);
 }
 
-TEST_F(Recovery, ASignalThatAwaitsItsNodeDoesNotPassAFailureThatIsClearedMeanwhile) {
-  const fi_addr_t signaller = insert(selection({1}));
-  fi_addr_t writer = peer = insert(selection({0}));
+TEST_F(Recovery, ASignalThatAwaitsItsNodeDoesNotPassABlockWhoseIndexIsRemovedMeanwhile) {
+  fi_addr_t writer = name(selection({0}));
   target.process().stop();
-  ok(write(few, 8));
-  peer = signaller;
-  ok(add_one(0, FI_FENCE));
+  post_a_block_and_its_signal(writer, name(selection({1})));
   ok(fi_av_remove(port.addresses.get(), &writer, 1, 0));
-  EXPECT_EQ(port.next().error, FI_ECANCELED);
   ok(fi_enable(port.ep()));
   target.process().signal(SIGCONT);
-  EXPECT_EQ(port.next().error, FI_ECANCELED);
-  EXPECT_EQ(target.word(0), 0U);
+  expect_both_to_land();
 }
 
-TEST_F(Recovery, NorDoesOneThatIsAbsorbedByAnotherSpellingWhichIsAnsweredFirst) {
+TEST_F(Recovery, NorDoesOneWhoseLaneIsDownWhenAThirdIndexIsUsed) {
   const fi_addr_t whole = peer;
-  fi_addr_t writer = peer = insert(selection({0}));
+  fi_addr_t writer = name(selection({0}));
   must(target.control().inject({.lane = 1}));
   target.process().stop();
-  ok(write(few, 8));
-  peer = insert(selection({1}));
-  ok(add_one(0, FI_FENCE));
+  post_a_block_and_its_signal(writer, name(selection({1})));
   ok(fi_av_remove(port.addresses.get(), &writer, 1, 0));
-  EXPECT_EQ(port.next().error, FI_ECANCELED);
   ok(fi_enable(port.ep()));
-  peer = whole;
-  ok(write({}, 0));
+  ok(ping(whole));
   target.process().signal(SIGCONT);
-  EXPECT_NE(port.next().error, 0);
-  EXPECT_EQ(target.word(0), 0U);
+  expect_both_to_land();
 }
 
 TEST_F(Recovery, ANeighbourOfOneLaneIsNotTakenForThePeerWhoseOldAddressHasIt) {
@@ -439,9 +492,7 @@ TEST_F(Recovery, ANeighbourOfOneLaneIsNotTakenForThePeerWhoseOldAddressHasIt) {
   const Address taken = selection({2});
   target.restart(selection({0, 1}));
   neighbour.restart(taken);
-  ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, insert(taken), 0,
-                                  neighbour.key, nullptr)),
-            0);
+  ASSERT_EQ(port.outcome(write_by(insert(taken), 0, neighbour.key)), 0);
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
   EXPECT_EQ(target.word(0), 1U);
 }
@@ -455,33 +506,37 @@ class OneLaneNeighbour : public Recovery {
     neighbour.restart(taken);
     target.process().stop();
     neighbour.process().stop();
-    ok(add_one(0, 0, context(1)));
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(taken), 0, neighbour.key, context(2)));
+    moved = insert(taken);
+    ASSERT_EQ(Link::add_one(0, 0), -FI_EAGAIN);
+    ASSERT_EQ(try_write_by(moved, 0, neighbour.key), -FI_EAGAIN);
     neighbour.process().signal(SIGCONT);
+    ASSERT_EQ(port.outcome(write_by(moved, 0, neighbour.key)), 0);
   }
 
   Target neighbour;
+  fi_addr_t moved = 0;
 };
 
 TEST_F(OneLaneNeighbour, IsNotTakenForThePeerThoughBothAreAskedAtOnceAndItAnswersFirst) {
   std::this_thread::sleep_for(100ms);
   target.process().signal(SIGCONT);
-  for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, 0);
+  EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
   EXPECT_EQ(target.word(0), 1U);
 }
 
 TEST_F(OneLaneNeighbour, DoesNotFailWithAPeerThatNeverAnswers) {
-  ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
-  EXPECT_EQ(port.next().error, 0);
+  ASSERT_EQ(add_one(0, 0), -FI_EHOSTUNREACH);
+  EXPECT_EQ(port.outcome(store_by(moved, neighbour.key, 7, FI_FENCE)), 0);
+  EXPECT_EQ(neighbour.word(0), 7U);
 }
 
 TEST_F(Recovery, AnOldAddressAddsNoLanesThatWouldMakeTheNodeRefuseALoneOne) {
   Address stale = selection({0, 1});
   stale.lanes[1].socket.port = 1;
-  use(peer = insert(selection({2})));
+  use(peer = name(selection({2})));
   target.process().stop();
   ok(add_one(0, 0));
-  peer = insert(stale);
+  peer = name(stale);
   ok(add_one(0, 0));
   target.process().signal(SIGCONT);
   for (int i = 0; i < 2; ++i) ASSERT_EQ(port.next().error, 0);
@@ -503,8 +558,7 @@ TEST_F(Recovery, TwoNodesThatListTheSameUnreachableLaneFirstAreTwoPeers) {
   }
   for (const std::size_t at : {0, 1, 0, 1}) {
     const auto key = static_cast<std::uint64_t>(regions[at].handle().key);
-    EXPECT_EQ(
-        port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, key, nullptr)), 0);
+    EXPECT_EQ(port.outcome(write_by(indices[at], 0, key)), 0);
   }
 }
 
@@ -524,7 +578,7 @@ class PrivateFirstLane : public Recovery {
 
   void write_to(std::size_t at) {
     const auto key = static_cast<std::uint64_t>(regions[at].handle().key);
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, key, nullptr));
+    ok(write_by(indices[at], 0, key));
   }
 
   std::array<std::uint64_t, 3> words{};
@@ -547,8 +601,8 @@ TEST_F(PrivateFirstLane, OneThatHasDiedFailsNoOther) {
   for (const std::size_t at : {0, 1, 2, 0, 1, 2}) use(indices[at]);
   nodes[0].reset();
   for (int round = 0; round < 2; ++round) {
-    write_to(0);
-    ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
+    ASSERT_EQ(failure(write_by(indices[0], 0, static_cast<std::uint64_t>(regions[0].handle().key))),
+              FI_EHOSTUNREACH);
     write_to(1);
     EXPECT_EQ(port.next().error, 0);
     ok(fi_enable(port.ep()));
@@ -575,9 +629,7 @@ TEST_P(PrivateFirstLaneApart, ADeadNodeHoldsUpNoFenceOfTheOther) {
   }
   for (const char which : std::string_view(GetParam())) {
     const std::size_t at = which - '0';
-    ASSERT_EQ(port.outcome(
-                  fi_write(port.ep(), few.data(), 8, nullptr, indices[at], 0, keys[at], nullptr)),
-              0);
+    ASSERT_EQ(port.outcome(write_by(indices[at], 0, keys[at])), 0);
   }
   nodes[0].reset();
   expect_no_delay(indices[0], keys[0], indices[1], keys[1]);
@@ -590,7 +642,8 @@ TEST_F(Recovery, AWriteThatFailsByAnOldAddressWithTheSameFirstLaneStopsASignal) 
   stale.lanes[1].socket.port = stale.lanes[2].socket.port = 1;
   use(peer);
   must(target.control().inject({.lane = 0}));
-  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  expect_a_block_to_be_refused(insert(stale), FI_EHOSTUNREACH);
+  const fi_addr_t whole = std::exchange(peer, name(stale));
   ok(write(few, Target::kBytes));
   peer = whole;
   ok(add_one(0, FI_FENCE));
@@ -609,8 +662,7 @@ TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
   for (const fi_addr_t index : indices) use(index);
   dead.reset();
   for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(port.outcome(fi_read(port.ep(), nullptr, 0, nullptr, indices[0], 0, 0, nullptr)),
-              FI_EHOSTUNREACH);
+    ASSERT_EQ(failure(ping(indices[0])), FI_EHOSTUNREACH);
     use(indices[1]);
     ok(fi_enable(port.ep()));
   }
@@ -618,11 +670,11 @@ TEST_F(Recovery, ANodeThatHasDiedFailsNoOtherThatListsHalfOfItsLanes) {
 
 TEST_F(Recovery, AReorderedNameDoesNotHideTheFirstLaneFromAnOldAddress) {
   use(peer);
-  use(insert(selection({2, 1, 0, 3})));
+  use(name(selection({2, 1, 0, 3})));
   Address stale = selection({0, 1, 2});
   stale.lanes[1].socket.port = 1;
   stale.lanes[2].socket.port = 1;
-  const fi_addr_t whole = std::exchange(peer, insert(stale));
+  const fi_addr_t whole = std::exchange(peer, name(stale));
   target.process().stop();
   ok(write(few, Target::kBytes));
   peer = whole;
@@ -642,8 +694,7 @@ TEST_F(Recovery, AWriteByOneSelectionDoesNotLandOnALaterOneByAnother) {
 TEST_F(Recovery, AFenceDoesNotWaitForAnotherPeerThatHasNeverAnsweredToItsOwnName) {
   Target silent;
   silent.process().stop();
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, port.insert(silent.name), 0, silent.key,
-              context(1)));
+  ok(write_by(port.insert(silent.name), 0, silent.key, context(1)));
   peer = insert(selection({1}));
   ok(add_one(0, FI_FENCE, context(2)));
   const Entry entry = port.next();
@@ -656,15 +707,8 @@ TEST_F(Recovery, NorForOneThatWasGivenAsTextAndHasAnsweredOnce) {
   const fi_addr_t other = insert({{silent.address().lanes[0]}});
   use(other);
   silent.process().stop();
-  for (int round = 0; round < 3; ++round) {
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, other, 0, silent.key, context(1)));
-    ok(add_one(0, FI_FENCE, context(2)));
-    const Entry entry = port.next();
-    EXPECT_EQ(entry.error, 0);
-    EXPECT_EQ(entry.context, context(2));
-    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
-    ok(fi_enable(port.ep()));
-  }
+  expect_no_delay(other, silent.key, peer, target.key);
+  expect_no_delay_while_asking(other, silent.key, peer, target.key);
 }
 
 TEST_F(Recovery, NorForOneThatHasRestartedAndWasUsedByItsNewName) {
@@ -677,16 +721,31 @@ TEST_F(Recovery, NorForOneThatHasRestartedAndWasUsedByItsNewName) {
   dead.restart(lanes);
   use(insert(dead.address()));
   dead.kill();
-  expect_no_delay(old, dead.key, peer, target.key);
+  for (int round = 0; round < 2; ++round)
+    expect_no_delay_while_asking(old, dead.key, peer, target.key);
 }
 
-TEST_F(Recovery, NorForAnOperationOfNoBytesByTextThatHasNeverAnswered) {
+TEST_F(Recovery, NorForTextThatHasNeverBeenAnswered) {
   Target silent;
   silent.process().stop();
-  ok(fi_read(port.ep(), nullptr, 0, nullptr, insert(silent.address()), 0, 0, nullptr));
-  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
-  EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
-  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+  for (const Address& text : {silent.address(), Address{{silent.address().lanes[0]}}}) {
+    expect_no_delay_while_asking(insert(text), silent.key, peer, target.key);
+  }
+  EXPECT_EQ(target.word(0), 4U);
+}
+
+TEST_F(Recovery, TextThatNobodyAnswersIsRefusedUntilTheEndpointIsEnabledAgain) {
+  peer = insert(target.address());
+  target.process().stop();
+  ASSERT_EQ(add_one(0, 0), -FI_EHOSTUNREACH);
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(Link::add_one(0, FI_FENCE), -FI_EHOSTUNREACH);
+  EXPECT_EQ(port.outcome(retry([&] {
+    ok(fi_enable(port.ep()));
+    return Link::add_one(0, 0);
+  })),
+            0);
+  EXPECT_EQ(target.word(0), 1U);
 }
 
 TEST_F(Recovery, AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal) {
@@ -694,45 +753,18 @@ TEST_F(Recovery, AWriteThatANodeBehindARelayRejectsStopsNoOtherNodesSignal) {
   const Forwarder relay(other.address().lanes[0].socket);
   const fi_addr_t relayed = insert({{{relay.front()}}});
   use(peer);
-  ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, relayed, Target::kBytes,
-                                  other.key, nullptr)),
-            FI_EACCES);
+  ASSERT_EQ(port.outcome(write_by(relayed, Target::kBytes, other.key)), FI_EACCES);
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }
 
-// Expected to fail: the relay may have been turned to the sound node, and the write meant for that.
-TEST_F(Recovery, KnownIssueAWrongKeyAtANodeBehindARelayStopsAnotherNodesSignal) {
+TEST_F(Recovery, NorDoesAWrongKeyThere) {
   Target other;
   const Forwarder relay(other.address().lanes[0].socket);
   const fi_addr_t relayed = insert({{{relay.front()}}});
   use(peer);
-  ASSERT_EQ(
-      port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, relayed, 0, other.key + 1, nullptr)),
-      FI_EKEYREJECTED);
-  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), FI_ECANCELED);  // It should have succeeded.
-  ok(fi_enable(port.ep()));
+  ASSERT_EQ(port.outcome(write_by(relayed, 0, other.key + 1)), FI_EKEYREJECTED);
   EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
-}
-
-// The last is expected to fail: this cannot be told from a relay to the sound node that is down.
-TEST_F(Recovery, KnownIssueTextThatHasNeverAnsweredHoldsUpOnlyFencesButFailsThem) {
-  Target silent;
-  silent.process().stop();
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert({{silent.address().lanes[0]}}), 0,
-              silent.key, context(1)));
-  ok(add_one(0, 0, context(2)));
-  ok(add_one(0, FI_FENCE, context(3)));
-  for (const std::size_t n : {2, 1}) {
-    const Entry entry = port.next();
-    EXPECT_EQ(entry.error, n == 1 ? FI_EHOSTUNREACH : 0);
-    EXPECT_EQ(entry.context, context(n));
-  }
-  const Entry fence = port.next();
-  EXPECT_EQ(fence.error, FI_ECANCELED);  // The bug: it should have succeeded.
-  EXPECT_EQ(fence.context, context(3));
   EXPECT_EQ(target.word(0), 1U);
-  ok(fi_enable(port.ep()));
-  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
 }
 
 TEST_F(Recovery, ASignalByANewNameDoesNotPassABlockByALaterLaneFromBeforeTheRestart) {
@@ -742,7 +774,7 @@ TEST_F(Recovery, ASignalByANewNameDoesNotPassABlockByALaterLaneFromBeforeTheRest
   lanes.lanes[0].socket.port = 0;
   target.restart(lanes);
   post_a_block_and_its_signal(lane, port.insert(target.name));
-  expect_both_to_fail(FI_ECONNRESET);
+  expect_both_to_land();
 }
 
 TEST_F(Recovery, NorOneByTheFirstLaneWhoseErrorHasBeenRead) {
@@ -753,8 +785,10 @@ TEST_F(Recovery, NorOneByTheFirstLaneWhoseErrorHasBeenRead) {
   ASSERT_EQ(port.outcome(write({}, 0)), FI_ECONNRESET);
   const fi_addr_t fresh = port.insert(target.name);
   use(fresh);
+  expect_a_block_to_be_refused(peer, FI_ECONNRESET);
+  ok(fi_enable(port.ep()));
   post_a_block_and_its_signal(peer, fresh);
-  expect_both_to_fail(FI_ECONNRESET);
+  expect_both_to_land();
 }
 
 TEST_F(Recovery, ANewcomerOnOneOfAPeersLanesDoesNotEndTheDoubtOverItsWrite) {
@@ -767,7 +801,7 @@ TEST_F(Recovery, ANewcomerOnOneOfAPeersLanesDoesNotEndTheDoubtOverItsWrite) {
   const Region region = must(node.register_region(std::as_writable_bytes(std::span(&word, 1))));
   const auto store = [&](fi_addr_t by, std::uint64_t value) {
     const auto key = static_cast<std::uint64_t>(region.handle().key);
-    return port.outcome(fi_write(port.ep(), &value, 8, nullptr, by, 0, key, nullptr));
+    return port.outcome(store_by(by, key, value));
   };
   const std::vector<LaneAddress>& lanes = node.address().lanes;
   fi_addr_t first = insert({{lanes[0], lanes[1]}});
@@ -809,10 +843,10 @@ TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteThatIsOutstandingByTheOldOne)
   target.process().stop();
   ok(write(few, Target::kBytes));
   peer = port.insert(target.name);
-  ok(add_one(0, FI_FENCE));
+  EXPECT_EQ(Link::add_one(0, FI_FENCE), -FI_EAGAIN);
   target.process().signal(SIGCONT);
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_ECONNRESET);
   EXPECT_NE(port.next().error, 0);
-  EXPECT_EQ(port.next().error, FI_ECANCELED);
   EXPECT_EQ(target.word(0), 0U);
 }
 
@@ -825,13 +859,62 @@ TEST_F(Recovery, ABlockThatFailsWithADeadProcessStopsASignalByALaneOfItsSuccesso
   target.process().stop();
   ok(write(few, 8));
   peer = port.insert(target.name);
-  ok(write(few, Target::kBytes));
   target.process().signal(SIGCONT);
+  ok(write(few, Target::kBytes));
   await("both have failed", [&] { return fi_cntr_readerr(port.writes.get()) == 2; });
   peer = insert(selection({1}));
-  ok(add_one(0, FI_FENCE));
-  for (int i = 0; i < 3; ++i) EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_ECONNRESET);
+  for (int i = 0; i < 2; ++i) EXPECT_NE(port.next().error, 0);
   EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteByTheOldOne) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  const fi_addr_t fresh = port.insert(target.name);
+  EXPECT_EQ(Link::write(few, Target::kBytes), -FI_EAGAIN);
+  target.process().signal(SIGCONT);
+  ok(write(few, Target::kBytes));
+  peer = fresh;
+  ok(add_one(0, FI_FENCE));
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery,
+       ABlockThatFailsWithADeadProcessStopsASignalByItsIndexThoughThatLeadsToTheSuccessor) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.kill();
+  target.restart(lanes);
+  target.process().stop();
+  ok(write(few, 8));
+  std::ignore = port.insert(target.name);
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_ECONNRESET);
+  EXPECT_NE(port.next().error, 0);
+  EXPECT_TRUE(untouched(target.bytes(0, 16)));
+}
+
+TEST_F(Recovery, AnIndexThatIsInsertedWhileTheOnlyOneIsAskedAgainDoesNotPassItsWork) {
+  use(peer);
+  target.restart();
+  ASSERT_EQ(port.outcome(ping(peer)), FI_ECONNRESET);
+  ok(fi_enable(port.ep()));
+  const Forwarder relay(target.address().lanes[0].socket);
+  target.process().stop();
+  ok(Link::write(few, Target::kBytes));
+  peer = name({{{relay.front()}}});
+  EXPECT_EQ(Link::add_one(0, FI_FENCE), -FI_EAGAIN);
+  target.process().signal(SIGCONT);
+  ok(add_one(0, FI_FENCE));
+  expect_both_to_fail(FI_EACCES);
 }
 
 TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
@@ -849,7 +932,7 @@ TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
   ok(fi_enable(port.ep()));
   for (int round = 0; round < 2; ++round) {
     ok(add_one(0, 0));
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, moved, 0, neighbour.key, nullptr));
+    ok(write_by(moved, 0, neighbour.key));
     EXPECT_EQ(port.next().error, 0);
     EXPECT_EQ(port.next().error, 0);
   }
@@ -897,22 +980,22 @@ class SlowSpelling : public Recovery {
 
   ClosedRelay relay{target.address().lanes[0].socket};
   const fi_addr_t whole = peer;
-  const fi_addr_t relayed = insert(relay.address());
+  const fi_addr_t relayed = name(relay.address());
 };
 
 TEST_F(SlowSpelling, ASignalDoesNotPassWhatARelayThatHasYetToAnswerHolds) {
-  peer = relayed;
-  ok(write(few, 8, context(1)));
-  peer = whole;
-  ok(add_one(0, FI_FENCE, context(2)));
-  give_it_time();
-  EXPECT_EQ(read_counter(target.word(0)), 0U);
+  post_a_block_and_its_signal(relayed, whole);
+  expect_both_to_land();
+}
+
+TEST_F(SlowSpelling, TextTakesNoWorkUntilItHasBeenAnswered) {
+  const fi_addr_t text = insert(relay.address());
+  EXPECT_EQ(try_write_by(text, 8, target.key), -FI_EAGAIN);
+  use(whole);
+  EXPECT_EQ(try_write_by(text, 8, target.key), -FI_EAGAIN);
   relay.open();
-  for (const std::size_t n : {1, 2}) {
-    const Entry entry = port.next();
-    EXPECT_EQ(entry.error, 0);
-    EXPECT_EQ(entry.context, context(n));
-  }
+  post_a_block_and_its_signal(text, whole);
+  expect_both_to_land();
 }
 
 TEST_F(SlowSpelling, NorDoesWhatFollowsAFenceThatTheRelayHolds) {
@@ -954,9 +1037,8 @@ TEST_F(SlowSpelling, TheyAreOrderedAfterAFailureToo) {
   }
 }
 
-TEST_F(SlowSpelling, AWriteThatFailsAtARelayWhichNeverAnsweredStopsASignal) {
-  post_a_block_and_its_signal(relayed, whole);
-  expect_both_to_fail(FI_EHOSTUNREACH);
+TEST_F(SlowSpelling, AWriteByARelayWhichNeverAnswersIsRefused) {
+  expect_a_block_to_be_refused(insert(relay.address()), FI_EHOSTUNREACH);
 }
 
 /// The relay's address goes through fi_av_insert.
@@ -968,87 +1050,95 @@ class UnlistedName : public SlowSpelling {
     ok(fi_av_lookup(port.addresses.get(), index, name.data(), &bytes));
     return name;
   }
-
-  /// As if that node had been at the relay's address, and had since changed every lane.
-  [[nodiscard]] Name with_the_relays_lane(const Name& of) const {
-    Name name = looked_up(relayed);
-    std::copy(of.end() - 4, of.end(), name.end() - 4);
-    return name;
-  }
 };
 
-TEST_F(UnlistedName, AWriteThatFailsStopsASignalInTheSameRegion) {
-  peer = port.insert(with_the_relays_lane({}));
-  ok(write(few, 8));
-  peer = whole;
-  ok(add_one(0, FI_FENCE));
-  expect_both_to_fail(FI_EHOSTUNREACH);
+TEST_F(UnlistedName, TextThatWasLookedUpMustStillBeAnswered) {
+  expect_a_block_to_be_refused(port.insert(looked_up(insert(relay.address()))), FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, TheNodesOwnNameIsOnePeerWithItThoughEveryLaneHasChanged) {
+  const fi_addr_t old = port.insert(looked_up(relayed));
+  post_a_block_and_its_signal(old, whole);
+  expect_both_to_land();
+  expect_one_peer(old, whole, 16);
 }
 
 TEST_F(UnlistedName, HoweverManyOtherRegionsAreWrittenInBetween) {
   constexpr std::uint64_t kOthers = 300;
-  peer = port.insert(with_the_relays_lane({}));
-  ok(write(few, 8));
-  for (std::uint64_t n = 1; n <= kOthers; ++n) {
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, peer, 8, target.key + n, nullptr));
-  }
+  peer = port.insert(looked_up(relayed));
+  for (std::uint64_t n = 0; n <= kOthers; ++n) ok(write_by(peer, 8, target.key + 1 + n));
   peer = whole;
   ok(add_one(0, FI_FENCE));
-  for (std::uint64_t n = 0; n < kOthers; ++n) ASSERT_EQ(port.next().error, FI_EHOSTUNREACH);
-  expect_both_to_fail(FI_EHOSTUNREACH);
-}
-
-TEST_F(UnlistedName, AndIfOnlyTheWritesLastSegmentIsInThatRegion) {
-  const iovec local{const_cast<std::byte*>(data.data()), 16};
-  const std::array<fi_rma_iov, 2> remote{{{8, 8, target.second_key}, {16, 8, target.key}}};
-  const fi_addr_t unlisted = port.insert(with_the_relays_lane({}));
-  const fi_msg_rma block{&local, nullptr, 1, unlisted, remote.data(), 2};
-  ok(fi_writemsg(port.ep(), &block, 0));
-  ok(add_one(0, FI_FENCE));
-  expect_both_to_fail(FI_EHOSTUNREACH);
-}
-
-TEST_F(UnlistedName, AKeyThatAnyAddressOfTheNodeHasUsedStopsASignalInAnotherRegion) {
-  const fi_addr_t third = insert(selection({1, 2}));
-  ASSERT_EQ(port.outcome(
-                fi_write(port.ep(), few.data(), 8, nullptr, third, 8, target.second_key, nullptr)),
-            0);
-  post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
-  expect_both_to_fail(FI_EHOSTUNREACH);
-}
-
-TEST_F(UnlistedName, ThoughThatAddressUsesItOnlyAfterTheWrite) {
-  const fi_addr_t moved = port.insert(with_the_relays_lane(port.name()));
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, moved, 8, target.second_key, nullptr));
-  ok(write(few, 16));
-  ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(selection({1, 2})), 24, target.second_key,
-              nullptr));
-  ok(add_one(0, FI_FENCE));
-  for (int i = 0; i < 4; ++i) std::ignore = port.next();
+  for (std::uint64_t n = 0; n <= kOthers; ++n) ASSERT_NE(port.next().error, 0);
+  EXPECT_EQ(port.next().error, FI_ECANCELED);
   EXPECT_EQ(target.word(0), 0U);
 }
 
-TEST_F(UnlistedName, TextThatWasLookedUpStopsASignalInAnotherRegion) {
-  post_a_block_and_its_signal(port.insert(looked_up(relayed)), whole);
-  expect_both_to_fail(FI_EHOSTUNREACH);
+/// One process has listed a floating address as its only lane, and has died. That address now leads
+/// to the target, which does not list it. A block goes by it, and its signal by the target's name.
+class MovedAddress : public Recovery {
+ protected:
+  void SetUp() override {
+    first.advertised = floating.front();
+    first.restart({{first.address().lanes[0]}});
+    use(old = port.insert(first.name));
+    use(whole);
+    floating.lead_to(target.address().lanes[0].socket);
+    first.kill();
+  }
+  void TearDown() override {
+    is_stalled = false;
+    is_stalled.notify_all();
+  }
+
+  void expect_the_signal_to_follow_a_block_by(fi_addr_t writer) {
+    use(writer);
+    is_stalled = true;
+    post_a_block_and_its_signal(writer, whole);
+    expect_both_to_land();
+    expect_one_peer(writer, whole, 16);
+    EXPECT_TRUE(untouched(first.memory));
+  }
+
+  Target first;
+  std::atomic<bool> is_stalled = false;
+  Forwarder floating{first.address().lanes[0].socket,
+                     [this](const auto&) { is_stalled.wait(true); }};
+  const fi_addr_t whole = peer;
+  fi_addr_t old = 0;
+};
+
+TEST_F(MovedAddress, AsTextItIsOnePeerWithTheProcessThatHasItNow) {
+  expect_the_signal_to_follow_a_block_by(insert(first.address()));
 }
 
-TEST_F(UnlistedName, SoDoesTheNodesOwnNameThoughEveryLaneHasChanged) {
-  const fi_addr_t old = port.insert(with_the_relays_lane(target.name));
-  post_a_block_and_its_signal(port.insert(looked_up(old)), whole);
-  expect_both_to_fail(FI_EHOSTUNREACH);
+TEST_F(MovedAddress, SoIsTheOldNameOnceTheAddressHasBeenInsertedAgain) {
+  std::ignore = insert(first.address());
+  expect_the_signal_to_follow_a_block_by(old);
 }
 
-TEST_F(UnlistedName, AndSoDoesANameThatDoesNotSayWhoseItIs) {
-  post_a_block_and_its_signal(port.insert(with_the_relays_lane({})), whole);
-  expect_both_to_fail(FI_EHOSTUNREACH);
+TEST_F(MovedAddress, WhileItIsStalledNeitherOfThemTakesTheBlock) {
+  is_stalled = true;
+  expect_a_block_to_be_refused(insert(first.address()), FI_EHOSTUNREACH);
+  expect_a_block_to_be_refused(old, FI_EHOSTUNREACH);
 }
 
-// Expected to fail: it cannot be told from a write to that other node, which must hold up nobody.
-TEST_F(UnlistedName, KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName) {
-  post_a_block_and_its_signal(port.insert(with_the_relays_lane(port.name())), whole);
-  for (int i = 0; i < 2; ++i) std::ignore = port.next();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.word(0), 0U), "word");
+TEST_F(MovedAddress, TheOldNameReachesNobodyUntilTheEndpointIsEnabledAgain) {
+  post_a_block_and_its_signal(old, old);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(port.next().error, FI_ECONNRESET);
+  EXPECT_TRUE(untouched(target.memory));
+  ok(fi_enable(port.ep()));
+  expect_the_signal_to_follow_a_block_by(old);
+}
+
+// The limit in docs/libfabric.md. The block has the target's key, but it cannot be told from one
+// for the dead process, which must stop no other peer.
+TEST_F(MovedAddress, UntilThenABlockByTheOldNameIsAnotherPeersAndStopsNoSignal) {
+  post_a_block_and_its_signal(old, whole);
+  const std::set errors{port.next().error, port.next().error};
+  EXPECT_EQ(errors, (std::set{0, FI_ECONNRESET}));
+  EXPECT_EQ(target.word(0), 1U);
+  EXPECT_TRUE(untouched(target.bytes(8, 8)));
 }
 
 /// A name with another first lane, as after a renumbering. Only the relay there leads to the node.
@@ -1064,36 +1154,30 @@ class NewName : public Recovery {
   const fi_addr_t fresh = insert({{relay.address().lanes[0], target.address().lanes[1]}});
 };
 
-TEST_F(NewName, AWriteThatFailsBeforeItIsAnsweredStopsASignalByTheOldOne) {
-  for (const bool is_known : {true, false}) {
-    peer = fresh;
-    ok(write(few, 8));
-    peer = old;
-    ok(add_one(0, FI_FENCE));
-    EXPECT_EQ(port.next().error, FI_EHOSTUNREACH) << is_known;
-    EXPECT_EQ(port.next().error, FI_ECANCELED) << is_known;
+TEST_F(NewName, AWriteIsRefusedAtEachTryWhileItIsNotAnswered) {
+  for (int round = 0; round < 2; ++round) {
+    expect_a_block_to_be_refused(fresh, FI_EHOSTUNREACH);
     ok(fi_enable(port.ep()));
   }
-  EXPECT_EQ(target.word(0), 0U);
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
 }
 
 TEST_F(NewName, ItIsNotPassedAtItsSecondTry) {
   peer = fresh;
-  ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
+  ASSERT_EQ(write(few, 8), -FI_EHOSTUNREACH);
   ok(fi_enable(port.ep()));
   use(old);
+  EXPECT_EQ(Link::write(few, Target::kBytes), -FI_EAGAIN);
+  relay.open();
   ok(write(few, Target::kBytes));
   peer = old;
   ok(add_one(0, FI_FENCE));
-  std::this_thread::sleep_for(100ms);
-  relay.open();
   EXPECT_EQ(port.next().error, FI_EACCES);
   EXPECT_EQ(port.next().error, FI_ECANCELED);
   EXPECT_EQ(target.word(0), 0U);
 }
 
-TEST_F(Recovery, AWriteThatFailsAtARelayWhichOnceLedToTheNodeStopsASignal) {
+TEST_F(Recovery, ASignalFollowsAWriteByARelayWhichOnceLedToTheNode) {
   std::optional<Forwarder> relay(std::in_place, target.address().lanes[0].socket);
   const fi_addr_t relayed = insert({{{relay->front()}}});
   const fi_addr_t whole = peer;
@@ -1103,13 +1187,8 @@ TEST_F(Recovery, AWriteThatFailsAtARelayWhichOnceLedToTheNodeStopsASignal) {
   ok(fi_enable(port.ep()));
   use(whole);
   relay.reset();
-  peer = relayed;
-  ok(write(few, 8));
-  peer = whole;
-  ok(add_one(0, FI_FENCE));
-  EXPECT_EQ(port.next().error, FI_EHOSTUNREACH);
-  EXPECT_EQ(port.next().error, FI_ECANCELED);
-  EXPECT_EQ(target.word(0), 0U);
+  post_a_block_and_its_signal(relayed, whole);
+  expect_both_to_land();
 }
 
 TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
@@ -1118,7 +1197,7 @@ TEST_F(Recovery, AWriteByARelayThatHasFailedTwiceDoesNotLandOnALaterOne) {
   ASSERT_EQ(port.outcome(write(few, 0)), 0);
   must(target.control().inject({.lane = 0, .direction = FaultDirection::received}));
   for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(port.outcome(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
+    ASSERT_EQ(failure(write(ConstBytes(data).first(8), kWord)), FI_EHOSTUNREACH);
     ok(fi_enable(port.ep()));
   }
   peer = whole;
@@ -1162,8 +1241,7 @@ TEST_F(StandbyBehindARelay, NorAfterAnotherEndpointWasOpened) {
 
 TEST_F(StandbyBehindARelay, NorAfterItHasBeenUsedInTheNodesPlace) {
   ok(fi_enable(port.ep()));
-  ASSERT_EQ(
-      port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, peer, 0, standby.key, nullptr)), 0);
+  ASSERT_EQ(port.outcome(write_by(peer, 0, standby.key)), 0);
   expect_that_a_write_by_name_stays();
 }
 
@@ -1194,18 +1272,18 @@ TEST_F(Recovery, AStandbyThatTakesARelayJustAfterTheNodeHasAnsweredThereDoesNotE
 /// A relay has led to another node, and is turned to the target.
 class TurnedRelay : public Recovery {
  protected:
-  void write_to_the_first(fi_addr_t by) {
-    ASSERT_EQ(port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, by, 0, key, nullptr)), 0);
-  }
+  void write_to_the_first(fi_addr_t by) { ASSERT_EQ(port.outcome(write_by(by, 0, key)), 0); }
 
   void expect_a_failed_block_to_stop_its_signal(fi_addr_t by) {
     relay.lead_to(target.address().lanes[0].socket);
     region.reset();
     first.reset();
-    post_a_block_and_its_signal(by, peer);
-    EXPECT_NE(port.next().error, 0);
-    EXPECT_EQ(port.next().error, FI_ECANCELED);
-    EXPECT_EQ(target.word(0), 0U);
+    const fi_addr_t whole = peer;
+    post_a_block_and_its_signal(by, by);
+    for (int i = 0; i < 2; ++i) EXPECT_NE(port.next().error, 0);
+    EXPECT_TRUE(untouched(target.bytes(0, 16)));
+    ok(fi_enable(port.ep()));
+    expect_one_peer(by, whole);
   }
 
   static Config with_a_private_lane() {
@@ -1261,8 +1339,7 @@ class ForeignFirstLane : public Recovery {
     for (unsigned round = 0; round < rounds; ++round) {
       reopen();
       for (const fi_addr_t by : {direct[round % 2], relayed, direct[round % 2]}) {
-        const int error =
-            port.outcome(fi_write(port.ep(), few.data(), 8, nullptr, by, 0, key, nullptr));
+        const int error = port.outcome(write_by(by, 0, key));
         if (error != 0) return error;
       }
     }
@@ -1270,7 +1347,7 @@ class ForeignFirstLane : public Recovery {
   }
 };
 
-TEST_F(ForeignFirstLane, OneThatTheOriginHasTooStaysBehindTheRelay) {
+TEST_F(ForeignFirstLane, OneThatTheOriginHasTooFailsNothing) {
   const auto name = port.name();
   std::array<char, Endpoint::kAddressBytes> text{};
   std::size_t room = text.size();
@@ -1279,7 +1356,7 @@ TEST_F(ForeignFirstLane, OneThatTheOriginHasTooStaysBehindTheRelay) {
   EXPECT_EQ(write_with_a_first_lane_of(own, 40), 0);
 }
 
-TEST_F(ForeignFirstLane, OneThatLeadsToAThirdNodeIsLeftAside) {
+TEST_F(ForeignFirstLane, NorDoesOneThatLeadsToAThirdNode) {
   EXPECT_EQ(write_with_a_first_lane_of(target.address(), 1000), 0);
 }
 
@@ -1323,10 +1400,7 @@ class PrivateLaneAndRelay : public Recovery, public testing::WithParamInterface<
 
   [[nodiscard]] ssize_t store(const Container& to, std::uint64_t value,
                               std::uint64_t flags = 0) const {
-    const iovec local{&value, 8};
-    const fi_rma_iov remote{0, 8, static_cast<std::uint64_t>(to.region->handle().key)};
-    const fi_msg_rma message{&local, nullptr, 1, to.index, &remote, 1};
-    return fi_writemsg(port.ep(), &message, flags | FI_INJECT);
+    return store_by(to.index, static_cast<std::uint64_t>(to.region->handle().key), value, flags);
   }
 
   std::atomic<const Container*> held = nullptr;
@@ -1366,8 +1440,8 @@ TEST_P(PrivateLaneAndRelay, AStandbysAnswerDoesNotEndTheDoubtOverAWrite) {
 
 INSTANTIATE_TEST_SUITE_P(, PrivateLaneAndRelay, testing::Bool());
 
-/// A write by its relay has failed, and the relay still has it.
-class NodeBehindARelay : public Recovery {
+/// A write by a relay has failed, and the relay still has it.
+class WriteInARelay : public Recovery {
  protected:
   void SetUp() override {
     ASSERT_EQ(store(relayed, 1), 0);
@@ -1378,7 +1452,7 @@ class NodeBehindARelay : public Recovery {
 
   [[nodiscard]] int store(fi_addr_t by, std::uint64_t value) const {
     const auto key = static_cast<std::uint64_t>(region.handle().key);
-    return port.outcome(fi_write(port.ep(), &value, 8, nullptr, by, 0, key, nullptr));
+    return port.outcome(store_by(by, key, value));
   }
 
   void let_go() {
@@ -1405,17 +1479,17 @@ class NodeBehindARelay : public Recovery {
   fi_addr_t relayed = insert({{{relay.front()}}});
 };
 
-TEST_F(NodeBehindARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
+TEST_F(WriteInARelay, TheWriteDoesNotLandOnOneMadeAfterTheEndpointWasEnabledAgain) {
   ok(fi_enable(port.ep()));
   expect_that_a_write_by_its_name_stays();
 }
 
-TEST_F(NodeBehindARelay, NorAfterTheRelayWasRemoved) {
+TEST_F(WriteInARelay, NorAfterTheRelayWasRemoved) {
   ok(fi_av_remove(port.addresses.get(), &relayed, 1, 0));
   expect_that_a_write_by_its_name_stays();
 }
 
-TEST_F(NodeBehindARelay, NorAfterAnotherEndpointWasOpened) {
+TEST_F(WriteInARelay, NorAfterAnotherEndpointWasOpened) {
   reopen();
   expect_that_a_write_by_its_name_stays();
 }
@@ -1435,12 +1509,12 @@ TEST_F(Recovery, AnAddressWithAnotherFirstLaneIsOnePeerFromItsFirstOperationOn) 
   EXPECT_EQ(target.word(0), 0U);
 }
 
-TEST_F(Recovery, AndAlsoIfBothAskAtOnceAndItIsAnsweredLater) {
+TEST_F(Recovery, AndAlsoIfBothAreUsedAtOnceAndItIsAnsweredLater) {
   const Forwarder relay(target.address().lanes[0].socket,
                         [](const auto&) { std::this_thread::sleep_for(20ms); });
   const SocketAddress second = target.address().lanes[1].socket;
-  const fi_addr_t direct = insert(selection({2}));
-  peer = insert({{{relay.front()}, {second}}});
+  const fi_addr_t direct = name(selection({2}));
+  peer = name({{{relay.front()}, {second}}});
   must(target.control().inject({.lane = 1}));
   target.process().stop();
   ok(write(few, Target::kBytes));
@@ -1461,7 +1535,7 @@ TEST_F(Recovery, ALoneLaneThatHasDiedKeepsTheOthersAcrossFailuresThoughAnotherWa
   EXPECT_EQ(port.outcome(add_one(0, 0)), 0);
   target.process().stop();
   for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(port.outcome(write(few, 8)), FI_EHOSTUNREACH);
+    ASSERT_EQ(failure(write(few, 8)), FI_EHOSTUNREACH);
     ok(fi_enable(port.ep()));
   }
   target.process().signal(SIGCONT);
@@ -1518,10 +1592,6 @@ class HeldWriteTimed : public Recovery {
     EXPECT_LE(std::chrono::steady_clock::now() - began, 2250ms);
   }
 
-  void write_by(const Address& other) {
-    ok(fi_write(port.ep(), few.data(), 8, nullptr, insert(other), 0, target.key, nullptr));
-  }
-
   void SetUp() override { ASSERT_EQ(port.outcome(write(few, 8)), 0); }
 
   ClosedRelay relay{target.address().lanes[0].socket};
@@ -1529,12 +1599,13 @@ class HeldWriteTimed : public Recovery {
 
 TEST_F(HeldWriteTimed, OneThatWaitsForAnotherAddressOfADeadPeerDoesNotWaitTwice) {
   target.kill();
-  write_by(relay.address());
+  ok(write_by(name(relay.address()), 0, target.key));
   expect_a_held_write_to_fail_in_time([] {});
 }
 
 TEST_F(HeldWriteTimed, NorIfThePeerDiesWhileItWaits) {
-  write_by(relay.address());
+  target.process().stop();
+  ok(write_by(name(relay.address()), 0, target.key));
   expect_a_held_write_to_fail_in_time([&] {
     std::this_thread::sleep_for(300ms);
     target.kill();

@@ -22,6 +22,13 @@ inline constexpr int kPatienceMs = std::chrono::milliseconds(kPatience).count();
 /// Throws unless `status` is a success.
 void ok(ssize_t status, const char* file = __builtin_FILE(), int line = __builtin_LINE());
 
+/// Makes a call again for as long as it says -FI_EAGAIN, as an application must.
+[[nodiscard]] ssize_t retry(const auto& call) {
+  ssize_t status = 0;
+  await("the call is accepted or refused", [&] { return (status = call()) != -FI_EAGAIN; });
+  return status;
+}
+
 struct Close {
   void operator()(auto* object) const { ok(fi_close(&object->fid)); }
   void operator()(fi_info* info) const { fi_freeinfo(info); }

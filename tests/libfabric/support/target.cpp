@@ -33,6 +33,7 @@ void Target::start(const Address& lanes) {
   for (const auto& [socket, fallback] : lanes.lanes) {
     config +=
         "[[lane]]\nlisten = '" + socket.to_string() + (fallback ? "'\nfallback = true\n" : "'\n");
+    if (advertised) config += "advertise = '" + advertised->to_string() + "'\n";
   }
   process_.emplace("/usr/bin/env",
                    Arguments{"FI_STILE_CONFIG=" + scratch_.write("node.toml", config).native(),

@@ -33,11 +33,12 @@ class Target {
   [[nodiscard]] ControlClient control() const;
   [[nodiscard]] Program& process() { return *process_; }
   void kill() { process_.reset(); }
-  /// A new process with the same name and memory, and new keys.
+  /// A new process with the same lanes and memory, and a new name and keys.
   void restart() { restart(address_); }
   void restart(const Address& lanes);
   [[nodiscard]] const Address& address() const { return address_; }
 
+  std::optional<SocketAddress> advertised;  ///< For its lanes, from the next restart on.
   Bytes memory;
   Name name{};
   std::uint64_t virtual_address = 0;  ///< Of the memory, in the child.
