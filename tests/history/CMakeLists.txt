@@ -52,3 +52,12 @@ add_history(OrderBreaksWhenTheFencesAreLeftOut control 8 10 --omit-fences)
 # Without fences, writes to one slot race by design.
 set_tests_properties(history.OrderBreaksWhenTheFencesAreLeftOut PROPERTIES
   ENVIRONMENT TSAN_OPTIONS=report_bugs=0)
+
+# Its clients are in Python, whose interpreter has no sanitizer.
+if(TARGET stile_python AND NOT STILE_SANITIZE)
+  add_test(NAME history.TransfersKeepTheirPromisesUnderRealFaults
+           COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
+                   ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/transfers --short)
+  set_tests_properties(history.TransfersKeepTheirPromisesUnderRealFaults PROPERTIES
+    SKIP_RETURN_CODE 77 TIMEOUT 300 LABELS history PROCESSORS 8 COST 35)
+endif()

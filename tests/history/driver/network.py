@@ -88,6 +88,16 @@ def _ruleset(family, hook, actions):
     return "\n".join([f"table {family} history {{", *sets, chain, "}"])
 
 
+def _add_host(node):
+    run("ip", "netns", "add", f"host{node}")
+    for lane in LANES:
+        peer = f"peer name lane{lane} address {_mac(node, lane)} netns host{node}"
+        _ip([f"link add port{node}{lane} up master bridge{lane} type veth {peer}"])
+        _ip([f"addr add {host(node, lane)}/24 dev lane{lane}", *_bring_up(node, lane)], node)
+    _ip(["link set lo up"], node)
+    run(*inside(node), "nft", "-f", "-", script=_ruleset("ip", "input", REFUSALS))
+
+
 class Network:
     def __init__(self, scratch, prepare=lambda network: None):
         """Also mounts a private memory file system on `scratch`."""
@@ -118,15 +128,7 @@ class Network:
                 ]
             )
         for node in NODES:
-            run("ip", "netns", "add", f"host{node}")
-            for lane in LANES:
-                peer = f"peer name lane{lane} address {_mac(node, lane)} netns host{node}"
-                _ip([f"link add port{node}{lane} up master bridge{lane} type veth {peer}"])
-                _ip(
-                    [f"addr add {host(node, lane)}/24 dev lane{lane}", *_bring_up(node, lane)], node
-                )
-            _ip(["link set lo up"], node)
-            run(*inside(node), "nft", "-f", "-", script=_ruleset("ip", "input", REFUSALS))
+            _add_host(node)
         run("nft", "-f", "-", script=_ruleset("bridge", "forward", LOSSES))
 
     def filter(self, action, paths, duration_ms):
@@ -166,6 +168,12 @@ class Network:
         bucket = f"root tbf rate {mbit_s}mbit burst {BURST_BYTES} limit {queue_bytes}".split()
         run("tc", "qdisc", "replace", "dev", f"port{node}{lane}", *bucket)
         run("tc", "-n", f"host{node}", "qdisc", "replace", "dev", f"lane{lane}", *bucket)
+
+    @staticmethod
+    def replace_host(node):
+        """A new machine gets its addresses. The old one keeps its processes, and has no cards."""
+        _ip([f"link del port{node}{lane}" for lane in LANES] + [f"netns del host{node}"])
+        _add_host(node)
 
     @staticmethod
     def link_down(node, lane):

@@ -20,6 +20,7 @@ from pathlib import Path
 import stile
 from stile.mooncake import TransferEngine
 
+from .gaps import gaps
 from .origin import EngineOrigin, PlainOrigin
 from .target import EngineTarget, PlainTarget
 from .window import KINDS
@@ -27,7 +28,6 @@ from .window import KINDS
 ENGINE_PORT = 7001
 PR_SET_PDEATHSIG = 1
 SIGNALS = {signal.SIGTERM, signal.SIGUSR1}
-TICK_NS, SHORTEST_GAP_NS = 25_000_000, 15_000_000
 
 
 class Client:
@@ -75,17 +75,8 @@ class Client:
         return self.options.directory / f"{target}-{origin}-{kind}.window"
 
     def watch_for_gaps(self, stop):
-        """Only the kernel's word counts: a call that kept the GIL must not write its own excuse."""
-        waited_ns, last_ns = {}, time.monotonic_ns()
-        while not stop.wait(TICK_NS / 1e9):
-            gap_ns, now_ns = 0, time.monotonic_ns()
-            for task in os.listdir("/proc/self/task"):
-                with contextlib.suppress(OSError, IndexError):
-                    total = int(Path(f"/proc/self/task/{task}/schedstat").read_bytes().split()[1])
-                    gap_ns, waited_ns[task] = max(gap_ns, total - waited_ns.get(task, 0)), total
-            if gap_ns >= max(SHORTEST_GAP_NS, (now_ns - last_ns) // 4):
-                self.record("gap", since_ns=min(last_ns, now_ns - gap_ns))
-            last_ns = now_ns
+        for since_ns in gaps(stop):
+            self.record("gap", since_ns=since_ns)
 
 
 def parse_arguments():

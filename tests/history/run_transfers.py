@@ -1,0 +1,85 @@
+#!/usr/bin/python3
+"""Runs transfers, notifications and grants under real faults, keeps the history, and judges it."""
+
+import argparse
+import os
+import shutil
+import sys
+from pathlib import Path
+
+from checker.verdict import FAILED, PASSED, SKIPPED
+from driver.network import Network, Unavailable
+from transfer_check import forgeries, rules
+from transfer_check.faults import Cluster
+from transfer_check.history import History
+
+KEPT = ("driver.jsonl", "life-*.jsonl", "life-*.stderr")
+EXAMPLES = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("modules", type=Path, help="the folder that holds the package stile")
+    parser.add_argument("directory", type=Path, help="where the history goes, replacing any other")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=0, help="go on dealing faults this long")
+    parser.add_argument("--short", action="store_true", help="five faults, and no rule of time")
+    parser.add_argument("--judge", action="store_true", help="only judge the history that is there")
+    return parser.parse_args()
+
+
+def record(options: argparse.Namespace) -> None:
+    scratch = options.directory.resolve() / "scratch"
+    scratch.mkdir(parents=True, exist_ok=True)
+    for file in [file for pattern in KEPT for file in options.directory.glob(pattern)]:
+        file.unlink()
+    network = Network(scratch)
+    print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
+    os.environ["PYTHONPATH"] = f"{options.modules.resolve()}:{Path(__file__).resolve().parent}"
+    for threshold in ("MMAP", "TRIM"):  # Or NumPy's temporaries cost more than the transfers.
+        os.environ[f"MALLOC_{threshold}_THRESHOLD_"] = str(32 << 20)
+    try:
+        Cluster(network, scratch, options.seed).play(options.seconds, options.short)
+    finally:
+        for file in [file for pattern in KEPT for file in scratch.glob(pattern)]:
+            shutil.move(file, options.directory)
+
+
+def report(history: History, short: bool) -> int:
+    exercised = rules.exercised(history)
+    for case, count in exercised.items():
+        print(f"{count:>10}  {case}" + ("" if count else "   NOT EXERCISED"))
+    found = {rule: list(rule(history)) for rule in rules.UNTIMED + (() if short else rules.TIMED)}
+    for rule, violations in found.items():
+        print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
+        for violation in violations[:EXAMPLES]:
+            print(f"    ({len(violations)} in all) {violation}".replace("namespace", ""))
+    excused = history.with_gaps_as_stops()
+    if any(list(rule(excused)) for rule in found if found[rule]):
+        return FAILED
+    missed = forgeries.missed(history)
+    print(*missed or ["Every forgery was caught."], sep="\n")
+    if missed or not (short or all(exercised.values())):
+        return FAILED
+    if any(found.values()):
+        print("Not judged: a limit in time was missed, but only while clients waited for a core.")
+        return SKIPPED
+    return PASSED
+
+
+def main() -> int:
+    options = parse_arguments()
+    try:
+        if not options.judge:
+            record(options)
+    except Unavailable as why:
+        print(f"Skipped: {why}. This check needs root, iproute2 and nftables.")
+        return SKIPPED
+    for file in options.directory.glob("life-*.stderr"):
+        if text := file.read_text():
+            print(f"{file.name} ends with:\n{text[-1500:]}")
+    return report(History.load(options.directory), options.short)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The history check of transfers, notifications and grants."""

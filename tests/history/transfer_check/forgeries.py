@@ -1,0 +1,92 @@
+"""Falsifies one record of a real history at a time. Each rule must object to its forgeries."""
+
+from types import SimpleNamespace
+
+from . import rules
+from .files import BLANK, FOREIGN, PAINT, SCRIBBLE
+from .history import History
+
+
+def _changed(record: SimpleNamespace, **lie: object) -> tuple:
+    return record, [SimpleNamespace(**vars(record) | lie)]
+
+
+def _one_word(record: SimpleNamespace, mark: int) -> tuple:
+    """One word of its highest mark has another."""
+    top = max(record.marks)
+    marks = record.marks | {top: record.marks[top] - 1, mark: record.marks.get(mark, 0) + 1}
+    return _changed(record, marks=marks)
+
+
+def _of_transfers(history: History):
+    """Of a push between survivors, to which nothing happened."""
+    kinds = ("begin", "end", "announced", "settled", "reused")
+    tables = [{each.request: each for each in history.of[kind]} for kind in kinds]
+    stories = (
+        [table[request] for table in tables]
+        for request in tables[0]
+        if all(request in table for table in tables)
+    )
+    begin, end, announced, settled, reused = next(
+        (begin, end, *rest)
+        for begin, end, *rest in stories
+        if (end.code, end.attempt, begin.pull) == ("ok", 1, False)
+        and end.name not in history.cancels
+        and {end.life, end.target} <= history.survivors
+        and end.at - begin.at < 1
+    )
+    yield rules.a_transfer_that_says_ok_is_whole, *_one_word(end, BLANK)
+    yield rules.a_transfer_that_says_ok_is_whole, *_changed(begin, stray=True)
+    for mark in (FOREIGN, SCRIBBLE):
+        yield rules.only_the_bytes_that_were_sent_arrive, *_one_word(settled, mark)
+    yield rules.nothing_lands_after_an_outcome, *_one_word(settled, BLANK)
+    yield rules.nothing_lands_after_an_outcome, *_one_word(reused, 1)
+    revoked = SimpleNamespace(kind="revoked", request=begin.request, returned=begin.at - 0.001)
+    yield rules.a_revoked_grant_opens_nothing, settled, [revoked]
+    yield rules.no_notification_is_ahead_of_its_bytes, *_one_word(announced, BLANK)
+    for code in rules.REFUSED:
+        yield rules.what_was_refused_or_cancelled_is_never_announced, *_changed(end, code=code)
+    yield rules.no_notification_is_repeated_or_out_of_order, announced, [announced] * 2
+    yield rules.no_notification_is_lost, announced, []
+    for lie in ({"life": begin.life}, {"intact": False}, {"address": announced.address[:-1]}):
+        yield rules.work_reaches_only_its_own_process, *_changed(announced, **lie)
+    for code in (*rules.REFUSED, "peer_failed", "peer_restarted", "try_again"):
+        yield rules.every_failure_has_its_own_cause, *_changed(end, code=code)
+    yield rules.all_work_ends_and_no_living_peer_is_locked_out, end, []
+    yield rules.no_peer_is_failed_while_it_answers, *_changed(end, code="peer_failed")
+    yield rules.every_transfer_ends_in_time, *_changed(end, at=end.at + 1e6)
+
+
+def _of_the_rest(history: History):
+    first = {kind: records[0] for kind, records in history.of.items() if records}
+    pull = next(end for begin, end in history.transfers if begin.pull)
+    yield rules.only_the_bytes_that_were_sent_arrive, *_one_word(pull, PAINT)
+    yield rules.only_the_bytes_that_were_sent_arrive, *_changed(first["guard"], untouched=False)
+    yield rules.nothing_lands_after_an_outcome, *_one_word(first["buffer"], BLANK)
+    reused = next(each for each in history.of["reused"] if each.request in history.revoked)
+    yield rules.a_revoked_grant_opens_nothing, *_one_word(reused, 1)
+    yield rules.nothing_lands_after_a_reset, *_changed(first["after_reset"], still=False)
+    yield rules.all_work_ends_and_no_living_peer_is_locked_out, *_changed(first["exit"], status=-6)
+
+    sent = next(e for e in history.of["notified"] if (e.code, e.target) == ("ok", 0))
+    stream = [e for e in history.of["taken"] if (e.sender, e.life) == (sent.life, sent.target)]
+    taken = next(each for each in stream if each.number == sent.number)
+    yield rules.no_notification_is_ahead_of_its_bytes, *_changed(taken, least=taken.number - 1)
+    for earlier in (taken, *_changed(taken, number=taken.number + 1)[1]):
+        yield rules.no_notification_is_repeated_or_out_of_order, taken, [earlier, taken]
+    yield rules.no_notification_is_lost, taken, []
+    yield rules.work_reaches_only_its_own_process, *_changed(sent, there=False)
+    yield rules.every_failure_has_its_own_cause, *_changed(sent, code="peer_restarted")
+
+
+def missed(history: History) -> list[str]:
+    """A forgery is caught if its rule objects more than it did. Every rule must have one."""
+    before = {rule: len(list(rule(history))) for rule in rules.UNTIMED + rules.TIMED}
+    forgeries = [*_of_transfers(history), *_of_the_rest(history)]
+    found = [f"{rule.__name__} has no forgery" for rule in set(before) - {f[0] for f in forgeries}]
+    for rule, record, forged in forgeries:
+        at = next(at for at, each in enumerate(history.records) if each is record)
+        records = history.records[:at] + forged + history.records[at:][1:]
+        if len(list(rule(History(records)))) <= before[rule]:
+            found.append(f"{rule.__name__} misses {forged} in place of {record}")
+    return found
