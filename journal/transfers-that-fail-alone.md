@@ -55,3 +55,19 @@ by the same process, which is what shuts out the old copies.
   one call with the interpreter's lock. They are in a Python list, which is emptied 1,024 at a time.
   For 120,000 pages of 256 bytes, no step of a push by index takes 1 ms of CPU, where `put_pages` has one of
   6 ms. As 120,000 separate buffers, the longest step with the lock took 4.9 ms, on a loaded machine.
+
+## Rate
+
+The target is 0.9 of `put_pages` and `get_pages`. GB/s from `bench/python_transfers.py --seconds 0.5`, with a key, on
+four cores of a machine that was also compiling (load 18 to 41 on 32 cores): median and range of five alternating runs.
+
+| Requests | Options | `put_pages` | `push` | `get_pages` | `pull` |
+|---|---|---|---|---|---|
+| 512 pages of 64 KiB, four at once | | 3.26 (2.96-3.71) | 3.20 (3.08-3.55) | 3.36 (3.17-3.66) | 3.43 (3.04-3.81) |
+| 4,096 pages of 4 KiB, four at once | `--page-bytes 4096 --pages 4096` | 1.20 (0.83-1.79) | 1.25 (1.02-1.72) | 1.13 (0.82-2.34) | 1.38 (1.31-1.63) |
+| 32 pages of 64 KiB, one at a time | `--pages 32 --depth 1` | 0.78 (0.74-1.54) | 0.76 (0.58-1.82) | 0.92 (0.67-1.34) | 0.77 (0.72-1.35) |
+
+The ratios of the medians are 0.98 and 1.02, 1.04 and 1.22, and 0.97 and **0.84**. An earlier set of three runs, at a load of 65,
+gave 0.91 and 1.18, **0.89** and 1.03, and **0.84** and 1.06. Only the first row is steady enough to show that the target is met.
+The last may well miss it: a lone transfer's completion wakes the dispatcher's thread, which then wakes the caller. If a quiet
+machine confirms that, let one waiting caller handle completions itself.
