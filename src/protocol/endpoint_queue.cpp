@@ -28,7 +28,13 @@ void EndpointQueue::push(const Request& request) {
   if (uncut_.empty() && request.length <= piece_bytes_) {
     const bool get = request.opcode == Opcode::get;
     if (get) open_gets_.reserve(open_gets_.size() + 1);
-    operations_.push({request, barrier, true, awaits_result, stuck_});
+    // In place: to copy one that has just been put together byte by byte stalls the processor.
+    static constexpr Operation kBlank;
+    Operation& operation = operations_.push(kBlank);
+    static_cast<Request&>(operation) = request;
+    operation.barrier = barrier;
+    operation.awaits_result = awaits_result;
+    operation.outcome = stuck_;
     if (get) open_gets_.push(tail_);
     ++tail_;
   } else {

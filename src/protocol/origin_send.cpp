@@ -463,9 +463,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
-  wire::append_frame(
-      channel.output, wire::FrameType::bundle,
-      wire::Bundle{.first = run.begin, .confirmed = queue_.floor(), .deadline = lease_.grant(now)});
+  const wire::Bundle bundle{run.begin, queue_.floor(), lease_.grant(now)};
+  wire::append_frame(channel.output, wire::FrameType::bundle, bundle);
 
   Sequence end = run.begin;
   std::size_t payload_bytes = 0;

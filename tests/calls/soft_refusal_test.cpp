@@ -74,6 +74,7 @@ TEST_F(SoftRefusals, LetOnlyWholeBatchesBeAnnouncedWhileLanesFail) {
 TEST_F(SoftRefusals, OfTheFirstOfMoreGetsThanAWindowRefuseTheirCall) {
   std::vector<std::byte> into(70'000);
   std::vector<Get> gets;
+  gets.reserve(into.size());
   for (std::byte& byte : into) gets.push_back({{&byte, 1}, at(0)});
   for (const bool bad : {true, false}) {
     gets.front().from = at(bad ? memory.size() : 0);
