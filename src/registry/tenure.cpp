@@ -21,9 +21,8 @@ constexpr int kMaxRaces = 8;
 /// Whoever takes a name revokes its holder's lease, so a sure holder need not read its entry at
 /// each renewal. It does so this often, for changes by hand and revocations that have failed.
 constexpr int kRenewalsPerLook = 5;
-/// How long a claim's record outlasts its entry, and how often that time begins afresh.
+/// How long a claim's record outlasts its entry.
 constexpr std::chrono::hours kRecordLife{24};
-constexpr std::chrono::hours kRecordRenewal{1};
 /// Etcd tells whole seconds. This leaves room for all the claims of one, below the next.
 constexpr std::uint64_t kGenerationsPerSecond = 1'000'000;
 
@@ -256,7 +255,7 @@ Status Tenure::keep_record_lease(const Patience& patience) {
     const auto granted = etcd_->grant(kRecordLife + terms_.lease, patience, record_lease_);
     if (!granted) return tl::unexpected(granted.error());
   }
-  record_due_at_ = asked_at + kRecordRenewal;
+  record_due_at_ = asked_at + terms_.record_renewal;
   return {};
 }
 

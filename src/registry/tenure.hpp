@@ -23,6 +23,8 @@ class Tenure {
     std::string name;
     std::chrono::seconds lease{};
     std::chrono::milliseconds transfer_lease{};  ///< See LeasedNames. Zero for a plain claim.
+    /// How often the life of the claim's record begins afresh.
+    std::chrono::seconds record_renewal = std::chrono::hours(1);
   };
 
   /// `address` stands in for the node's own, which may change. It is called from any thread.

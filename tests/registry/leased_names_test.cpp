@@ -54,6 +54,14 @@ class Leases : public Names {
     return sender_.may_begin("a", holder_.standing, asked_at, answer);
   }
 
+  /// A slow answer ends it early, and a quicker one may then still find it running.
+  void expect_the_lease_to_end_after_cutting(Way& way) {
+    way.cut();
+    const auto cut_at = Clock::now();
+    while (Clock::now() - cut_at < kLength) std::ignore = may_begin();
+    for (int round = 0; round < 10; ++round) EXPECT_FALSE(may_begin());
+  }
+
   Way holders_way_{etcd_};
   Way senders_way_{etcd_};
   LeasedNames held_ = holders_way_.claim(node_, "a");
@@ -67,21 +75,11 @@ TEST_F(Leases, AreRenewedWithNoCallOfTheSenders) {
 }
 
 TEST_F(Leases, EndIfTheSenderAloneIsCutOffFromEtcd) {
-  senders_way_.cut();
-  const auto cut_at = Clock::now();
-  for (auto asked_at = cut_at; may_begin(); asked_at = Clock::now()) {
-    ASSERT_LT(asked_at - cut_at, kLength);
-  }
+  expect_the_lease_to_end_after_cutting(senders_way_);
 }
 
 TEST_F(Leases, EndIfTheHolderAloneIsCutOffFromEtcd) {
-  holders_way_.cut();
-  const auto cut_at = Clock::now();
-  for (auto asked_at = cut_at; may_begin(); asked_at = Clock::now()) {
-    ASSERT_LT(asked_at - cut_at, kLength);
-  }
-  // A slow answer ends the lease early, and a quicker one may then still find it running.
-  std::this_thread::sleep_until(cut_at + kLength);
+  expect_the_lease_to_end_after_cutting(holders_way_);
   EXPECT_EQ(code_of(sender_.connect(other_, "a", other_.completions())), Errc::try_again);
 }
 

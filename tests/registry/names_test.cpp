@@ -330,6 +330,36 @@ TEST_F(Names, ARenewalInTimeIsOneRequestAndWritesNothing) {
   EXPECT_EQ(holding_of("a").entry.revision, first);
 }
 
+TEST_F(Names, AClaimsRecordIsRenewedAndNotReplacedWhileItsNodeHoldsTheName) {
+  registry::Tenure tenure(client_, {"/stile/", "a", 1h, {}, 2s});
+  must(tenure.begin(node_));
+  const registry::LeaseId lease = holding_of("a").record.lease;
+  const registry::LeaseId unrenewed = must(by_hand_.grant(must(by_hand_.age(lease)).granted));
+  await("the record to outlast a later lease of its length", [&] {
+    std::this_thread::sleep_for(100ms);
+    must(tenure.renew());
+    const std::chrono::seconds others_left = must(by_hand_.age(unrenewed)).left;
+    return must(by_hand_.age(lease)).left > others_left;
+  });
+  EXPECT_EQ(holding_of("a").record.lease, lease);
+}
+
+TEST_F(Names, AHolderThatRenewsLateWhileAClaimantWaitsForItsAnswerKeepsItsName) {
+  registry::Tenure holder = tenure_with(10s);
+  must(holder.begin(node_));
+  must(node_.inject({.action = FaultAction::drop}));
+  await("it to miss its renewals", [&, lease = holding_of("a").entry.lease] {
+    std::this_thread::sleep_for(50ms);
+    return must(by_hand_.age(lease)).left < 7s;
+  });
+  auto rival = std::async(std::launch::async, [&] { return registry_.claim(other_, "a"); });
+  await("its lanes to be asked", [&] { return !other_.snapshot().endpoints.empty(); });
+  must(holder.renew());
+  while (rival.wait_for(holder.interval()) == std::future_status::timeout) must(holder.renew());
+  EXPECT_THAT(rival.get(), FailsWith(Errc::access_denied, "renews its lease"));
+  EXPECT_EQ(must(registry_.find("a")), node_.address());
+}
+
 TEST_F(Names, AHolderThatRenewsJustAsAClaimantWritesHearsOfItsLossAtTheNextRenewal) {
   registry::Tenure holder = tenure_with(10s);
   must(holder.begin(node_));
