@@ -55,4 +55,5 @@ claimed, but a listing then timed out after 2 s, on a machine whose load was 58.
 | `KnownIssueOfOverFiveMinutes…`, `AnEntryWithTheSameText…` | `OfAnHourLeavesItsHolderTimeToReturnToo`, `ASuccessorsEntryWithTheSameText…` |
 | `RevokedLease.LeavesItsHolderTwoRenewals…`, `…FreesTheNameAfterThose` | The same with a silent holder, and `…LeavesTheNameWithAHolderThatAnswers` |
 | `TracesDoNotPileUp…` | `LeasesOfADayDoNotPileUp…` |
-| `ATraceIsRenewed…`, `AClaimIsNotedAsTheLatest…`, `…OfAnEarlierRelease…` | Gone, with what they tested |
+| `ATraceIsRenewed…`, `AClaimIsNotedAsTheLatest…` | `AClaimsRecordIsRenewed…` |
+| `…OfAnEarlierRelease…` | Gone, with what they tested |
