@@ -54,15 +54,16 @@ def report(history: History, short: bool) -> int:
         print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
         for violation in violations[:EXAMPLES]:
             print(f"    ({len(violations)} in all) {violation}".replace("namespace", ""))
+    late = found.pop(rules.every_transfer_ends_in_time, None)
     excused = history.with_gaps_as_stops()
-    if any(list(rule(excused)) for rule in found if found[rule]):
+    if any(found.values()) or (late and list(rules.every_transfer_ends_in_time(excused))):
         return FAILED
     missed = forgeries.missed(history)
     print(*missed or ["Every forgery was caught."], sep="\n")
     if missed or not (short or all(exercised.values())):
         return FAILED
-    if any(found.values()):
-        print("Not judged: a limit in time was missed, but only while clients waited for a core.")
+    if late:
+        print("Not judged: a transfer ended late, but only while clients waited for a core.")
         return SKIPPED
     return PASSED
 
