@@ -31,19 +31,24 @@ Announcer::Announcer() : stream_(new_stream()) {
 
 void Announcer::add(Job& job) {
   if (job.QueueHook::is_linked()) return;
-  // The peer remembers only the latest serials, so repeats go before any new one. And one that was
-  // refused keeps its turn.
-  job.serial != 0 || job.state == TransferState::held ? waiting_.push_front(job)
-                                                      : waiting_.push_back(job);
+  if (job.serial != 0) {
+    const auto is_later = [&](const Job& other) { return other.serial > job.serial; };
+    repeats_.insert(std::find_if(repeats_.begin(), repeats_.end(), is_later), job);
+  } else if (job.state == TransferState::held) {
+    waiting_.push_front(job);  // It was refused, and keeps its turn.
+  } else {
+    waiting_.push_back(job);
+  }
   if (backoff_ != Duration()) job.state = TransferState::held;
 }
 
 Job* Announcer::next(Instant now) {
-  return now >= deadline() ? &waiting_.front() : nullptr;
+  if (now < deadline()) return nullptr;
+  return &(repeats_.empty() ? waiting_ : repeats_).front();
 }
 
 Instant Announcer::deadline() const {
-  return waiting_.empty() || in_flight_ >= limit_ ? kNever : ask_again_at_;
+  return (repeats_.empty() && waiting_.empty()) || in_flight_ >= limit_ ? kNever : ask_again_at_;
 }
 
 Status Announcer::send(Job& job, Endpoint& endpoint, Tag tag) {

@@ -31,6 +31,8 @@ class Announcer {
 
   const std::uint64_t stream_;
   std::uint64_t last_serial_ = 0;
+  // The peer remembers only the latest serials, so these go before any new one, the oldest first.
+  JobList<QueueHook> repeats_;
   JobList<QueueHook> waiting_;
   std::size_t in_flight_ = 0;
   std::size_t limit_ = kMostInFlight;

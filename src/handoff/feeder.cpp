@@ -226,6 +226,7 @@ void Feeder::handle_failure(Instant now) noexcept {
   // All first: the backlog is sorted by what is about to change.
   for (Job& job : jobs_) Backlog::remove(job);
   for_each(jobs_, [&](Job& job) {
+    job.state = TransferState::retrying;  // So that they queue again in their order.
     job.fed_bytes = job.landed_bytes;
     job.silence += std::min<Duration>(TransferOptions::kLeastDeadline, now - job.started_at);
     if (job.silence >= job.deadline) job.error = failure_;

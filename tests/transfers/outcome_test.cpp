@@ -138,6 +138,25 @@ TEST_F(ATransfer, WaitsPastItsDeadlineForAReceiverThatIsFullAndHoldsUpNoOther) {
   EXPECT_THAT(take_notifications(), IsEmpty());
 }
 
+TEST_F(ATransfer, ThatIsHeldAmongThousandsIsAnnouncedOnceAfterAnOutage) {
+  const std::string text(4000, 'n');
+  std::vector<Transfer> started;
+  std::generate_n(std::back_inserter(started), 6000,
+                  [&] { return push(0, 0, notifying(text, 1h)); });
+  await_state(started.back(), TransferState::held);
+  must(sender.inject(kStallEverything));
+  await_state(started.back(), TransferState::retrying);
+  std::size_t taken = take_notifications().size();
+  sender.clear_faults();
+
+  await("all are done", [&] {
+    taken += take_notifications().size();
+    return std::ranges::all_of(started, &Transfer::done);
+  });
+  for (const Transfer& each : started) ASSERT_THAT(each.wait(), Succeeds());
+  EXPECT_EQ(taken + take_notifications().size(), started.size());
+}
+
 TEST_F(ATransfer, IsNeverToldToTryAgainHoweverShortTheQueue) {
   sender = must(Node::start({.queue_depth = 2}));
   Transfers few(sender);
