@@ -11,6 +11,8 @@ LANES = range(4)
 FABRIC = [0, 1, 2]
 # Two seconds, and what the clocks may drift in them.
 EXPIRY_NS = 2070 * MS
+# For so long a silent lane may still lead to the old process: for work, and for a reset.
+LOST_NS, LOST_TO_A_RESET_NS = 2 * SECOND, 1500 * MS
 
 
 class Spans:
@@ -115,6 +117,19 @@ class Timeline:
                 queueing_ns = step.done_ns - step.issue.at_ns if self._congested else 0
                 doubts.append((step.window.life, step.done_ns + EXPIRY_NS + queueing_ns))
         return Spans(spans)
+
+    @functools.cache
+    def unsure_of_a_death(self, stream):
+        """When promise 7 lets a step wait for a dead process, since one of its lanes is silent."""
+        waits = []
+        for step in stream.steps:
+            death = step.window.life.end
+            if death.since_ns < step.done_ns:
+                limit_ns = LOST_TO_A_RESET_NS if step.issue.what == "reset" else LOST_NS
+                lost_ns = max(step.issue.at_ns, death.at_ns) + limit_ns
+                waits.append((step.issue.at_ns, min(lost_ns, step.done_ns)))
+        faults = self._between(stream.life.node, stream.target)
+        return Spans(waits) & Spans(fault.at_most for fault in faults if fault.lanes)
 
     def outages(self, step):
         """The stretches of a step's wait in which its target was surely unreachable.

@@ -97,6 +97,16 @@ def an_endpoint_waits_on_though_its_peer_has_restarted(f):
     f.set(step.done, at_ns=step.done_ns + 5 * SECOND)
 
 
+@caught_by(outcomes.meeting_the_replacement_ends_the_wait)
+def a_silent_lane_keeps_an_endpoint_waiting_beyond_two_seconds(f):
+    f.idle_machine()
+    step = f.failure("peer_restarted")
+    fault = next(each for each in f.history.records["fault"] if each.name == "blip")
+    f.set(fault, node=step.stream.target, at_most=(0, step.done_ns + 5 * SECOND))
+    f.set(f.history, records={**f.history.records, "fault": [fault]})
+    f.set(step.done, at_ns=step.done_ns + 3 * SECOND)
+
+
 @caught_by(outcomes.nothing_succeeds_between_an_error_and_a_reset)
 def an_error_does_not_stick(f):
     f.set(f.history.finished("after_error")[0].done, code="ok", refusal=None)
