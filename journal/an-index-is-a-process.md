@@ -34,9 +34,9 @@ So the process's own endpoint is probed at the same time, and the question count
 
 ## What is left, and what is weaker than before
 
-A block with Y's key, by an index that stands for X, fails, and does not stop a signal by Y's index. [No rule at the origin can close that](bugs/fabric-two-spellings-skip-fence.md).
-The old provider did catch two cases of it: where the block's key had been used by an address of Y, and where the index was a relay's. The second is why a dead peer behind a relay cancelled everybody's fences.
-Both are now within the limit, and need the address to be inserted again.
+A block with Y's key, by an index that stands for X, fails. It stops a signal by Y's index [only if that key has been sent to Y too](whose-key-it-is.md).
+The old provider also caught a new key where the index was a relay's. That is why a dead peer behind a relay cancelled everybody's fences.
+That case is now within the limit, and needs the address to be inserted again.
 
 ## Tests
 
@@ -45,8 +45,8 @@ Every call in `recovery_test.cpp` now retries `-FI_EAGAIN`. Scenes that post to 
 | Before | Now |
 |---|---|
 | `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName`, with a forged name | `MovedAddress.*`: two processes and an address that really moves. The last one pins the limit |
-| `UnlistedName.AKeyThatAnyAddressOfTheNodeHasUsed…`, `.ThoughThatAddressUsesItOnlyAfterTheWrite` | **Within the limit.** `MovedAddress.*` |
-| `TurnedRelay.AFailedBlockStopsASignal…`, `.AndThoughItWasGivenBeside…` | **Weaker:** the signal goes by the block's index, and by another only after `fi_enable` |
+| `UnlistedName.AKeyThatAnyAddressOfTheNodeHasUsed…`, `.ThoughThatAddressUsesItOnlyAfterTheWrite` | The same names. The signal is cancelled at once, so its entry may come first |
+| `TurnedRelay.AFailedBlockStopsASignal…`, `.AndThoughItWasGivenBeside…` | **Weaker:** the block's key has been used at the target before. Signals by both indices are stopped |
 | `UnlistedName.AWriteThatFails…`, `.AndIfOnlyTheWritesLastSegment…`, `.TextThatWasLookedUp…`, `.AndSoDoesANameThatDoesNotSay…` | `.TextThatWasLookedUpMustStillBeAnswered`: the block is refused, whatever its keys |
 | `UnlistedName.SoDoesTheNodesOwnName…`, `.HoweverManyOtherRegions…` | `.TheNodesOwnNameIsOnePeerWithIt…`; the same name |
 | `Recovery.KnownIssueTextThatHasNeverAnswered…`, `.NorForAnOperationOfNoBytesByText…` | `.NorForTextThatHasNeverBeenAnswered`: the fences succeed |
@@ -59,7 +59,7 @@ Every call in `recovery_test.cpp` now retries `-FI_EAGAIN`. Scenes that post to 
 | `OldNodeBehindARelay.*` | `WriteInARelay.*`, with a node of today |
 | `Model.KnownIssueARelayThatIsDown…` | `.ARelayThatIsDownFailsNoSelectionThatLacksTheFirstLane` |
 | `Model.AFenceThatIsCancelled…`, `.EachOfAThousandPeersThatWait…` | `.NoneOfAThousandPeersWaitsForTextThatIsNeverAnsweredOrFailsWithIt` |
-| `Model.ARelayComesFirstBeside…`, `.AFirstLaneStaysFirst…` | None: the order of an identified address's lanes no longer matters |
+| `Model.ARelayComesFirstBeside…`, `.AFirstLaneStaysFirst…` | `.AnyOneLaneServesEveryIndexInWhateverOrderTheLanesWereJoined`: all 24 orders, each with every lone survivor |
 
 The model keeps its seeds and faults. It excuses a write that never lands only if its index may have stood for another process. It also checks that no write is cancelled for another process's failure.
 Faults planted in the provider broke this many of 3,000 seeds:
@@ -71,7 +71,7 @@ Faults planted in the provider broke this many of 3,000 seeds:
 | A removed peer's unread error is forgotten | 102 |
 | An index moves on while its old process's error sticks | 69 |
 | Work does not wait for leftovers | 36 |
-| An index moves on while its old process has work outstanding, and no error yet | 0: the probe that finds the process lost fails that work too |
+| An index moves on while its old process has work outstanding, and no error yet | 0: the process must come back between the probe and a second index's question. `Model.AnIndexDoesNotMoveOn…` plays that, and catches it |
 
 ## Newer releases of libfabric
 

@@ -48,6 +48,7 @@ struct Operation {
   std::size_t issued = 0;
   std::size_t completed = 0;
   bool held = false;
+  bool follows_stray_work = false;  ///< It is fenced, and so is cancelled in its turn.
 
   [[nodiscard]] std::size_t size() const { return checks.size() + parts.size(); }
   [[nodiscard]] Part& operator[](std::size_t at) {

@@ -38,9 +38,11 @@ bool Audience::has_unread_error() const {
   return (reads && reads->has_unread_error()) || (writes && writes->has_unread_error());
 }
 
-Peer::Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience)
+Peer::Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience,
+           KeyOwners& keys)
     : progress_(domain.progress()),
       leftovers_(domain.leftovers()),
+      keys_(keys),
       audience_(&audience),
       address_(std::move(address)),
       endpoint_(connected != nullptr ? std::move(*connected)
@@ -69,6 +71,7 @@ void Peer::inherit_failure() {
 // away, and that error would stick with no entry to tell of it.
 void Peer::reset() {
   stuck_.reset();
+  if (failed_) keys_.clear_failures(this);
   failed_ = a_part_has_failed_ = false;
   owes_reset_ = true;
 }
@@ -147,8 +150,11 @@ void Peer::accept(Operation&& operation) {
   operation.held = !stuck_ && (released_ < operations_.size() || awaits_reads(operation) ||
                                is_probing() || needs_a_probe());
   if (operation.held) progress_.start_thread();
+  keys_.prepare(*this, operation);
 
-  const Operation& accepted = operations_.emplace_back(std::move(operation));
+  Operation& accepted = operations_.emplace_back(std::move(operation));
+  keys_.begin(*this, accepted);
+  accepted.follows_stray_work = accepted.fenced && keys_.has_stray_work(*this);
   parts_ += accepted.size();
   progress_.take_room(accepted.size());
   if (accepted.held) {
@@ -197,6 +203,10 @@ bool Peer::issue(Operation& operation) {
     const Status sent = send_probe();
     if (!sent) stick(sent.error());
     return !sent;
+  }
+  if (operation.follows_stray_work) {
+    stick({Errc::cancelled, "earlier work with this peer's key went by another process's address"});
+    return true;
   }
   Status status = pay_reset();
   if (operation.fenced) endpoint_.fence();
@@ -269,6 +279,7 @@ void Peer::report() {
     } else {
       operation.deliver();
     }
+    keys_.end(*this, operation);
     if (audience_ != nullptr) audience_->tell(operation.outcome);
     if (operation.issued == 0) progress_.wake();  // No completion has rung for it.
   }
@@ -291,6 +302,7 @@ void Peer::retire() {
   advance();
   // The reset or the close has cancelled them, for which Stile does not need the network.
   progress_.collect_until([this] { return operations_.empty() && !is_probing(); });
+  if (failed_) keys_.remove(*this);
 }
 
 std::optional<Error> Peer::endpoint_error() const {

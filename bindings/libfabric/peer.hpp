@@ -13,6 +13,7 @@
 
 #include "counter.hpp"
 #include "cq.hpp"
+#include "key_owners.hpp"
 #include "lane_sets.hpp"
 #include "operation.hpp"
 #include "stile/endpoint.hpp"
@@ -34,7 +35,8 @@ struct Audience {
 class Peer final : public Recipient {
  public:
   /// The address has the incarnation. Takes `connected`, if given, which that process has answered.
-  Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience);
+  Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience,
+       KeyOwners& keys);
 
   [[nodiscard]] std::uint64_t process() const { return address_.incarnation; }
   /// With the lanes of every index that has stood for the process.
@@ -103,6 +105,7 @@ class Peer final : public Recipient {
 
   Progress& progress_;
   Leftovers& leftovers_;
+  KeyOwners& keys_;
   const Audience* audience_;
   Address address_;
   std::deque<Operation> operations_;

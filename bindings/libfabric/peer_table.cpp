@@ -40,7 +40,7 @@ tl::expected<Peer*, int> PeerTable::resolve(const AddressVector& vector, fi_addr
   Slot& slot = slots_[index];
   const Address& address = spelling->address;
 
-  if (!failed_and_removed_.empty() && !audience_.has_unread_error()) failed_and_removed_.clear();
+  if (!failed_and_removed_.empty() && !audience_.has_unread_error()) clear_removed_failures();
   const bool is_contested = vector.is_contested(address, slot.edition);
   if (!is_contested) slot.edition = vector.edition();
   if (!is_contested && !slot.question && slot.peer && !slot.peer->may_be_lost()) {
@@ -111,7 +111,7 @@ void PeerTable::attach(Slot& slot, const Address& address, Endpoint* connected) 
     slot.peer = peer;
     return;
   }
-  listed = slot.peer = std::make_shared<Peer>(domain_, address, connected, audience_);
+  listed = slot.peer = std::make_shared<Peer>(domain_, address, connected, audience_, keys_);
   if (failed_and_removed_.erase(address.incarnation) > 0) slot.peer->inherit_failure();
 }
 
@@ -126,6 +126,11 @@ void PeerTable::detach(Slot& slot) {
     follower_ = nullptr;
   }
   slot.peer.reset();
+}
+
+void PeerTable::clear_removed_failures() {
+  failed_and_removed_.clear();
+  keys_.clear_failures(nullptr);
 }
 
 /// Once the follower has its answer, this lists it under the process that gave it.
@@ -154,7 +159,7 @@ bool PeerTable::recover() {
   };
   domain_.progress().collect();
   if (audience_.has_unread_error() || std::ranges::any_of(slots_, has_more_errors)) return false;
-  failed_and_removed_.clear();
+  clear_removed_failures();
   const auto is_cleared = [](const Slot& slot) {
     return slot.peer && slot.peer->is_stuck() && slot.peer->outstanding() == 0;
   };

@@ -55,10 +55,12 @@ class PeerTable {
   [[nodiscard]] int heed_answer(Slot& slot, const Spelling& spelling);
   void attach(Slot& slot, const Address& address, Endpoint* connected);
   void detach(Slot& slot);
+  void clear_removed_failures();
   [[nodiscard]] bool is_following();
 
   Domain& domain_;
   const Audience& audience_;
+  KeyOwners keys_;
   std::vector<Slot> slots_;
   std::map<std::uint64_t, std::weak_ptr<Peer>> by_process_;
   std::set<std::uint64_t> failed_and_removed_;  // Until every error has been read.

@@ -9,10 +9,12 @@
 #include <cstdlib>
 #include <ctime>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
+#include "libfabric/key_owners.hpp"
 #include "support/heap.hpp"
 
 namespace stile::test {
@@ -36,6 +38,7 @@ struct Write {
   const Process* to = nullptr;
   bool is_fenced = false;
   bool may_be_misdirected = false;
+  std::uint64_t key = 0;
   bool was_passed = false;
   bool has_landed = false;
   std::optional<int> outcome{};
@@ -50,6 +53,7 @@ class Program {
   explicit Program(World& world) : world_(world) {
     world.on_landing = [this](const Process& at, std::uint64_t number, bool is_late) {
       is_late ? check_late(at, number) : check_order(at, number);
+      if (!is_late && writes_[number].is_fenced) check_keys(at, number);
       writes_[number].has_landed = true;
     };
     fi_av_attr table{};
@@ -128,7 +132,7 @@ class Program {
     const iovec local{&word_, sizeof word_};
     const fi_rma_iov remote{number, sizeof word_, key};
     Write& added =
-        writes_.emplace_back(Write{&by, &to, is_fenced, by.may_stand_for != std::set{&to}});
+        writes_.emplace_back(Write{&by, &to, is_fenced, by.may_stand_for != std::set{&to}, key});
     const fi_msg_rma message{&local, nullptr, 1, by.index, &remote, 1, &added};
     const std::clock_t start = std::clock();
     const ssize_t status = fi_writemsg(endpoint_, &message, is_fenced ? FI_FENCE : 0);
@@ -236,6 +240,7 @@ class Program {
 
  private:
   void open() {
+    opened_at_ = writes_.size();
     fi_tx_attr sending{};
     fi_ep_attr kind{.type = FI_EP_RDM};
     fi_info info{.caps = FI_RMA | FI_WRITE, .tx_attr = &sending, .ep_attr = &kind};
@@ -264,13 +269,21 @@ class Program {
     return std::ranges::find_first_of(one.has_led_to, other.has_led_to) != one.has_led_to.end();
   }
 
-  /// Only a removal cancels a write, or an earlier failure at its own process.
+  /// Only a removal cancels a write, or an earlier failure at its own process, or one with a
+  /// key that has been sent there too.
   void check_cancellation(const Write& cancelled) {
     std::size_t number = 0;
     while (&writes_[number] != &cancelled) ++number;
+    const auto has_a_key_sent_there = [&](const Write& earlier) {
+      return std::ranges::any_of(writes_ | std::views::take(number + 1), [&](const Write& other) {
+        return other.key == earlier.key && are_kin(*other.by, *cancelled.by) &&
+               (other.has_landed || other.cleared_at > number);
+      });
+    };
     const auto is_the_cause = [&](const Write& earlier) {
       return earlier.outcome != 0 && earlier.cleared_at > number &&
-             are_kin(*earlier.by, *cancelled.by);
+             (are_kin(*earlier.by, *cancelled.by) ||
+              (cancelled.is_fenced && has_a_key_sent_there(earlier)));
     };
     require(cancelled.by->is_removed ||
                 std::any_of(writes_.begin(), writes_.begin() + static_cast<std::ptrdiff_t>(number),
@@ -307,6 +320,21 @@ class Program {
     }
   }
 
+  /// No write is excused if it has the fence's key, or one that has worked at the fence's process.
+  void check_keys(const Process& at, std::size_t fence) {
+    std::set known{writes_[fence].key};
+    for (std::size_t number = opened_at_; number < fence; ++number) {
+      const Write& write = writes_[number];
+      if (write.to == &at && write.outcome == 0) known.insert(write.key);
+    }
+    for (std::size_t number = opened_at_; number < fence; ++number) {
+      const Write& write = writes_[number];
+      if (write.has_landed || write.acknowledged_at <= fence || !known.contains(write.key))
+        continue;
+      require(false, fmt::format("write {} has passed write {}, of a known key", fence, number));
+    }
+  }
+
   void check_late(const Process& at, std::size_t number) {
     note(fmt::format("write {} lands late", number));
     for (std::size_t later = writes_[number].read_at; later < writes_.size(); ++later) {
@@ -318,6 +346,7 @@ class Program {
   World& world_;
   std::deque<Write> writes_;
   std::uint64_t word_ = 0;
+  std::size_t opened_at_ = 0;
   bool was_refused_ = false;
   fabric::Fabric fabric_;
   fabric::Domain domain_{fabric_, Node::start({}).value(), {}, FI_MR_PROV_KEY};
@@ -685,6 +714,84 @@ TEST(Model, ARelayThatIsDownFailsNoSelectionThatLacksTheFirstLane) {
   world.down.push_back(node.relay);
   const Index& further = program.insert({{lanes[2], lanes[2]}}, node, true);
   EXPECT_TRUE(program.signal(further, node));
+}
+
+/// Two of a node's lanes are used as one address. Its relay and its other lane join them.
+void expect_a_lone_survivor_to_do(const std::array<unsigned, 4>& order, unsigned survivor) {
+  World world;
+  Program program(world);
+  Process& node = start_node(world, 0);
+  for (const unsigned network : {1, 2}) node.address.lanes.push_back({socket_at(network, 0, 7000)});
+  node.relay = socket_at(9, 0, 1);
+  std::vector<LaneAddress> lanes = node.address.lanes;
+  lanes.push_back({node.relay});
+  for (const Address& address : {Address{{lanes[order[0]], lanes[order[1]]}},
+                                 Address{{lanes[order[2]]}}, Address{{lanes[order[3]]}}}) {
+    ASSERT_TRUE(program.signal(program.insert(address, node, true), node));
+  }
+  for (const unsigned lane : order) {
+    if (lane != survivor) world.down.push_back(lanes[lane].socket);
+  }
+  for (const Index& index : program.indices) EXPECT_TRUE(program.signal(index, node));
+  EXPECT_EQ(program.broken, "");
+}
+
+TEST(Model, AnyOneLaneServesEveryIndexInWhateverOrderTheLanesWereJoined) {
+  std::array<unsigned, 4> order{0, 1, 2, 3};
+  do {
+    for (const unsigned survivor : order) expect_a_lone_survivor_to_do(order, survivor);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Model, AnIndexDoesNotMoveOnWhileItsOldProcessHasWorkOutstanding) {
+  World world;
+  Program program(world);
+  Process& old = start_node(world, 0);
+  Process& next = start_node(world, 1);
+  old.relay = socket_at(9, 0, 1);
+  const Index& relayed = program.insert({{{old.relay}}}, old, true);
+  const Index& direct = program.insert(old.address, old, false);
+  ASSERT_TRUE(program.signal(relayed, old) && program.signal(direct, old));
+  std::swap(old.relay, next.relay);
+  world.down.push_back(old.address.lanes[0].socket);
+  program.note_where_indices_lead();
+  ASSERT_FALSE(program.signal(direct, old));
+  program.enable();
+
+  // The probe finds the old process lost, but it is back in time for the last question.
+  ASSERT_EQ(program.try_write(relayed, next, next.key(0), true), -FI_EAGAIN);
+  ASSERT_EQ(program.try_write(direct, old, old.key(0), false), -FI_EAGAIN);
+  while (world.busy().size() > 1) world.step(*world.busy().front(), false);
+  world.down.clear();
+  program.drain();
+  ASSERT_EQ(program.try_write(direct, old, old.key(0), false), 0);
+  EXPECT_EQ(program.try_write(relayed, next, next.key(0), true), -FI_EAGAIN);
+  program.drain();
+  EXPECT_TRUE(program.signal(relayed, next));
+  EXPECT_EQ(program.broken, "");
+}
+
+TEST(Model, AStrayBlockStopsItsOwnersFencesAloneHoweverManyKeysFollowIt) {
+  World world;
+  Program program(world);
+  Process& dead = start_node(world, 0);
+  const Process& owner = start_node(world, 1);
+  const Process& third = start_node(world, 2);
+  const Index& to_owner = program.insert(owner.address, owner, false);
+  const Index& to_third = program.insert(third.address, third, false);
+  dead.is_alive = false;
+  ASSERT_TRUE(program.signal(to_owner, owner));
+  program.write(program.insert(dead.address, dead, false), owner, owner.key(0), false);
+  program.drain();
+  for (std::uint64_t region = 0; region <= 2 * fabric::KeyOwners::kRemembered; ++region) {
+    program.write(program.indices.back(), dead, dead.key(0) + (region << 32U), false);
+    ASSERT_TRUE(program.read_one());
+  }
+  EXPECT_TRUE(program.signal(to_third, third));
+  EXPECT_FALSE(program.signal(to_owner, owner));
+  program.enable();
+  EXPECT_TRUE(program.signal(to_owner, owner));
+  EXPECT_EQ(program.broken, "");
 }
 
 TEST(Model, NoneOfAThousandPeersWaitsForTextThatIsNeverAnsweredOrFailsWithIt) {

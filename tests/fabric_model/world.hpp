@@ -25,7 +25,9 @@ struct Process {
   std::uint64_t last_seen = 0;  ///< The newest process when it died.
 
   /// Of its two regions. It accepts them whatever their upper 32 bits.
-  [[nodiscard]] std::uint64_t key(unsigned region) const { return 2 * number + region; }
+  [[nodiscard]] std::uint64_t key(unsigned region) const {
+    return (1ULL << 63U) + 2 * number + region;
+  }
 };
 
 struct Work {

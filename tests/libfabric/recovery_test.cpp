@@ -170,6 +170,15 @@ class Recovery : public testing::Test, protected Link {
     EXPECT_EQ(target.word(0), 0U);
   }
 
+  /// They went to two processes, so their entries come in either order.
+  void expect_a_stray_block_to_stop_its_signal(int error) {
+    const std::set errors{port.next().error, port.next().error};
+    EXPECT_EQ(errors, (std::set{error, FI_ECANCELED}));
+    EXPECT_TRUE(untouched(target.bytes(0, 16)));
+    ok(fi_enable(port.ep()));
+    EXPECT_EQ(port.outcome(add_one(32, FI_FENCE)), 0);
+  }
+
   void expect_both_to_land() {
     await("the signal has landed", [&] { return read_counter(target.word(0)) == 1; });
     EXPECT_TRUE(same(target.bytes(8, 8), few));
@@ -1050,7 +1059,31 @@ class UnlistedName : public SlowSpelling {
     ok(fi_av_lookup(port.addresses.get(), index, name.data(), &bytes));
     return name;
   }
+
+  /// As if another process had been at the relay's address.
+  [[nodiscard]] fi_addr_t anothers_name() const {
+    return insert(other_relay.address(), target.address().incarnation ^ 1U);
+  }
+
+  ClosedRelay other_relay{target.address().lanes[0].socket};
 };
+
+TEST_F(UnlistedName, AKeyThatAnyAddressOfTheNodeHasUsedStopsASignalInAnotherRegion) {
+  ASSERT_EQ(port.outcome(write_by(insert(selection({1, 2})), 24, target.second_key)), 0);
+  post_a_block_and_its_signal(anothers_name(), whole);
+  expect_a_stray_block_to_stop_its_signal(FI_EHOSTUNREACH);
+}
+
+TEST_F(UnlistedName, ThoughThatAddressUsesItOnlyAfterTheWrite) {
+  ok(write_by(anothers_name(), 8, target.second_key));
+  ok(write(few, 16));
+  ok(write_by(insert(selection({1, 2})), 24, target.second_key));
+  ok(add_one(0, FI_FENCE));
+  std::multiset<int> errors;
+  for (int i = 0; i < 4; ++i) errors.insert(port.next().error);
+  EXPECT_EQ(errors, (std::multiset{0, 0, FI_ECANCELED, FI_EHOSTUNREACH}));
+  EXPECT_EQ(target.word(0), 0U);
+}
 
 TEST_F(UnlistedName, TextThatWasLookedUpMustStillBeAnswered) {
   expect_a_block_to_be_refused(port.insert(looked_up(insert(relay.address()))), FI_EHOSTUNREACH);
@@ -1131,9 +1164,32 @@ TEST_F(MovedAddress, TheOldNameReachesNobodyUntilTheEndpointIsEnabledAgain) {
   expect_the_signal_to_follow_a_block_by(old);
 }
 
-// The limit in docs/libfabric.md. The block has the target's key, but it cannot be told from one
-// for the dead process, which must stop no other peer.
-TEST_F(MovedAddress, UntilThenABlockByTheOldNameIsAnotherPeersAndStopsNoSignal) {
+TEST_F(MovedAddress, ABlockByTheOldNameStopsASignalInTheSameRegion) {
+  ok(write_by(old, 8, target.key));
+  ok(add_one(0, FI_FENCE));
+  expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
+}
+
+TEST_F(MovedAddress, AndIfOnlyItsLastSegmentIsInThatRegion) {
+  const iovec local{const_cast<std::byte*>(data.data()), 16};
+  const std::array<fi_rma_iov, 2> remote{{{8, 8, target.second_key}, {16, 8, target.key}}};
+  const fi_msg_rma block{&local, nullptr, 1, old, remote.data(), 2};
+  ok(fi_writemsg(port.ep(), &block, 0));
+  ok(add_one(0, FI_FENCE));
+  expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
+}
+
+TEST_F(MovedAddress, AndIfTheOldNameIsRemovedBeforeTheSignal) {
+  ok(write_by(old, 8, target.key));
+  ASSERT_EQ(fi_cntr_wait(port.writes.get(), UINT64_MAX, kPatienceMs), -FI_EAVAIL);
+  ok(fi_av_remove(port.addresses.get(), &old, 1, 0));
+  ok(add_one(0, FI_FENCE));
+  expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
+}
+
+// The limit in docs/libfabric.md. The target has never been sent the block's key, so the block
+// cannot be told from one for the dead process, which must stop no other peer.
+TEST_F(MovedAddress, ABlockByTheOldNameWithAKeyNeverSentToItsOwnerStopsNoSignal) {
   post_a_block_and_its_signal(old, whole);
   const std::set errors{port.next().error, port.next().error};
   EXPECT_EQ(errors, (std::set{0, FI_ECONNRESET}));
@@ -1274,13 +1330,21 @@ class TurnedRelay : public Recovery {
  protected:
   void write_to_the_first(fi_addr_t by) { ASSERT_EQ(port.outcome(write_by(by, 0, key)), 0); }
 
-  void expect_a_failed_block_to_stop_its_signal(fi_addr_t by) {
+  void turn_the_relay() {
     relay.lead_to(target.address().lanes[0].socket);
     region.reset();
     first.reset();
+  }
+
+  void expect_a_failed_block_to_stop_its_signal(fi_addr_t by) {
+    ASSERT_EQ(port.outcome(write_by(peer, 24, target.second_key)), 0);
+    turn_the_relay();
     const fi_addr_t whole = peer;
-    post_a_block_and_its_signal(by, by);
-    for (int i = 0; i < 2; ++i) EXPECT_NE(port.next().error, 0);
+    post_a_block_and_its_signal(by, whole);
+    peer = by;
+    ok(add_one(0, FI_FENCE));
+    const std::set errors{port.next().error, port.next().error, port.next().error};
+    EXPECT_TRUE(errors.contains(FI_ECANCELED) && !errors.contains(0));
     EXPECT_TRUE(untouched(target.bytes(0, 16)));
     ok(fi_enable(port.ep()));
     expect_one_peer(by, whole);
@@ -1311,6 +1375,20 @@ TEST_F(TurnedRelay, AndThoughItWasGivenBesideALaneOfTheFirstNode) {
   const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
   write_to_the_first(relayed);
   expect_a_failed_block_to_stop_its_signal(relayed);
+}
+
+// The limit in docs/libfabric.md. To stop the first signal, it would have to wait for the relay.
+TEST_F(TurnedRelay, ABlockWithAKeyNeverSentToItsOwnerStopsOnlyASignalByItsOwnIndex) {
+  const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
+  write_to_the_first(relayed);
+  turn_the_relay();
+  post_a_block_and_its_signal(relayed, peer);
+  peer = relayed;
+  ok(add_one(16, FI_FENCE));
+  const std::multiset errors{port.next().error, port.next().error, port.next().error};
+  EXPECT_EQ(errors.count(0), 1U);
+  EXPECT_EQ(target.word(0), 1U);
+  EXPECT_TRUE(untouched(target.bytes(8, 16)));
 }
 
 TEST_F(TurnedRelay, WorkWithAKeyThatHasWorkedAtTheFirstNodeHoldsUpNobody) {

@@ -1,0 +1,43 @@
+# Whose key it is
+
+## The problem
+
+[An index stands for one process](an-index-is-a-process.md). A block with Y's key, by an index of X, failed, and a fenced signal by Y's index still landed.
+Only its key tells such a block from one for a dead X, which must not delay or cancel Y's fences. The provider always makes the keys: it refuses a program that wants its own.
+
+## The options
+
+Only the last was built.
+
+| Design | Result |
+|---|---|
+| Make t bits of a key a hash of the rest and the owner's incarnation | Every member knows the incarnation, so a guesser skips the keys that fail the test, and 64 - t secret bits are left. It also stays a guess: one of X's keys in 2^t passes for Y's too, and must then either stop a sound peer or let a signal pass. With t = 16 and 512 peers that is one key in 128 |
+| A longer key, with its owner in it | `fi_write` takes 64 bits. Longer ones need `FI_MR_RAW`, which shuts out programs that do not offer it |
+| Before a fence, ask Y about the untried keys that are outstanding elsewhere | The key itself gives Y a third node's memory. A hash lets Y guess at it with no round trip, and Y must remember every key that it has ever closed. Sound programs would pay a round trip |
+| Give `-FI_EAGAIN` until the index's process has confirmed the key | This does close it. But every first use of a region is refused and costs a round trip, and a wrong key has no error entry. Programs written against 0.2 do not retry a first write |
+| Cancel fences behind any untried key that fails | Built for 0.2, and undone: a first write to a dead peer stops all the others |
+| **A key that Y accepts is Y's** | Chosen. It is exact, sends nothing and waits for nobody, but knows only keys that Y has been sent |
+
+## The rule
+
+A fence for Y is cancelled if another process has unfinished or failed work with a key that has worked at Y, or that is on its way to Y, up to and including the fenced operation.
+
+The second half looks like a guess, and is not. If Y accepts the key, the other work is sure to fail. If Y rejects it, the fence fails anyway. So nothing need wait for the answer.
+
+## Why the rest stays open
+
+Take two runs. In each, a block with a key that is new to the origin is accepted by X's name, and X is silent. In one the key is X's, and in the other Y's. The signal must land in the first and not in the second.
+If keys are uniformly random, the origin sees the same in both. So a design must give up one of three things: that a key says nothing (the first two rows), that Y hears nothing of others' keys (the third),
+or that a name takes work at once (the fourth). Each would cost every sound program, to protect one that has sent a block to the wrong process and has an error entry for it.
+
+## Tests
+
+The model no longer excuses a stray write whose key is the fence's, or has worked at the fence's process. It allows a fence to be cancelled for another process's failure only if that write's key was sent to the fence's process too.
+With the rule taken out, 342 of the 3,000 seeds with turned relays break.
+
+One case is still worse than in 0.2: a turned relay, and a key that Y has never been sent. 0.2 stopped that signal by waiting for the relay, and so let a dead peer stop every fence. A test in `TurnedRelay` pins it.
+
+## Cost
+
+Three hash lookups for each operation, and an entry for each remembered key. Five alternating runs of small handoffs on an overloaded machine could not resolve it:
+6,329-10,888 a second without the rule (median 7,619), and 5,797-9,352 with it (7,625). It has yet to be measured on a quiet one.
