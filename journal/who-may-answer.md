@@ -24,6 +24,25 @@ a lookup returned the sender's own handle, and a handoff landed in its own memor
 
 **Cost.** A restart behind a silent lane is reported after two seconds, where ids often showed it at once. A restart is reported only once every lane has been tried, the fallback too.
 
+## Bystanders
+
+"Taking a living process for lost is harmless" was wrong: a notification has no handle. With Docker's address as a first lane and two nodes on a host, a pause of two seconds let the sender's neighbour
+answer a reset. It got the next notification, and its lanes replaced the peer's, so that even the peer's handle gave `bad_key`. A transfer with 15 s to spare failed after two.
+
+| Option | Outcome |
+|---|---|
+| No partial match counts while a lane is silent | Not built. It keeps out a machine that reboots with a card missing, and a restart behind a dark lane |
+| After a meeting, a node with hosts of its own must answer on a lane that led to the peer, even if the rest refuse | Tried. A peer can die before its first lane's handshake is over, and its restart was then kept out (`Learning.AWholeAddress…`) |
+| **The same, but only while a lane is silent** | Chosen. It needs no history, so it also holds for an endpoint that is made during the pause |
+| **A node that answered before the peer last spoke shows nothing on that lane** | Chosen. It also covers relays, and a peer that has died. A node that lists every lane is exempt, or a standby could never take over |
+| **Keep the lanes of former processes,** the first and the last three | Chosen. Going back to the given address would lose what was learnt from one lane |
+| **A transfer's endpoint wants one process, and silence never loses it** | Chosen. The cost: a restart behind a dark lane ends a transfer at its deadline, with `peer_failed` |
+
+A lookup by the old address also failed after an ordinary restart, since the private lane never led to the new process. A lane that leads to a worse match no longer counts against a node that lists them all.
+
+`Standby.TakesOverFromAStoppedPeerWhichThenAppliesNothing` asserted this very bug: its standby had the first lane all along. That scene is now `ThatHadItAllAlongTakesOverOnlyForItsHandle`,
+and its assertions are in `ThatGetsALaneTakesOver…`, where the lane changes hands. `TakenFirstLane` now waits until the peer has answered on the lane that is to be taken from it.
+
 ## Tests that were replaced
 
 Where a reset had to fail, it must now succeed at the newcomer, a put must land there, and the old peer is then woken: its memory must stay as it was.
@@ -57,7 +76,7 @@ Where a reset had to fail, it must now succeed at the newcomer, a put must land 
 | `VacatedSocketTimed.KnownIssueOneSucceedsIfThePeerHasGivenUpManySince` | `TheDoubtEndsThoughThePeerHasGivenUpManySince` |
 | `TakenSecondLaneTimed.KnownIssueItPassesForOneWhoseMachineIsSilent` | `ItDoesNotPassForOneWhoseMachineIsSilent` |
 | `TakenSecondLaneTimed.ButANewEndpointReachesItOnceNoMachineHasTheOtherAddresses` | the same name |
-| `PutInDoubtTimed.NoResetSucceedsAtTheNewcomer` | `ThePeerIsReachedAgainByItsAddress`, `TakenFirstLaneTimed.AResetThereEndsTheDoubtAboutAPut` |
+| `PutInDoubtTimed.NoResetSucceedsAtTheNewcomer` | `ThePeerIsReachedAgainByItsHandleAfterResetsAtTheNewcomer`, `ThePeerIsReachedAgainByItsAddress`, `TakenFirstLaneTimed.AResetThereEndsTheDoubtAboutAPut` |
 | `PutInDoubtTimed.NorDoesTheResetThatCancelsIt` | `TheResetThatCancelsItCompletesOnlyOnceItHasExpired` |
 | `PutInDoubtTimed.NorIfTheConnectionsAreLostAndThePeerIsCutOff` | `TheDoubtEndsIfTheConnectionsAreLostAndThePeerIsCutOff` |
 | `PutInDoubtTimed.NorAtOneThatHasTwoOfThePeersAddresses` | `AndAtANodeThatHasTwoOfThePeersAddresses` |
@@ -86,7 +105,7 @@ Where a reset had to fail, it must now succeed at the newcomer, a put must land 
 | `AdvertisedRelayTimed.KnownIssueItHidesAReboot` | `NorAReboot` |
 | `ProxiedTimed.KnownIssueOneThatHasRebootedIsKeptOut` | `SoIsOneThatHasRebooted` |
 | `FloatingAddressesTimed.NoResetSucceedsWhereOneSuchRouteHasMovedWithAPutInDoubt` | `TheDoubtEndsWhereOneSuchRouteHasMoved` |
-| `AddressesTimed.ALaneThatRefusedOnceAndAcceptsAgainDoesNotShowThatThePeerIsDead` | the same name |
+| `AddressesTimed.ALaneThatRefusedOnceAndAcceptsAgainDoesNotShowThatThePeerIsDead` | `ANewcomerEndsTheDoubtThoughALaneRefusedOnceAndAcceptsAgain` |
 | `TakenFirstLaneTimed.AFailedReadDoesNotKeepTheNewcomerOut` | the same name |
 | `TakenFirstLaneTimed.StaysRefusedAcrossResetsUntilThePeerHasFailed` | the same name |
 | `RebootTimed.KnownIssueAPeerWithOneNewCardAtItsFirstAddressHasFailed` | `APeerWithOneNewCardAtItsFirstAddressHasRestarted` |

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "handoff/feeder.hpp"
+#include "node/completions.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
@@ -34,7 +35,8 @@ class Dispatcher {
 
   Node& node_;
   Doorbell doorbell_;
-  const CompletionQueue completions_{&doorbell_};
+  const std::shared_ptr<node::Completions> completions_ =
+      std::make_shared<node::Completions>(&doorbell_);
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
 
   std::mutex mutex_;

@@ -21,7 +21,7 @@ using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
 template <typename Tag>
 using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, AutoUnlink>;
 using MemberHook = ListHook<struct Member>;  ///< Among its peer's unfinished transfers.
-using QueueHook = ListHook<struct Queued>;   ///< In the backlog, or among the announcements.
+using QueueHook = ListHook<struct InLine>;   ///< In the backlog, or among the announcements.
 using SizeHook = boost::intrusive::set_base_hook<AutoUnlink>;
 
 struct Job : MemberHook, QueueHook, SizeHook {

@@ -88,6 +88,15 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions, 
   return endpoint;
 }
 
+Endpoint node::Agent::connect_for_transfers(Node& node, const Address& peer,
+                                            std::shared_ptr<Completions> queue) {
+  const Birth birth = node.agent_.birth();
+  PeerLanes lanes(birth.inherited() ? Address() : peer, PeerLanes::Purpose::transfer);
+  auto outbound = Outbound::open(node.agent_->context, std::move(lanes), std::move(queue));
+  outbound->make_soft();
+  return Endpoint(std::move(outbound), birth);
+}
+
 Endpoint Node::connect_like(const Endpoint& other, const CompletionQueue& completions) {
   if (agent_.inherited() || completions.queue_.inherited()) return connect({}, completions);
   node::PeerLanes lanes(other.peer(), node::PeerLanes::Purpose::work, other.outbound_->claim());

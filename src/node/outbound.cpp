@@ -195,6 +195,7 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     origin_.handle_issued(now);
+    recall_lanes();
     health_.note_work(now);
     trim_at_ = trim_time(now);
     if (!origin_.failure()) issue_times_.note(first, issued_at, origin_.retired());
@@ -342,24 +343,42 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
+protocol::Incarnation Outbound::owner() const {
+  const protocol::Incarnation named = origin_.wanted();
+  return named != protocol::Incarnation::unknown ? named : peer_.sole_owner();
+}
+
+protocol::Incarnation Outbound::wanted() const {
+  return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
+}
+
+// A successor's lanes need not lead to the process that it replaced.
+void Outbound::recall_lanes() {
+  if (origin_.failure()) return;
+  auto layout = peer_.recall(wanted());
+  if (!layout) return;
+  adopt(std::move(*layout));
+  identity_.note_other_lanes();
+  origin_.set_successor_answered(false);
+}
+
 PeerIdentity::Situation Outbound::situation() const {
   const Instant now = clock_now();
   unsigned lanes = 0;
   for (unsigned at = 0; at < peer_.address().lanes.size(); ++at) {
     if (!partners_.knows(at) || partners_[at]) lanes |= 1U << at;
   }
-  return {.owner = origin_.wanted(),
+  return {.owner = owner(),
           .is_bound = origin_.is_bound(),
           .is_resetting = origin_.is_resetting(),
+          .is_patient = peer_.sole_owner() != protocol::Incarnation::unknown,
           .lanes = lanes,
           .silent_since = origin_.idle() ? now : origin_.silent_since(),
           .now = now};
 }
 
 lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
-  const protocol::Incarnation owner = outbound_.origin_.wanted();
-  return peer().sought(lane,
-                       owner != protocol::Incarnation::unknown ? owner : outbound_.identity_.pin());
+  return peer().sought(lane, outbound_.wanted());
 }
 
 bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
@@ -367,7 +386,8 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   const protocol::Incarnation who{answerer.address.incarnation};
   const Match match = peer().match(lane, answerer, who == outbound_.context_->incarnation);
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
-  outbound_.origin_.set_successor_answered(outbound_.identity_.has_candidate());
+  outbound_.origin_.set_successor_answered(
+      outbound_.identity_.has_candidate(outbound_.situation()));
   if (verdict == Verdict::accept) {
     if (auto layout = peer().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
     return true;
@@ -385,7 +405,8 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
 
 void Outbound::Access::note_refusal(protocol::LaneId lane) const {
   outbound_.identity_.note_refusal(lane, outbound_.situation());
-  outbound_.origin_.set_successor_answered(outbound_.identity_.has_candidate());
+  outbound_.origin_.set_successor_answered(
+      outbound_.identity_.has_candidate(outbound_.situation()));
 }
 
 template <typename Lanes>

@@ -68,6 +68,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
+      if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard_at);
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
       outbound_.health_.note_closing(channel, outbound_.lane_error(raw(channel.lane)), now);
@@ -155,6 +156,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void refuse(const Command& command);
   void keep_time(Instant now);
   void confer(Instant now);
+  /// Whose work it has, if that is known.
+  [[nodiscard]] protocol::Incarnation owner() const;
+  /// That process, or else the pinned one.
+  [[nodiscard]] protocol::Incarnation wanted() const;
+  void recall_lanes();
   [[nodiscard]] PeerIdentity::Situation situation() const;
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>

@@ -16,18 +16,62 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
   const bool pin_is_wanted =
       situation.owner == Incarnation::unknown || (!has_met_ && !situation.is_resetting);
   if (who != situation.owner && (who != pin_ || !pin_is_wanted)) {
-    const Finding answer{who, lane, match};
+    const Finding answer{who, lane, match, situation.now};
     note(answer, situation);
     if (const Verdict verdict = decide(answer, situation); verdict != Verdict::accept)
       return verdict;
   }
   // It is told nothing, and its lanes are not learnt: the lost process may yet answer the reset.
   if (situation.is_bound && who != situation.owner) return Verdict::replaced;
-  pin_ = who;
+  accept(lane, who);
+  return Verdict::accept;
+}
+
+void PeerIdentity::accept(LaneId lane, Incarnation who) {
+  note_bystanders(kNever);
+  std::erase_if(bystanders_,
+                [&](const Finding& each) { return each.who == who || each.lane == lane; });
+  if (std::exchange(pin_, who) != who) held_lanes_ = 0;
+  held_lanes_ |= 1U << raw(lane);
   has_met_ = true;
   fell_silent_ = false;
   findings_ = std::vector<Finding>();
-  return Verdict::accept;
+}
+
+// A node that lists every lane is a standby, which is meant to run beside the process.
+void PeerIdentity::note_bystanders(Instant heard_at) {
+  for (const Finding& each : findings_) {
+    if (each.match == Match::none || each.match == Match::whole || each.at >= heard_at) continue;
+    std::erase_if(bystanders_, [&](const Finding& old) { return old.lane == each.lane; });
+    bystanders_.push_back(each);
+  }
+}
+
+// A lane that is silent may still lead to the process that is wanted.
+bool PeerIdentity::may_succeed(Incarnation who, const Situation& situation) const {
+  const bool none_is_silent = has_tried_every_lane(situation);
+  if (situation.is_patient && !none_is_silent) return false;
+  if (who == pin_ || (pin_ == Incarnation::unknown && situation.owner == Incarnation::unknown))
+    return true;
+  return std::ranges::any_of(findings_, [&](const Finding& each) {
+    if (each.who != who) return false;
+    const bool took_its_lane = (held_lanes_ >> raw(each.lane) & 1U) != 0;
+    const auto is_same = [&](const Finding& old) {
+      return old.who == who && old.lane == each.lane;
+    };
+    if (std::ranges::any_of(bystanders_, is_same)) return took_its_lane && none_is_silent;
+    return each.match != Match::foreign || took_its_lane || is_confirmed(each) || none_is_silent;
+  });
+}
+
+// A private address leads to this machine, whichever node lists it.
+bool PeerIdentity::is_on_every_lane(const Finding& answer, const Situation& situation) const {
+  unsigned missing = situation.lanes & ~lanes_to(answer.who);
+  for (const Finding& each : findings_) {
+    const bool leads_astray = each.who != Incarnation::unknown && each.match != Match::whole;
+    if (leads_astray && answer.match == Match::whole) missing &= ~(1U << raw(each.lane));
+  }
+  return missing == 0;
 }
 
 PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
@@ -35,9 +79,10 @@ PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
   if (!is_lost(situation.owner, situation)) return Verdict::decline;
   if (answer.who == pin_) return Verdict::accept;
   if (!fell_silent_ && !is_lost(pin_, situation)) return Verdict::decline;
-  if (!is_good_enough(answer, situation)) return Verdict::decline;
-  const bool is_on_every_lane = (situation.lanes & ~lanes_to(answer.who)) == 0;
-  if (is_typed_ || situation.is_resetting || is_on_every_lane) return Verdict::accept;
+  if (!is_good_enough(answer, situation) || !may_succeed(answer.who, situation))
+    return Verdict::decline;
+  if (is_typed_ || situation.is_resetting || is_on_every_lane(answer, situation))
+    return Verdict::accept;
   return Verdict::replaced;
 }
 
@@ -45,7 +90,8 @@ bool PeerIdentity::is_lost(Incarnation process, const Situation& situation) cons
   if (process == Incarnation::unknown) return true;
   if (lanes_to(process) != 0) return false;
   return has_tried_every_lane(situation) ||
-         (situation.is_resetting && situation.now - situation.silent_since >= kResetPrefersFor);
+         (situation.is_resetting && !situation.is_patient &&
+          situation.now - situation.silent_since >= kResetPrefersFor);
 }
 
 bool PeerIdentity::is_good_enough(const Finding& answer, const Situation& situation) const {
@@ -54,18 +100,18 @@ bool PeerIdentity::is_good_enough(const Finding& answer, const Situation& situat
       std::ranges::count(findings_, Match::whole, &Finding::match) > 0)
     return false;
   if (answer.match == Match::partial || is_confirmed(answer)) return true;
-  return answer.match == Match::weak &&
+  return answer.match >= Match::weak &&
          (has_tried_every_lane(situation) || situation.now - situation.silent_since >= kHeadStart);
 }
 
 void PeerIdentity::note_refusal(LaneId lane, const Situation& situation) {
-  note({.lane = lane}, situation);
+  note({.lane = lane, .at = situation.now}, situation);
 }
 
 void PeerIdentity::note(const Finding& finding, const Situation& situation) {
   // What was found before the peer last spoke may have changed unnoticed: not all lanes are
   // dialled.
-  if (std::exchange(found_at_, situation.now) < situation.silent_since) findings_.clear();
+  if (!findings_.empty() && findings_.back().at < situation.silent_since) findings_.clear();
   // A process that has only just started may now listen at the lanes that refused.
   const bool is_new = finding.who != Incarnation::unknown && lanes_to(finding.who) == 0;
   std::erase_if(findings_, [&](const Finding& old) {
@@ -78,13 +124,15 @@ void PeerIdentity::note(const Finding& finding, const Situation& situation) {
 void PeerIdentity::note_failure(Errc code, const Situation& situation) noexcept {
   fell_silent_ |=
       !has_tried_every_lane(situation) &&
-      (code == Errc::peer_failed || (code == Errc::peer_restarted && has_candidate())) &&
+      (code == Errc::peer_failed || (code == Errc::peer_restarted && has_candidate(situation))) &&
       (situation.owner == Incarnation::unknown || situation.owner == pin_);
 }
 
-bool PeerIdentity::has_candidate() const {
+bool PeerIdentity::has_candidate(const Situation& situation) const {
   return std::ranges::any_of(findings_, [&](const Finding& each) {
-    return each.match >= Match::weak || (each.match == Match::unconfirmed && is_confirmed(each));
+    const bool matches =
+        each.match >= Match::weak || (each.match == Match::unconfirmed && is_confirmed(each));
+    return matches && may_succeed(each.who, situation);
   });
 }
 

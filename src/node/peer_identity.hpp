@@ -4,6 +4,9 @@
 // The endpoint is *pinned* to one process, and a lane that reaches another is down. The pin moves
 // only once that process is *lost*: every lane refuses or leads elsewhere, or it has been silent
 // for too long. A lost process may well be alive. The Origin sees to it that this costs no data.
+//
+// The opposite can be known: a node that answered before the pinned process last spoke is a
+// *bystander*, and not its restart. That it still answers on the same lane shows nothing.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +23,7 @@ enum class Match : std::uint8_t {
   none,
   unconfirmed,  ///< It counts only if a second lane leads to it.
   weak,         ///< Or once the other lanes have had their chance.
+  foreign,      ///< Likewise. It lacks some of the lanes, and has hosts of its own.
   partial,
   whole,  ///< It lists every lane.
 };
@@ -37,7 +41,8 @@ class PeerIdentity {
     protocol::Incarnation owner{};  ///< Whose work it has, if that is known.
     bool is_bound = false;          ///< Work has been sent to that process since the last reset.
     bool is_resetting = false;
-    unsigned lanes = 0;  ///< A bit for each LaneId that this node can dial.
+    bool is_patient = false;  ///< Silence does not lose the owner, however long it lasts.
+    unsigned lanes = 0;       ///< A bit for each LaneId that this node can dial.
     Instant silent_since{};
     Instant now{};
   };
@@ -59,11 +64,17 @@ class PeerIdentity {
                               const Situation& situation);
   /// Nothing listens at that lane, or a node that does not answer to the address.
   void note_refusal(protocol::LaneId lane, const Situation& situation);
+  /// `who` was heard then, on a connection that had been accepted.
+  void note_heard(protocol::Incarnation who, Instant at) {
+    if (!findings_.empty() && who == pin_) note_bystanders(at);
+  }
+  /// Lanes are dialled at other sockets from now on.
+  void note_other_lanes() noexcept { findings_.clear(); }
   /// The endpoint has failed.
   void note_failure(Errc code, const Situation& situation) noexcept;
 
   /// A node that matches the address has been declined in the present silence.
-  [[nodiscard]] bool has_candidate() const;
+  [[nodiscard]] bool has_candidate(const Situation& situation) const;
 
  private:
   /// Where a lane led when it was last dialled.
@@ -71,9 +82,14 @@ class PeerIdentity {
     protocol::Incarnation who{};  // Unknown for a refusal.
     protocol::LaneId lane{};
     Match match = Match::none;
+    Instant at{};
   };
 
   void note(const Finding& finding, const Situation& situation);
+  void note_bystanders(Instant heard_at);
+  void accept(protocol::LaneId lane, protocol::Incarnation who);
+  [[nodiscard]] bool may_succeed(protocol::Incarnation who, const Situation& situation) const;
+  [[nodiscard]] bool is_on_every_lane(const Finding& answer, const Situation& situation) const;
   [[nodiscard]] Verdict decide(const Finding& answer, const Situation& situation) const;
   [[nodiscard]] bool is_lost(protocol::Incarnation process, const Situation& situation) const;
   [[nodiscard]] bool is_good_enough(const Finding& answer, const Situation& situation) const;
@@ -82,8 +98,9 @@ class PeerIdentity {
   [[nodiscard]] bool is_confirmed(const Finding& finding) const;
 
   protocol::Incarnation pin_;
-  std::vector<Finding> findings_;  // Since a process was accepted or heard. Mostly empty.
-  Instant found_at_{};
+  std::vector<Finding> findings_;    // Since a process was accepted or heard. Mostly empty.
+  std::vector<Finding> bystanders_;  // One for a lane at most.
+  unsigned held_lanes_ = 0;          // A bit for each that has led to the pinned process.
   bool is_typed_;
   bool has_met_ = false;
   bool fell_silent_ = false;  // The pinned process has, for two seconds.

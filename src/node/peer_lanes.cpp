@@ -70,6 +70,8 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   guessing_ = fresh.guessing_;
   met_directly_ = false;
   alias_ = {};
+  laid_out_for_ = protocol::Incarnation::unknown;
+  formers_.clear();
   layout_ = std::move(fresh.layout_);
 }
 
@@ -121,7 +123,8 @@ Match PeerLanes::match(LaneId lane, const lanes::Answerer& answerer, bool is_sel
 
   if (dialled != layout_.anchor && !answerer.has_claim && !has(told, alias_)) {
     // One relay may lead astray. Two that lead to the same node are believed.
-    if (is_relayed && purpose_ != Purpose::work && std::ranges::none_of(given().lanes, is_listed))
+    const bool asks = purpose_ == Purpose::question || purpose_ == Purpose::address;
+    if (is_relayed && asks && std::ranges::none_of(given().lanes, is_listed))
       return Match::unconfirmed;
     // A standby with the peer's configuration lists all of its lanes, whichever it has.
     const auto holds_too = [&](const LaneAddress& each) {
@@ -132,7 +135,32 @@ Match PeerLanes::match(LaneId lane, const lanes::Answerer& answerer, bool is_sel
         std::ranges::none_of(address().lanes, holds_too))
       return Match::weak;
   }
-  return lists_all ? Match::whole : Match::partial;
+  if (lists_all) return Match::whole;
+  if (answerer.recognition != Recognition::advertised || answerer.outgrown || answerer.has_claim)
+    return Match::partial;
+  const auto is_at_a_known_host = [&](const LaneAddress& own) {
+    return std::ranges::any_of(
+        address().lanes, [&](const LaneAddress& each) { return each.socket.ip == own.socket.ip; });
+  };
+  return std::ranges::all_of(told.lanes, is_at_a_known_host) ? Match::partial : Match::foreign;
+}
+
+void PeerLanes::turn_to(protocol::Incarnation process) {
+  if (process == laid_out_for_) return;
+  if (laid_out_for_ != protocol::Incarnation::unknown)
+    formers_.push_back({laid_out_for_, alias_, layout_});
+  laid_out_for_ = process;
+  std::erase_if(formers_, [&](const Former& each) { return each.process == process; });
+  if (formers_.size() > kMostFormers) formers_.erase(formers_.begin() + 1);
+}
+
+std::optional<Layout> PeerLanes::recall(protocol::Incarnation process) {
+  const auto found = std::ranges::find(formers_, process, &Former::process);
+  if (found == formers_.end() || found->layout.address == address()) return std::nullopt;
+  Former former = *found;
+  turn_to(process);
+  alias_ = former.alias;
+  return std::move(former.layout);
 }
 
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {
@@ -140,6 +168,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
   const bool is_own = answerer.recognition == Recognition::advertised;
   const Address& told = answerer.address;
   if (!told.validate()) return std::nullopt;
+  turn_to(protocol::Incarnation{told.incarnation});
   // With only its first lane behind a relay, a peer looks like a neighbour on the others.
   // So whoever is behind the first is taken at those too.
   const bool at_anchor = dialled == layout_.anchor;

@@ -42,6 +42,7 @@ class PeerLanes {
  public:
   enum class Purpose : std::uint8_t {
     work,      ///< Its handles are good at one node alone, so the wrong one can do none of it.
+    transfer,  ///< Likewise, and all of it is for the process that the address names.
     question,  ///< Any node could answer, so it must be clear that the right one has.
     address,   ///< The question of what its lanes are. They are not followed.
   };
@@ -57,6 +58,11 @@ class PeerLanes {
     return expected_ != protocol::Incarnation::unknown
                ? expected_
                : protocol::Incarnation{original_.incarnation};
+  }
+
+  /// The process that it wants even across resets, if there is one.
+  [[nodiscard]] protocol::Incarnation sole_owner() const {
+    return purpose_ == Purpose::transfer ? named() : protocol::Incarnation::unknown;
   }
 
   /// For the same purpose and claim, with nothing learnt.
@@ -100,11 +106,22 @@ class PeerLanes {
                             bool is_self) const;
   /// Of one that has been accepted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
+  /// That process is wanted. Gives the layout to adopt, if its own has given way to another's.
+  [[nodiscard]] std::optional<Layout> recall(protocol::Incarnation process);
   void adopt(Layout&& layout) noexcept;
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
 
  private:
+  /// How a process was reached before another answered.
+  struct Former {
+    protocol::Incarnation process{};
+    SocketAddress alias;
+    Layout layout;
+  };
+  static constexpr std::size_t kMostFormers = 4;
+
+  void turn_to(protocol::Incarnation process);
   [[nodiscard]] const SocketAddress& first() const { return given().lanes.front().socket; }
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
@@ -121,6 +138,8 @@ class PeerLanes {
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   protocol::Incarnation expected_ = protocol::Incarnation::unknown;
   Layout layout_;
+  protocol::Incarnation laid_out_for_ = protocol::Incarnation::unknown;
+  std::vector<Former> formers_;  // The first, and the latest few.
 };
 
 }  // namespace stile::node

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/checks.hpp"
+#include "support/forwarder.hpp"
 #include "support/pair.hpp"
 #include "support/peer_process.hpp"
 
@@ -57,10 +58,18 @@ TEST_F(Succession, ItsHandleReachesItByTheOldAddressWithNoReset) {
 /// The address's first lane leads to a standby.
 class Standby : public Succession {
  protected:
-  Standby() {
+  Standby() { connect_with_first_lane(standby.address().lanes[0].socket); }
+
+  void connect_with_first_lane(const SocketAddress& socket) {
     Address shared = address;
-    shared.lanes[0] = standby.address().lanes[0];
+    shared.lanes[0].socket = socket;
     endpoint = origin.connect(shared);
+  }
+  void resume_the_peer_and_expect_it_to_apply_nothing() {
+    old.resume();
+    await("it has read its connections to their ends",
+          [&] { return old.origins().connections == 0; });
+    EXPECT_EQ(old.counter(0), 1U);
   }
 
   PeerProcess standby{{.size_bytes = kMiB, .key = key}};
@@ -75,16 +84,27 @@ TEST_F(Standby, GetsNothingWhileThePeerLives) {
   EXPECT_EQ(standby.counter(0), 0U);
 }
 
-TEST_F(Standby, TakesOverFromAStoppedPeerWhichThenAppliesNothing) {
+TEST_F(Standby, ThatGetsALaneTakesOverFromAStoppedPeerWhichThenAppliesNothing) {
+  Forwarder relay(address.lanes[0].socket);
+  connect_with_first_lane(relay.front());
   ASSERT_EQ(add_at(old), Errc::ok);
   old.stop();
+  relay.lead_to(standby.address().lanes[0].socket);
   ASSERT_EQ(add_at(old), Errc::peer_restarted);
   ASSERT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
-  old.resume();
+  resume_the_peer_and_expect_it_to_apply_nothing();
   EXPECT_EQ(add_at(standby), Errc::ok);
-  await("it has read its connections to their ends",
-        [&] { return old.origins().connections == 0; });
   EXPECT_EQ(old.counter(0), 1U);
+  EXPECT_EQ(standby.counter(0), 1U);
+}
+
+TEST_F(Standby, ThatHadItAllAlongTakesOverOnlyForItsHandle) {
+  ASSERT_EQ(add_at(old), Errc::ok);
+  old.stop();
+  ASSERT_EQ(add_at(old), Errc::peer_failed);
+  must(endpoint.reset());
+  ASSERT_EQ(add_at(standby), Errc::ok);
+  resume_the_peer_and_expect_it_to_apply_nothing();
   EXPECT_EQ(standby.counter(0), 1U);
 }
 

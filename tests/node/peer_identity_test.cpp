@@ -90,7 +90,7 @@ TEST_F(Pin, AResetPrefersASilentProcessButLeavesASuccessorTimeToAnswer) {
 TEST_F(Pin, AResetDoesNotWaitAgainForOneThatHasFailedBySilence) {
   bind();
   EXPECT_EQ(dial("Q"), "d");
-  EXPECT_TRUE(identity.has_candidate());
+  EXPECT_TRUE(identity.has_candidate(state));
   identity.note_failure(Errc::peer_restarted, state);
   reset();
   EXPECT_EQ(dial("Q"), "a");
@@ -117,6 +117,41 @@ TEST_F(Pin, AStaleHandleDoesNotMoveIt) {
   state.owner = Incarnation{'O'};
   EXPECT_EQ(dial("PQQP"), "ddda");
   EXPECT_EQ(identity.pin(), kOld);
+}
+
+TEST_F(Pin, ANodeThatAnsweredBesideItsProcessDoesNotSucceedItOnThatLane) {
+  bind();
+  EXPECT_EQ(dial(".Q"), ".d");
+  identity.note_heard(kOld, state.now += 1ms);
+  EXPECT_FALSE(identity.has_candidate(state));
+  identity.note_failure(Errc::peer_failed, state);
+  reset();
+  EXPECT_EQ(dial(".Q.-Q--Q"), ".d.-d--d");
+  EXPECT_EQ(dial("Q"), "a");
+}
+
+TEST_F(Pin, NorDoesOneWithHostsOfItsOwnWhileTheOtherLanesAreSilent) {
+  reset();
+  state.now += 1h;
+  EXPECT_EQ(dial("Q..Q", Match::foreign), "d..d");
+  EXPECT_FALSE(identity.has_candidate(state));
+  EXPECT_EQ(dial("Q--Q", Match::foreign), "d--a");
+}
+
+TEST_F(Pin, ALaneThatLeadsAstrayDoesNotCountAgainstANodeThatListsThemAll) {
+  EXPECT_EQ(dial("N", Match::foreign), "d");
+  EXPECT_EQ(dial(".QQ", Match::whole), ".da");
+}
+
+TEST_F(Pin, APatientEndpointWaitsWhileAnyLaneIsSilent) {
+  reset();
+  state.owner = kOld;
+  state.is_patient = true;
+  identity.note_failure(Errc::peer_failed, state);
+  state.now += 1h;
+  EXPECT_EQ(dial("QQ.Q", Match::whole), "dd.d");
+  EXPECT_FALSE(identity.has_candidate(state));
+  EXPECT_EQ(dial("..Q", Match::whole), "..a");
 }
 
 TEST_F(Pin, TypedTextTakesTheFirstNodeThatMatchesAndKeepsToIt) {

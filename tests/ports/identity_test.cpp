@@ -9,6 +9,7 @@
 #include "lanes/socket.hpp"
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
+#include "stile/transfers.hpp"
 #include "support/pair.hpp"
 #include "two_machines.hpp"
 
@@ -363,7 +364,7 @@ class TakenFirstLane : public Addresses {
     peer = start(*b, "%eth0:7001,%eth1:7001,%eth2:7001");
     endpoint = given.empty() ? origin->connect(peer->address()) : connect(given);
     ASSERT_EQ(ping(), Errc::ok);
-    await("lane 1 is up", [&] { return ping() != Errc::ok || works(state().lanes[1].state); });
+    await_the_fabric();
     b->ip("address flush dev eth0");
     a->ip("address add 10.0.0.2/32 dev eth0");
     neighbour = start(*a, "10.0.0.2:7001,%eth1:7001");
@@ -427,6 +428,90 @@ TEST_F(TakenFirstLaneTimed, AlsoIfThatPeerIsCutOffAtItsThird) {
   a->ip("address add 10.0.1.2/32 dev eth1");
   neighbour = start(*a, "10.0.0.2:7001,10.0.1.2:7001");
   expect_a_reset_to_end_the_doubt(*neighbour);
+}
+
+/// Both machines have a container bridge, so the peer's first lane leads to the origin's neighbour.
+class BystanderTimed : public TakenFirstLane {
+ protected:
+  static constexpr auto kLanes = "172.17.0.1:7001,%eth1:7001,+%mgmt:7001";
+
+  void SetUp() override {
+    TakenFirstLane::SetUp();
+    if (IsSkipped()) return;
+    a->ip("address add 172.17.0.1/16 dev eth0");
+    b->ip("address add 172.17.0.1/16 dev eth0");
+    origin = start(*a, "172.17.0.1:7002,%eth1:7002,+%mgmt:7002");
+    neighbour = start(*a, kLanes);
+    peer = start(*b, kLanes);
+    endpoint = origin->connect(peer->address());
+  }
+  void expect_only_the_peer_to_be_notified() {
+    EXPECT_EQ(peer->notifications().size(), 1U);
+    EXPECT_EQ(neighbour->notifications().size(), 0U);
+  }
+  void expect_the_peer_to_be_reached() {
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    must(endpoint->notify({}, Tag{}));
+    EXPECT_EQ(next_completion(origin->completions()).code, Errc::ok);
+    expect_only_the_peer_to_be_notified();
+    expect_a_put_to_land_in(*peer);
+  }
+  void expect_a_transfer_to_ride_out_a_pause(const Address& address) {
+    std::vector<std::byte> bytes = pattern(8, 2);
+    std::array<std::byte, 8> memory{};
+    Region region = must(peer->register_region(memory));
+    Transfers transfers(*origin);
+    must(peer->inject({.duration = 5s}));
+    must(must(transfers.push(address, Pages(bytes), {region.handle().at(0), bytes.size()},
+                             {.notify = stile::Bytes(bytes), .deadline = 15s}))
+             .wait(kPatience));
+    region.revoke();
+    EXPECT_TRUE(same(memory, bytes));
+    expect_only_the_peer_to_be_notified();
+  }
+};
+
+TEST_F(BystanderTimed, DoesNotSucceedAPeerThatIsPaused) {
+  expect_a_put_to_land_in(*peer);
+  lose_a_put();
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  peer->clear_faults();
+  expect_the_peer_to_be_reached();
+}
+
+TEST_F(BystanderTimed, NorOneThatWasPausedBeforeTheyMet) {
+  lose_a_put();
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  peer->clear_faults();
+  expect_the_peer_to_be_reached();
+}
+
+TEST_F(BystanderTimed, NorOneThatIsSlowToRestart) {
+  expect_refusals(1);
+  expect_a_put_to_land_in(*peer);
+  peer.reset();
+  EXPECT_EQ(reach(*endpoint), Errc::peer_failed);
+  peer = start(*b, kLanes);
+  expect_the_peer_to_be_reached();
+}
+
+TEST_F(BystanderTimed, DoesNotKeepALookupFromARestartEvenIfItIsTheAsker) {
+  peer.reset();
+  peer = start(*b, kLanes);
+  must(peer->publish("who", "peer"));
+  must(neighbour->publish("who", "neighbour"));
+  for (Node* asker : {&*origin, &*neighbour})
+    EXPECT_EQ(asker->lookup(endpoint->peer(), "who").value_or("nobody"), "peer");
+}
+
+TEST_F(BystanderTimed, DoesNotEndATransferToAPeerThatIsPaused) {
+  expect_a_transfer_to_ride_out_a_pause(peer->address());
+}
+
+TEST_F(BystanderTimed, NorDoesOneBehindARelayThatLeadsAstray) {
+  relay("10.0.1.50", "10.0.1.1");
+  relay("10.0.1.51", "10.0.1.2");
+  expect_a_transfer_to_ride_out_a_pause(must(Address::parse("10.0.1.50:7001,10.0.1.51:7001")));
 }
 
 /// The peer's first card goes to a machine of the same name, whose node so has the same port id.
@@ -762,6 +847,24 @@ TEST_F(PutInDoubtTimed, ThePeerIsReachedAgainByItsAddress) {
   must(peer->inject({.duration = 100ms}));
   must(endpoint->redirect(peer->address()));
   expect_it_to_be_taken(*peer);
+}
+
+TEST_F(PutInDoubtTimed, ThePeerIsReachedAgainByItsHandleAfterResetsAtTheNewcomer) {
+  lose_a_put(Errc::peer_restarted);
+  ASSERT_EQ(reach(*endpoint), Errc::ok);
+  expect_a_reset_to_end_the_doubt(*neighbour);
+  for (Node* owner : {&*peer, &*neighbour, &*peer}) {
+    ASSERT_EQ(reach(*endpoint), Errc::ok);
+    expect_a_put_to_land_in(*owner);
+    EXPECT_EQ(state().peer, owner->address());
+  }
+}
+
+TEST_F(PutInDoubtTimed, AlsoIfThatHandleFollowsTheResetAtOnce) {
+  lose_a_put(Errc::peer_restarted);
+  expect_a_reset_to_end_the_doubt(*neighbour);
+  must(endpoint->reset());
+  expect_a_put_to_land_in(*peer);
 }
 
 TEST_F(PutInDoubtTimed, TheResetThatCancelsItCompletesOnlyOnceItHasExpired) {
@@ -1313,7 +1416,7 @@ TEST_F(AddressesTimed, AContainerThatIsMadeAnewIsTakenAtAddressesThatItDoesNotAd
   EXPECT_EQ(reach(*endpoint), Errc::ok);
 }
 
-TEST_F(AddressesTimed, ALaneThatRefusedOnceAndAcceptsAgainDoesNotShowThatThePeerIsDead) {
+TEST_F(AddressesTimed, ANewcomerEndsTheDoubtThoughALaneRefusedOnceAndAcceptsAgain) {
   peer = start(*b, "%eth0:7001,%eth1:7001");
   endpoint = origin->connect(peer->address());
   await_the_fabric();
