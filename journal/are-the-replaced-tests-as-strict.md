@@ -9,11 +9,13 @@ Only the experiment below and the restored tests were run.
 
 | What | Before | Now | Verdict |
 |---|---|---|---|
-| `TurnedRelay.*`, and two of `UnlistedName.*` | A failed block stopped a signal by another index | That signal lands, unless the address was inserted again | **A wrong answer that 0.2.2 did not give.** It is the price of no peer cancelling another's fences, and is in the README and the changelog |
-| The libfabric model | A write was its key's process's | One that never lands is excused if its index may have stood for another | Weaker by that case. It gains a check on cancellations. The seeds' numbers are the same, but they draw other histories |
+| `TurnedRelay.*` | A failed block stopped a signal by another index | They first use the block's key at the new process. Without that the signal lands, unless the address was inserted again | **A wrong answer that 0.2.2 did not give.** It is the price of no peer cancelling another's fences, and is in the README and the changelog |
+| The libfabric model | A write was its key's process's | One that never lands is excused if its index may have stood for another, and its key is not known at the fence's process | Weaker by that case. It gains a check on cancellations. The seeds' numbers are the same, but they draw other histories |
 | `AHolderThatRenewsLateIsNotOusted…` | A late renewal made a claimant's write fail | A renewal between the claimant's last look and its write succeeds, and the name still goes | Weaker. The name then leads to the claimant, so it costs a claim and no answer |
 | Mooncake, with the peer's etcd slow or cut off | Transfers went on | They fail when the lease ends | Weaker in liveness, by design. An etcd that takes 1.4 s is now enough; before, it had to fail too |
 | `Timeline.expiring` | No excuse | Four timed rules excuse a reset, and what is behind it | Needed, and bounded by the reset's end and by 2.07 s after a failure, plus queueing on shaped links. It is wider than the promise: a failed get, or work never sent, earns it too. No forgery tests its bound |
+| `Timeline.unsure_of_a_death` | 650 ms to meet a replacement | While a lane has a fault, 2 s, or 1.5 s for a reset | Right for the first wait after a death, as promise 7 now says. **Too wide after that:** it also excuses an endpoint that has reported the restart and waits again, which is the failure that prompted it. A lane that refuses counts as silent |
+| `PutInDoubtTimed.NoResetSucceedsAtTheNewcomer` | A bare reset went back to a peer that had woken | Once a newcomer has answered a reset, that takes the peer's handle or address | Weaker, by design. `ThePeerIsReachedAgain…` test both |
 | The Python history's `nothing_fails_without_a_reason` | Any success after a restart had met the new process | Not a reset that began while the old one lived | The old rule was wrong. Recording who answered would make the new one exact |
 
 ## As strict
@@ -21,6 +23,7 @@ Only the experiment below and the restored tests were run.
 | What | Why |
 |---|---|
 | `node/identity_test`, `Squatter` | Every scene of version 9 is kept. The impostor must now get no work. Two tests use handles with no owner, so that the name alone must protect them |
+| `Standby.TakesOver…`, which was new | It had let a bystander take over. `ThatGetsALane…` keeps its assertions, and `ThatHadItAllAlong…` its scene |
 | `names_test`, `restore_test` | Every kind of restore is kept, with the earlier claim renewing first. Scenes silence the holder only where the claim would now be refused, and that refusal has its own test |
 | Mooncake's restores and outages | A successor waits out a lease of 4 s where it waited 2 s, or not at all. Every engine outside the tests waits so. The assertions on memory are kept, and more are added |
 | Mooncake's dropped and dead senders | They wait for delivery where they slept, and also use a write that is too young to have expired |
@@ -31,7 +34,7 @@ The new `crawl` weather is a weaker witness than the others: it has no check for
 
 ## Does "the put never lands" notice anything?
 
-With the target's check of expiry taken out, all three tests of it on real processes failed, and 27 of the 41 in `ports/identity_test`, each on memory. Of the other 14, one failed in a second run.
+This was tried before bystanders were kept from succeeding a peer. With the target's check of expiry taken out, all three tests of it on real processes failed, and 27 of the 41 in `ports/identity_test`, each on memory. Of the other 14, one failed in a second run.
 So 13 show that the newcomer is taken, and nothing about expiry; presumably the woken peer hears of the reset, or loses the connection, before it reads the put.
 Among them are `AndAtOneThatHasThemAll` and `TheDoubtEndsThoughThePeerHasGivenUpManySince`, which took over from two known issues.
 
@@ -50,7 +53,7 @@ Among them are `AndAtOneThatHasThemAll` and `TheDoubtEndsThoughThePeerHasGivenUp
 | | Case | Test | Processes | Judged by |
 |---|---|---|---|---|
 | 1 | A lying member | `Squatter.AMemberThatAnswersFirst…`, `NorOnce…`, `NorIsItAsked…` | No | Memory, and what the impostor got |
-| 2 | Addresses taken over | `Takeover.*`, `Standby.TakesOver…`; `FloatingBehindNatTimed.*` | The first two | Memory |
+| 2 | Addresses taken over | `Takeover.*`, `Standby.ThatGetsALane…`; `FloatingBehindNatTimed.*` | The first two | Memory |
 | 3 | A cloned machine | `MovedCardTimed.TheDoubtEndsAtAClone…` | No | Memory |
 | 4 | A vacated socket | `VacatedSocketTimed.AResetThereEndsTheDoubt` | No | Memory |
 | 5 | Two libfabric addresses | `MovedAddress.*`. **Open:** the last shows the signal landing | Yes | Memory |
@@ -63,7 +66,7 @@ Among them are `AndAtOneThatHasThemAll` and `TheDoubtEndsThoughThePeerHasGivenUp
 | 12 | A standby | `Standby.GetsNothing…`; `SameConfigTimed.ItTakesNoNewEndpoint…` | The first | Memory; its sessions |
 | 13 | A late starter | `TakenSecondLaneTimed.ItDoesNotPassForOne…` | No | The lookup's value |
 | 14 | A dead peer's first port | `Identity.ANewcomerOnADeadNodesFirstPort…`; `Succession.ANewPod…` | The second | The lookup's value; memory |
-| | A private first lane | `PrivateFirstLane.*` in tests/ports | No | Memory, and the lookup's value |
+| | A private first lane | `PrivateFirstLane.*` and `BystanderTimed.*` in tests/ports | No | Memory, and the lookup's value |
 
 What is left of 7 and 8, and of 1 and 12 to 14 by typed text, stands in [the manual](../docs/discovery.md) with its reasons.
 
