@@ -14,7 +14,7 @@ Only the experiment below and the restored tests were run.
 | `AHolderThatRenewsLateIsNotOusted…` | A late renewal made a claimant's write fail | A renewal between the claimant's last look and its write succeeds, and the name still goes | Weaker. The name then leads to the claimant, so it costs a claim and no answer |
 | Mooncake, with the peer's etcd slow or cut off | Transfers went on | They fail when the lease ends | Weaker in liveness, by design. An etcd that takes 1.4 s is now enough; before, it had to fail too |
 | `Timeline.expiring` | No excuse | Four timed rules excuse a reset, and what is behind it | Needed, and bounded by the reset's end and by 2.07 s after a failure, plus queueing on shaped links. It is wider than the promise: a failed get, or work never sent, earns it too. No forgery tests its bound |
-| `Timeline.unsure_of_a_death` | 650 ms to meet a replacement | While a lane has a fault, 2 s, or 1.5 s for a reset | Right for the first wait after a death, as promise 7 now says. **Too wide after that:** it also excuses an endpoint that has reported the restart and waits again, which is the failure that prompted it. A lane that refuses counts as silent |
+| `Timeline.unsure_of_a_death` | 650 ms to meet a replacement | While a lane has a fault, 2 s, or 1.5 s for a reset | Right for the first wait after a death, as promise 7 now says. **Too wide after that:** it also excuses an endpoint that has reported the restart and waits again, which is the failure that prompted it. A lane that refuses counts as silent. Since narrowed as proposed: it ends once the restart has been reported, and that history is rejected again |
 | `PutInDoubtTimed.NoResetSucceedsAtTheNewcomer` | A bare reset went back to a peer that had woken | Once a newcomer has answered a reset, that takes the peer's handle or address | Weaker, by design. `ThePeerIsReachedAgain…` test both |
 | The Python history's `nothing_fails_without_a_reason` | Any success after a restart had met the new process | Not a reset that began while the old one lived | The old rule was wrong. Recording who answered would make the new one exact |
 

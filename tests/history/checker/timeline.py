@@ -120,11 +120,20 @@ class Timeline:
 
     @functools.cache
     def unsure_of_a_death(self, stream):
-        """When promise 7 lets a step wait for a dead process, since one of its lanes is silent."""
-        waits = []
+        """When promise 7 lets a step wait for a dead process, since one of its lanes is silent.
+
+        Once the endpoint has reported that process's restart, it has no reason to wait again.
+        """
+        waits, reported_ns = [], {}
         for step in stream.steps:
-            death = step.window.life.end
-            if death.since_ns < step.done_ns:
+            if step.done and step.done.code == "peer_restarted":
+                reported_ns.setdefault(step.window.life, step.done_ns)
+            if step.window.life.end.since_ns >= step.done_ns:
+                continue
+            lives = self.lives_of(stream.target)
+            latest = [life for life in lives if life.end.since_ns < step.done_ns][-1]
+            death = latest.end
+            if step.issue.at_ns < reported_ns.get(latest, math.inf):
                 limit_ns = LOST_TO_A_RESET_NS if step.issue.what == "reset" else LOST_NS
                 lost_ns = max(step.issue.at_ns, death.at_ns) + limit_ns
                 waits.append((step.issue.at_ns, min(lost_ns, step.done_ns)))
