@@ -44,11 +44,11 @@ expiry and the pin: ten showed a write landing after a reset, and six a lookup a
 | With hundreds of transfers held by a full receiver, an outage of 3 s failed one, far inside its deadline. New notifications went ahead of the repeated one, so the receiver forgot it | Fixed, and checked again |
 | One slow Mooncake sender stopped every writer of its peer for 5 to 7 s, even if nobody's bytes overlapped | Fixed: a small write now waits 0.07 s at most |
 | Etcd stops for 3 s in every 4.7. Mooncake's writes then fail, though no outage nears the lease: the holder is never sure again | **Open.** The manual says that they go on |
-| A holder that answers, but is cut off from etcd until its entry expires, loses its name to a claimant | **Open.** The manual's table allows it, and its rule does not |
+| A holder that answers, but is cut off from etcd until its entry expires, loses its name to a claimant | Fixed, and checked again |
 | The first Mooncake write to a peer that was stopped for 14 s can fail, as its entry has expired | **Open.** Seen three times, and not in the last 13 runs |
 | A successor with only one of the later lanes answers no reset | As documented, and as before |
 | A list of a torch mask's elements is taken for the indices 1 and 0 | Fixed |
-| Once, a Mooncake peer that had been stopped for 9 s refused every connection from then on, and printed nothing | **Unexplained.** Its exit status was not recorded. It did not recur in about 280 more stops |
+| Once, a Mooncake peer that had been stopped for 9 s refused every connection from then on, and printed nothing | **Unexplained.** Its exit status was not recorded. It did not recur in about 280 more stops. A test of a frozen peer showed the same three times, and in the one log that was read the refusals began before the peer was woken. A stopped process runs no code, so that one was ended from outside |
 
 ## Wrong guesses
 

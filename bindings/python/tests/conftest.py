@@ -1,3 +1,4 @@
+import os
 import shutil
 import subprocess
 import types
@@ -7,6 +8,12 @@ import pytest
 import stile
 from engines import Far, Near
 from support import MIB, Remote, eventually, private_host
+
+
+def pytest_collection_modifyitems(items):
+    """With STILE_TEST_SHARD=2/3, it runs the second of every three tests."""
+    number, count = map(int, os.environ.get("STILE_TEST_SHARD", "1/1").split("/"))
+    items[:] = items[number - 1 :: count]
 
 
 @pytest.fixture
