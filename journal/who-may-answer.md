@@ -20,6 +20,7 @@ a lookup returned the sender's own handle, and a handoff landed in its own memor
 - **A stale handle must not move the pin.** Its owner is lost at once, which would let in whoever answered last. The pinned process has to be lost too.
 - **The sender itself matched,** as typed text and as a successor, where its first lane is private. A node knows its own incarnation, so it matches only if it has every lane.
 - **Typed text would have got worse.** The deleted ids also made a standby with one of the addresses wait for a slower peer. The verdict now says which of its listed addresses a node lacks, which it knows, and such a node waits half a second.
+- **Finding out again is not free.** Each reset, and each new process, needed an answer on every lane afresh, and the origin's own stops voided those it had. Under TSan and load, resets failed with `peer_restarted` though the restart had listened for 1.1 s. That a process was on no lane is now remembered until it speaks.
 - **The hello left before the verdict,** so a neighbour kept a session for each dial. It now waits if the share is another's, which costs a successor one round trip.
 
 **Cost.** A restart behind a silent lane is reported after two seconds, where ids often showed it at once. A restart is reported only once every lane has been tried, the fallback too.

@@ -34,7 +34,7 @@ void PeerIdentity::accept(LaneId lane, Incarnation who) {
   if (std::exchange(pin_, who) != who) held_lanes_ = 0;
   held_lanes_ |= 1U << raw(lane);
   has_met_ = true;
-  fell_silent_ = false;
+  fell_silent_ = was_nowhere_ = false;
   findings_ = std::vector<Finding>();
 }
 
@@ -78,7 +78,9 @@ PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
                                            const Situation& situation) const {
   if (!is_lost(situation.owner, situation)) return Verdict::decline;
   if (answer.who == pin_) return Verdict::accept;
-  if (!fell_silent_ && !is_lost(pin_, situation)) return Verdict::decline;
+  // No other lane could show a better successor, so a reset need not try them all again.
+  const bool is_settled = was_nowhere_ && situation.is_resetting && answer.match == Match::whole;
+  if (!fell_silent_ && !is_settled && !is_lost(pin_, situation)) return Verdict::decline;
   if (!is_good_enough(answer, situation) || !may_succeed(answer.who, situation))
     return Verdict::decline;
   if (is_typed_ || situation.is_resetting || is_on_every_lane(answer, situation))
@@ -111,16 +113,18 @@ void PeerIdentity::note_refusal(LaneId lane, const Situation& situation) {
 void PeerIdentity::note(const Finding& finding, const Situation& situation) {
   // What was found before the peer last spoke may have changed unnoticed: not all lanes are
   // dialled.
-  if (!findings_.empty() && findings_.back().at < situation.silent_since) findings_.clear();
+  if (!findings_.empty() && findings_.back().at < situation.silent_since - situation.stopped_for)
+    findings_.clear();
   // A process that has only just started may now listen at the lanes that refused.
   const bool is_new = finding.who != Incarnation::unknown && lanes_to(finding.who) == 0;
   std::erase_if(findings_, [&](const Finding& old) {
     return old.lane == finding.lane || (is_new && old.who == Incarnation::unknown);
   });
   findings_.push_back(finding);
+  was_nowhere_ = lanes_to(pin_) == 0 && (was_nowhere_ || has_tried_every_lane(situation));
 }
 
-// Where every lane has answered, the next reset can find that out again at once.
+// Where every lane has answered, a lesser match waits until the next reset has tried them again.
 void PeerIdentity::note_failure(Errc code, const Situation& situation) noexcept {
   fell_silent_ |=
       !has_tried_every_lane(situation) &&

@@ -44,6 +44,7 @@ class PeerIdentity {
     bool is_patient = false;  ///< Silence does not lose the owner, however long it lasts.
     unsigned lanes = 0;       ///< A bit for each LaneId that this node can dial.
     Instant silent_since{};
+    Duration stopped_for{};  ///< By so much our own stops have put that off.
     Instant now{};
   };
 
@@ -66,7 +67,9 @@ class PeerIdentity {
   void note_refusal(protocol::LaneId lane, const Situation& situation);
   /// `who` was heard then, on a connection that had been accepted.
   void note_heard(protocol::Incarnation who, Instant at) {
-    if (!findings_.empty() && who == pin_) note_bystanders(at);
+    if (who != pin_) return;
+    was_nowhere_ = false;
+    if (!findings_.empty()) note_bystanders(at);
   }
   /// Lanes are dialled at other sockets from now on.
   void note_other_lanes() noexcept { findings_.clear(); }
@@ -104,6 +107,7 @@ class PeerIdentity {
   bool is_typed_;
   bool has_met_ = false;
   bool fell_silent_ = false;  // The pinned process has, for two seconds.
+  bool was_nowhere_ = false;  // Since it last spoke, every lane has refused or led elsewhere.
 };
 
 }  // namespace stile::node

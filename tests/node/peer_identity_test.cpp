@@ -154,6 +154,39 @@ TEST_F(Pin, APatientEndpointWaitsWhileAnyLaneIsSilent) {
   EXPECT_EQ(dial("..Q", Match::whole), "..a");
 }
 
+TEST_F(Pin, AResetTakesTheFirstAnswerOfARestartOnceEveryLaneHasRefused) {
+  bind();
+  dial("---");
+  identity.note_failure(Errc::peer_failed, state);
+  reset();
+  EXPECT_EQ(dial("N"), "d");
+  EXPECT_EQ(dial(".Q", Match::whole), ".a");
+}
+
+TEST_F(Pin, OrHasLedToIt) {
+  bind();
+  EXPECT_EQ(dial("QQQ", Match::whole), "ddr");
+  identity.note_failure(Errc::peer_restarted, state);
+  reset();
+  EXPECT_EQ(dial("Q", Match::whole), "a");
+}
+
+TEST_F(Pin, ButNotIfItsProcessHasSpokenSince) {
+  bind();
+  dial("---");
+  identity.note_heard(kOld, state.now += 1ms);
+  reset();
+  EXPECT_EQ(dial("Q", Match::whole), "d");
+}
+
+TEST_F(Pin, OurOwnStopsDoNotVoidWhatWasFound) {
+  bind();
+  EXPECT_EQ(dial("QQ"), "dd");
+  state.stopped_for = 300ms;
+  state.silent_since = state.now += state.stopped_for;
+  EXPECT_EQ(dial("..Q"), "..r");
+}
+
 TEST_F(Pin, TypedTextTakesTheFirstNodeThatMatchesAndKeepsToIt) {
   identity = PeerIdentity(Incarnation::unknown);
   EXPECT_EQ(dial("QP"), "ad");
