@@ -18,7 +18,7 @@ file(RELATIVE_PATH libdir_to_includedir ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INS
 configure_file(stile.pc.in stile.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/stile.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
-install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal TYPE DOC)
 install(CODE "set(SOURCE [[${PROJECT_SOURCE_DIR}]])\nset(DOCDIR [[${CMAKE_INSTALL_DOCDIR}]])")
 install(SCRIPT documents.cmake)

@@ -374,9 +374,8 @@ PeerIdentity::Situation Outbound::situation() const {
           .is_patient = peer_.sole_owner() != protocol::Incarnation::unknown,
           .lanes = lanes,
           .silent_since = origin_.idle() ? now : origin_.silent_since(),
-          .stopped_for = origin_.idle()
-                             ? Duration()
-                             : origin_.silent_since() - origin_.silent_since_but_for_stops(),
+          .excused_for = origin_.idle() ? Duration()
+                                        : origin_.silent_since() - origin_.silent_since_unexcused(),
           .now = now};
 }
 

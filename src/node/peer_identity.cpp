@@ -113,7 +113,7 @@ void PeerIdentity::note_refusal(LaneId lane, const Situation& situation) {
 void PeerIdentity::note(const Finding& finding, const Situation& situation) {
   // What was found before the peer last spoke may have changed unnoticed: not all lanes are
   // dialled.
-  if (!findings_.empty() && findings_.back().at < situation.silent_since - situation.stopped_for)
+  if (!findings_.empty() && findings_.back().at < situation.silent_since - situation.excused_for)
     findings_.clear();
   // A process that has only just started may now listen at the lanes that refused.
   const bool is_new = finding.who != Incarnation::unknown && lanes_to(finding.who) == 0;

@@ -44,7 +44,7 @@ class PeerIdentity {
     bool is_patient = false;  ///< Silence does not lose the owner, however long it lasts.
     unsigned lanes = 0;       ///< A bit for each LaneId that this node can dial.
     Instant silent_since{};
-    Duration stopped_for{};  ///< By so much our own stops have put that off.
+    Duration excused_for{};  ///< By so much our own delays have put that off.
     Instant now{};
   };
 

@@ -145,6 +145,7 @@ class Origin {
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
+  [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));

@@ -84,6 +84,8 @@ class PeerClock {
   [[nodiscard]] Instant since() const { return since_; }
   /// The same, had we never been stopped. Only this compares with times at which work was issued.
   [[nodiscard]] Instant since_but_for_stops() const { return since_ - stopped_for_; }
+  /// The same, with no delay of ours excused.
+  [[nodiscard]] Instant unexcused_since() const { return heard_us_at_; }
   /// When the two seconds are over.
   [[nodiscard]] Instant due_at() const { return since_ + kPeerDeadline; }
   /// When the peer has failed.

@@ -31,11 +31,12 @@ TEST(Info, WithoutHintsItOffersOneSidedOperationsWithFencesAndNothingElse) {
 
 // libfabric passes over a provider that declares less than the application asks for.
 TEST(Info, TheProviderDeclaresEveryVersionOfTheSecondRelease) {
+  // First, since libfabric forgets any parameter that is defined before it has started.
+  EXPECT_TRUE(get_info(nullptr));
   void* const library = dlopen(PROVIDER_PATH "/libstile-fi.so", RTLD_NOW);
   ASSERT_NE(library, nullptr);
   const auto start = reinterpret_cast<fi_provider* (*)()>(dlsym(library, "fi_prov_ini"));
   EXPECT_EQ(start()->fi_version, FI_VERSION(3U, 0U) - 1);
-  EXPECT_TRUE(get_info(nullptr));
   dlclose(library);
 }
 

@@ -182,8 +182,8 @@ TEST_F(Pin, ButNotIfItsProcessHasSpokenSince) {
 TEST_F(Pin, OurOwnStopsDoNotVoidWhatWasFound) {
   bind();
   EXPECT_EQ(dial("QQ"), "dd");
-  state.stopped_for = 300ms;
-  state.silent_since = state.now += state.stopped_for;
+  state.excused_for = 300ms;
+  state.silent_since = state.now += state.excused_for;
   EXPECT_EQ(dial("..Q"), "..r");
 }
 
