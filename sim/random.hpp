@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "values/check.hpp"
 #include "values/time.hpp"
 
 namespace stile::sim {
@@ -23,7 +24,10 @@ class Random {
     return mixed ^ (mixed >> 31U);
   }
 
-  std::uint64_t below(std::uint64_t bound) { return bits() % bound; }
+  std::uint64_t below(std::uint64_t bound) {
+    STILE_CHECK(bound != 0);
+    return bits() % bound;
+  }
   /// Both ends included.
   std::uint64_t between(std::uint64_t low, std::uint64_t high) {
     return low + below(high - low + 1);

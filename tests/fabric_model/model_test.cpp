@@ -275,7 +275,8 @@ class Program {
     std::size_t number = 0;
     while (&writes_[number] != &cancelled) ++number;
     const auto has_a_key_sent_there = [&](const Write& earlier) {
-      return std::ranges::any_of(writes_ | std::views::take(number + 1), [&](const Write& other) {
+      const auto end = std::next(writes_.begin(), static_cast<std::ptrdiff_t>(number + 1));
+      return std::any_of(writes_.begin(), end, [&](const Write& other) {
         return other.key == earlier.key && are_kin(*other.by, *cancelled.by) &&
                (other.has_landed || other.cleared_at > number);
       });
