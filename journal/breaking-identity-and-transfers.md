@@ -61,3 +61,13 @@ expiry and the pin: ten showed a write landing after a reset, and six a lookup a
 
 libfabric; the C API; nodes with no key; a member that lies; a process paused in the middle of a copy, and so the debt that it is owed; clocks that drift or stand still;
 etcd of several members; more than seven peers under load; and speed.
+
+## What the first whole gate found
+
+It ran at e2e381e, on a machine that was busy with other builds.
+
+| Failure | Cause | What was done |
+|---|---|---|
+| A reset waited 850 ms while one lane was dropped, long after its endpoint had reported the restart | The endpoint forgot that its process was lost | It remembers. The history's rule excuses a silent lane only until the restart is reported |
+| Under TSan, two resets after an ordinary restart ended with `peer_restarted` | By reading: excusing the origin's own delay moved the start of the silence, which discarded what each lane had found | Findings last until the peer is really heard |
+| Two tests of slow lanes under TSan gave the lane too large a share | Not shown. The load average was near 100 | Nothing. Each then passed ten times of ten on a quiet machine |

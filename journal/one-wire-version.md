@@ -18,3 +18,6 @@ Only one cipher and one kind of link exist, so negotiation has run only against 
 
 **Tests that went with the versions.** `ManyLanes.*` (the annex), `OlderOriginsThatNeverRest…`, `ATargetOfAnOlderVersion…`, `KnownIssueFailsAnOriginOfVersion6…`, `UpgradeTimed.*`, and those in tests/ports that repeated a scene with version 5 or 6.
 In their place, `APeerOfTheLastReleaseIsRefusedAndBothVersionsAreNamed` and `WithNoVersionInCommonBothEndsNameBothRanges`. Scenes that existed only with an older peer now run with a present one.
+
+**Reproducers that speak the wire.** Eleven of the reproducers from earlier testing have their own client for version 4, so a node now refuses them and they give no verdict.
+With that client ported to version 9, eight held. The other three (`k12`, `k14` and `strangers-close-established-connections`) gave no verdict on a busy machine. tests/hostile speaks the present wire.
