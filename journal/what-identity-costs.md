@@ -18,5 +18,7 @@ Each cell is the median, and then the range.
 | Small handoffs a second, millions | 4.5 (1.8 to 5.2) | 5.6 (1.9 to 5.8) |
 | A lone fetch-add, µs | 22.1 (21.2 to 22.1) | 21.8 (21.6 to 24.6) |
 
-**Verdict.** Every pair of ranges overlaps, so no cost shows, and no gain is claimed. The runs of `pair` are too short to settle. The other rows of the scoreboard were not run.
+**Verdict.** Every pair of ranges overlaps, so no cost shows, and no gain is claimed. The runs of `pair` are too short to settle.
 What does cost is elsewhere: [a reset waits for expiry](writes-that-expire.md), and [tickets slow concurrent Mooncake senders of small slices](tickets.md).
+
+A lane's streams are now hedged together, so `port` was run too, likewise, at 1f370fc: 1.02 (0.96 to 1.18), against 0.97 (0.94 to 1.07).

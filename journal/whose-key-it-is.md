@@ -33,6 +33,9 @@ or that a name takes work at once (the fourth). Each would cost every sound prog
 ## Tests
 
 The model no longer excuses a stray write whose key is the fence's, or has worked at the fence's process. It allows a fence to be cancelled for another process's failure only if that write's key was sent to the fence's process too.
+
+Built with clang, the model draws other programs, and its seed 124 then failed: a fenced write was cancelled, and no earlier one had failed. That write was itself the stray one of two unanswered writes with one key, so it could never have landed.
+The provider could tell which is stray only by waiting for another process. So the model allows that cancellation, for a write that may be misdirected.
 With the rule taken out, 342 of the 3,000 seeds with turned relays break.
 
 One case is still worse than in 0.2: a turned relay, and a key that Y has never been sent. 0.2 stopped that signal by waiting for the relay, and so let a dead peer stop every fence. A test in `TurnedRelay` pins it.

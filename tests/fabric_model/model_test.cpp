@@ -282,6 +282,11 @@ class Program {
       });
     };
     const auto is_the_cause = [&](const Write& earlier) {
+      // Of two unanswered writes with one key, the provider cannot tell that this is the stray one.
+      if (cancelled.is_fenced && cancelled.may_be_misdirected && earlier.key == cancelled.key &&
+          earlier.by != cancelled.by && earlier.read_at > number) {
+        return true;
+      }
       return earlier.outcome != 0 && earlier.cleared_at > number &&
              (are_kin(*earlier.by, *cancelled.by) ||
               (cancelled.is_fenced && has_a_key_sent_there(earlier)));
