@@ -83,3 +83,14 @@ What is left of 7 and 8, and of 1 and 12 to 14 by typed text, stands in [the man
 | Another machine after a loss of power | `APeerWithOneNewCard…`. The two seconds remain, as a limit |
 | A card that has just moved | `MovedCardTimed.NorFromOneThatIsCutOffForASecond` |
 | The four of libfabric | `NorForTextThatHasNeverBeenAnswered`, `NorDoesOneThatLeadsToAThirdNode`, `NorDoesAWrongKeyThere`, and on the model alone, `ARelayThatIsDownFailsNoSelection…` |
+
+## A second reading, of later changes
+
+These verdicts are model-labelled too. The mends have not been read again.
+
+| Check | Verdict | What was done |
+|---|---|---|
+| A forged wait, lengthened from 3 s to 15 after it went uncaught | Rejected. It had been right: `unsure_of_a_death` had come to excuse a step until two seconds after a *later* death | The excuse is for the awaited process alone, and the forgery is three seconds of the target's running time |
+| The fabric model's excuse for a cancelled stray write | Needed, and too wide | The write must not have landed. It is still enough that it *may* be misdirected |
+| A cancelled transfer's `peer_failed` | Needed, but it counted outages long over, and overlaps twice | Both are mended. No forgery covers it |
+| The transfer history's streams were made to reset less often, before it was first committed, so that a sabotaged reset shows | Not approved, since the old rate is not recorded | Nothing |

@@ -283,8 +283,8 @@ class Program {
     };
     const auto is_the_cause = [&](const Write& earlier) {
       // Of two unanswered writes with one key, the provider cannot tell that this is the stray one.
-      if (cancelled.is_fenced && cancelled.may_be_misdirected && earlier.key == cancelled.key &&
-          earlier.by != cancelled.by && earlier.read_at > number) {
+      if (cancelled.is_fenced && cancelled.may_be_misdirected && !cancelled.has_landed &&
+          earlier.key == cancelled.key && earlier.by != cancelled.by && earlier.read_at > number) {
         return true;
       }
       return earlier.outcome != 0 && earlier.cleared_at > number &&

@@ -131,9 +131,10 @@ class Timeline:
             if step.window.life.end.since_ns >= step.done_ns:
                 continue
             lives = self.lives_of(stream.target)
-            latest = [life for life in lives if life.end.since_ns < step.done_ns][-1]
-            death = latest.end
-            if step.issue.at_ns < reported_ns.get(latest, math.inf):
+            ended = [life for life in lives if life.end.since_ns < step.issue.at_ns]
+            awaited = max([step.window.life, *ended], key=lambda life: life.number)
+            death = awaited.end
+            if step.issue.at_ns < reported_ns.get(awaited, math.inf):
                 limit_ns = LOST_TO_A_RESET_NS if step.issue.what == "reset" else LOST_NS
                 lost_ns = max(step.issue.at_ns, death.at_ns) + limit_ns
                 waits.append((step.issue.at_ns, min(lost_ns, step.done_ns)))

@@ -3,6 +3,7 @@
 from checker import health, outcomes
 from checker.history import MS, SECOND
 from checker.timeline import Timeline
+from checker.timeline import Timeline
 
 from .forger import caught_by
 
@@ -98,14 +99,16 @@ def an_endpoint_waits_on_though_its_peer_has_restarted(f):
 
 
 @caught_by(outcomes.meeting_the_replacement_ends_the_wait)
-def a_silent_lane_keeps_an_endpoint_waiting_for_ever(f):
+def a_silent_lane_keeps_an_endpoint_waiting_beyond_two_seconds(f):
     f.idle_machine()
     step = f.failure("peer_restarted")
     fault = next(each for each in f.history.records["fault"] if each.name == "blip")
     f.set(fault, node=step.stream.target, at_most=(0, step.done_ns + 20 * SECOND))
     f.set(f.history, records={**f.history.records, "fault": [fault]})
-    # Beyond what a second restart, soon after, would excuse.
-    f.set(step.done, at_ns=step.done_ns + 15 * SECOND)
+    # Three seconds in which the target runs: it may restart again meanwhile.
+    absent = Timeline(f.history).maybe_unreachable(step.life, step.stream.target)
+    absent_ns = absent.within(step.done_ns, step.done_ns + 4 * SECOND)
+    f.set(step.done, at_ns=step.done_ns + 3 * SECOND + absent_ns)
 
 
 @caught_by(outcomes.nothing_succeeds_between_an_error_and_a_reset)

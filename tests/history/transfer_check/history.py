@@ -54,8 +54,9 @@ class History:
 
     def silence(self, lives: tuple, since: float, until: float, how=("cut", "stop")) -> float:
         """The most seconds of that time for which one of them can have been cut off or stopped."""
-        return sum(
-            max(0, min(until, each.at) - max(since, each.since))
-            for each in self.of["silence"]
-            if each.life in lives and each.how in how
-        )
+        own = (each for each in self.of["silence"] if each.life in lives and each.how in how)
+        total = 0.0
+        for each in sorted(own, key=lambda each: each.since):
+            total += max(0, min(until, each.at) - max(since, each.since))
+            since = max(since, each.at)  # Overlaps count once.
+        return total

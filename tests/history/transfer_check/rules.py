@@ -176,7 +176,8 @@ def no_peer_is_failed_while_it_answers(history: History):
             continue
         since, deadline = begin.at, begin.deadline
         if end.name in history.cancels:
-            since, deadline = begin.at - LEAST_DEADLINE_S, LEAST_DEADLINE_S
+            deadline = LEAST_DEADLINE_S
+            since = max(begin.at - deadline, end.at - 2 * deadline)
         silent = history.silence(pair[1:], since, end.at)
         silent += history.silence(pair[:1], since, end.at, how=("cut",))
         if silent < deadline - RECOVERY_S:
