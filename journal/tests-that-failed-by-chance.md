@@ -95,3 +95,8 @@ The other builds are unchanged. A first try, which slowed the lane to 25 Mbit/s 
 
 Under TSan and this load, the tests of running out of memory took up to 142 s of the 180 that a test is allowed, and those of chaos up to 100 s.
 `ByTrainsThatNeverEndStarvesNobody` and the tests of holds still assert policies on real clocks. They never failed, so they have not moved.
+
+## `Striping.OneLargePutIsSpreadOverTheFabricLanes`
+
+It failed once in a gate, under ASan: one lane got none of the put. On the same busy machine it then failed once in 195 runs at 87889c4, and at 8d57680 in none of 197, and once in 119 under ASan.
+So it is older than the changes to identity. Its cause is not known, and it is unchanged.

@@ -105,6 +105,8 @@ def a_silent_lane_keeps_an_endpoint_waiting_beyond_two_seconds(f):
     fault = next(each for each in f.history.records["fault"] if each.name == "blip")
     f.set(fault, node=step.stream.target, at_most=(0, step.done_ns + 20 * SECOND))
     f.set(f.history, records={**f.history.records, "fault": [fault]})
+    # Later steps would lend it their own excuses.
+    f.set(step.stream, steps=step.stream.steps[: step.issue.step + 1])
     # Three seconds in which the target runs: it may restart again meanwhile.
     absent = Timeline(f.history).maybe_unreachable(step.life, step.stream.target)
     absent_ns = absent.within(step.done_ns, step.done_ns + 4 * SECOND)
