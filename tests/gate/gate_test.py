@@ -1,10 +1,12 @@
 """The runner is run on tests that are shell commands, by the real CTest."""
 
 import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
+import isolation
 import pytest
 import verdict
 from verdict import Outcome, Status
@@ -70,6 +72,16 @@ def test_histories_that_run_together_share_no_core(gate):
         time.sleep(0.3)'"""
     tests = [shell(name, script, HISTORY) for name in "abcde"]
     assert gate({"build": tests}).returncode == 0
+
+
+@pytest.mark.skipif(not isolation.wrapper(), reason="needs root")
+def test_a_test_has_a_working_loopback_and_none_of_anothers_ports(gate):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        script = f"""{sys.executable} -c 'if True:
+            import socket
+            place = ("127.0.0.1", {taken.getsockname()[1]})
+            with socket.create_server(place): socket.create_connection(place)'"""
+        assert gate({"build": [shell("a", script)]}).returncode == 0
 
 
 def test_the_command_beside_the_tests_counts_as_one(gate):

@@ -8,6 +8,7 @@ import json
 import subprocess
 from dataclasses import dataclass
 
+import isolation
 import pinning
 
 # Each has as many cores to itself as its PROCESSORS says. What they record is forged later.
@@ -69,6 +70,8 @@ def run(tests, folder, cores, ctest_arguments):
             if test.stage == HISTORY:
                 test.command = [*pinning.WRAPPER, *test.command]
                 test.properties["RESOURCE_GROUPS"] = pinning.claim(test.properties["PROCESSORS"])
+            else:
+                test.command = [*isolation.wrapper(), *test.command]
             name = _quoted(test.name)
             properties = (f"{key} {_quoted(value)}" for key, value in test.properties.items())
             print(f"add_test({name} {' '.join(map(_quoted, test.command))})", file=file)
