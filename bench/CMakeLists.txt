@@ -1,7 +1,7 @@
 # stile-bench uses the public API alone. Its headers are named from the top: "bench/pattern.hpp".
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+list(FILTER sources EXCLUDE REGEX "/(main|node_flags)\\.cpp$")
 add_library(stile_bench_common STATIC ${sources})
 target_include_directories(stile_bench_common PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(stile_bench_common PUBLIC fmt::fmt nlohmann_json::nlohmann_json Threads::Threads)
@@ -27,7 +27,7 @@ endif()
 # The subcommands are a library so that tests can link them.
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 list(FILTER sources EXCLUDE REGEX "/bench/peers/[^/]*$")
-add_library(stile_bench STATIC ${sources})
+add_library(stile_bench STATIC node_flags.cpp ${sources})
 target_link_libraries(stile_bench PUBLIC stile_bench_common stile::stile CLI11::CLI11 ${CMAKE_DL_LIBS})
 
 add_executable(stile-bench main.cpp)

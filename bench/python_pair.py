@@ -53,7 +53,7 @@ class Ring:
 def receive(options, sender):
     ring = Ring(options)
     checked = reported = wrong = 0
-    with stile.Node() as node:
+    with stile.Node(options.config) as node:
         region = node.register(ring.memory)
         sender.send((node.address, region.handle))
         ending = False
@@ -125,14 +125,17 @@ def main():
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--ring-mib", type=int, default=256)
     parser.set_defaults(seed=random.getrandbits(64))
+    parser.add_argument("--key", metavar="FILE", help="the cluster key (default: a new one)")
     options = parser.parse_args()
+    key = stile.ClusterKey.load(options.key) if options.key else stile.ClusterKey.generate()
+    options.config = stile.Config(key=key)
 
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
     receiver = context.Process(target=receive, args=(options, theirs), daemon=True)
     receiver.start()
     theirs.close()
-    with stile.Node() as node:
+    with stile.Node(options.config) as node:
         sender = Sender(options, node, ours)
         sender.run_for(WARM_UP_S)
         per_s = sender.run_for(options.seconds)

@@ -8,9 +8,9 @@
 #include <filesystem>
 #include <fstream>
 
+#include "bench/node_flags.hpp"
 #include "bench/pair/report.hpp"
 #include "bench/pair/run.hpp"
-#include "bench/zero_copy_flag.hpp"
 
 namespace stile::bench::pair {
 namespace {
@@ -77,7 +77,7 @@ Workload workload_from(const Arguments& arguments) {
           "--release needs --via stile, and puts to release");
   require(!workload.release || (workload.fence && !workload.blocking_flush),
           "--release excludes --no-fence and --blocking-flush");
-  require(workload.zero_copy == Config().zero_copy || arguments.via == "stile",
+  require(workload.settings.zero_copy == Config().zero_copy || arguments.via == "stile",
           "--zero-copy needs --via stile");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || arguments.via == "provider" || workload.threads <= 1,
@@ -161,7 +161,7 @@ void add_options(CLI::App& command, Arguments& arguments) {
                    "For comparison: at each fence, wait until all before it has completed");
   command.add_flag("--release", workload.release,
                    "Order each add with its release flag, in place of a fence");
-  add_zero_copy_flag(command, workload.zero_copy);
+  add_node_flags(command, workload.settings);
   command.add_flag("--cold", workload.cold,
                    "Also time the first operation ever, and the first after idling");
   command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);

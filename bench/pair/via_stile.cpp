@@ -33,9 +33,8 @@ void until_accepted(Call call) {
 }
 
 Config config_for(const Workload& workload) {
-  Config config;
+  Config config = workload.settings;
   config.io_threads = workload.threads;
-  config.zero_copy = workload.zero_copy;
   if (workload.busy_poll) config.busy_poll = kBusyPoll;
   if (workload.round_trip.count() > 0) relay::advertise_relay(config);
   return config;

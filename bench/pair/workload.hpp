@@ -46,7 +46,7 @@ struct Workload {
   bool fence = true;
   bool blocking_flush = false;  ///< The caller waits at each fence for all that it has issued.
   bool release = false;         ///< The add is a release, in place of the fence before it.
-  ZeroCopy zero_copy = Config().zero_copy;
+  Config settings{};            ///< Of Stile's nodes, but for their threads and `busy_poll`.
   std::chrono::microseconds round_trip{0};  ///< Added by the relay.
 
   Check check = Check::stamps;

@@ -4,7 +4,7 @@
 // It has no FI_FENCE, but it carries an endpoint's writes and atomics on one
 // connection and applies them in that order. The driver relies on this instead
 // of waiting a round trip before each add, and the receiver's check confirms it.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_atomic.h>
@@ -70,15 +70,25 @@ Info find_tcp() {
   return {info, fi_freeinfo};
 }
 
-// With the settings of `--via stile`. They go in a file that lasts as long as the process.
-Info find_stile(const Workload& workload) {
-  const std::string settings = fmt::format("io_threads = {}\nbusy_poll_us = {}\n", workload.threads,
-                                           workload.busy_poll ? 10'000 : 0);
+// Returns the path of a file that lasts as long as the process.
+std::string file_with(const std::string& text) {
   const int file = memfd_create("settings", MFD_CLOEXEC);
-  if (write(file, settings.data(), settings.size()) < 0) check(-errno, "writing the settings");
+  if (write(file, text.data(), text.size()) < 0) check(-errno, "writing the settings");
+  return fmt::format("/proc/self/fd/{}", file);
+}
+
+// With the settings of `--via stile`.
+Info find_stile(const Workload& workload) {
+  std::string settings =
+      fmt::format("io_threads = {}\nbusy_poll_us = {}\nstreams = {}\n", workload.threads,
+                  workload.busy_poll ? 10'000 : 0, workload.settings.streams);
+  if (const auto& key = workload.settings.key) {
+    const std::string digits = fmt::format("{:02x}", fmt::join(key->bytes, ""));
+    settings += fmt::format("key_file = \"{}\"\n", file_with(digits));
+  }
   const auto beside = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   // NOLINTBEGIN(concurrency-mt-unsafe): there is one thread so far.
-  setenv("FI_STILE_CONFIG", fmt::format("/proc/self/fd/{}", file).c_str(), 1);
+  setenv("FI_STILE_CONFIG", file_with(settings).c_str(), 1);
   setenv("FI_PROVIDER_PATH", beside.c_str(), 0);
   // NOLINTEND(concurrency-mt-unsafe)
 

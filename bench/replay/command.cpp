@@ -9,13 +9,13 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/check_flag.hpp"
+#include "bench/node_flags.hpp"
 #include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
-#include "bench/zero_copy_flag.hpp"
 
 namespace stile::bench {
 namespace {
@@ -146,9 +146,7 @@ NodeId node_from_launcher() {
 
 Placement find_places(const Machines& machines, const Config& settings, NodeId nodes) {
   Placement placement{.settings = settings};
-  if (!machines.key_file.empty()) {
-    placement.settings.key = or_throw(ClusterKey::load(machines.key_file));
-  }
+  if (machines.are_many() && !machines.share_a_key) placement.settings.key.reset();
   if (!machines.link_mbit.empty())
     return on_shaped_links(nodes, placement.settings, machines.links());
   if (!machines.are_many()) {
@@ -248,7 +246,7 @@ void add_replay_flags(CLI::App& command, Options& options, Config& settings) {
       .add_flag("--release", options.release,
                 "Order each add with its release flag, in place of a fence")
       ->excludes(blocking_flush);
-  add_zero_copy_flag(command, settings.zero_copy);
+  add_node_flags(command, settings);
   command.add_option("--threads", settings.io_threads, "I/O threads a node; 0 lets Stile choose");
 }
 
@@ -271,9 +269,8 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) 
   only_across_machines(
       command, command.add_option("--node", machines.node,
                                   "Which one (default: OMPI_COMM_WORLD_RANK or SLURM_PROCID)"));
-  command.add_option("--key", machines.key_file, "The cluster key, from `stile keygen`")
-      ->type_name("FILE")
-      ->group(kMachinesGroup);
+  command.get_option("--key")->each(
+      [&machines](const std::string& /*file*/) { machines.share_a_key = true; });
   command.add_flag("--insecure", settings.insecure, "Go beyond loopback without a key")
       ->group(kMachinesGroup);
   CLI::Option* plain =

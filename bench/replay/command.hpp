@@ -30,7 +30,7 @@ struct Machines {
   std::string peers_file;
   replay::Rendezvous rendezvous;  ///< In place of that file.
   std::optional<replay::NodeId> node;
-  std::string key_file;
+  bool share_a_key = false;  ///< It is from a file. Otherwise many machines have none.
   bool plain_sockets = false;
   bool beside_sockets = false;
   unsigned rtt_us = 0;
@@ -49,6 +49,7 @@ struct Machines {
   }
 };
 
+/// After add_replay_flags().
 void add_machine_flags(CLI::App& command, Machines& machines, Config& settings);
 /// Refuses the option unless --peers or --etcd is given too.
 void only_across_machines(const CLI::App& command, CLI::Option* option);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/node_flags.hpp"
 #include "bench/replay/command.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
@@ -167,8 +168,10 @@ void add_demo_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("demo", "Eight nodes hand off checked blocks while lanes stall and die");
   command.add_option("--json", *json_file, "Write the figures here")->type_name("FILE");
-  command.callback([json_file] {
-    const Report report = run_demo();
+  auto settings = std::make_shared<Config>();
+  add_node_flags(command, *settings);
+  command.callback([json_file, settings] {
+    const Report report = run_demo(*settings);
     if (!json_file->empty()) open_output(*json_file) << as_json(report).dump(2) << std::endl;
     // No fault of the demo's takes every lane, so nothing may fail either.
     if (!report.passed() || report.handoffs.failed > 0) throw CLI::RuntimeError(1);

@@ -73,7 +73,7 @@ void print_summary(const Report& report) {
 
 }  // namespace
 
-Report run_demo() {
+Report run_demo(const Config& settings) {
   fmt::print(
       "{} processes hand off 2 MiB blocks: 32 puts over three lanes, a fence, an add.\n"
       "Four times a second a lane stalls, goes silent or is killed. Every byte is checked.\n\n",
@@ -81,7 +81,7 @@ Report run_demo() {
   std::fflush(stdout);
   const Plan plan(demo_workload(), {.ring_mib = 16});
   Ledger ledger(plan);
-  supervise(plan, {.addresses = loopback_addresses(kNodes)}, ledger,
+  supervise(plan, {.addresses = loopback_addresses(kNodes), .settings = settings}, ledger,
             [&](Time now) { print_progress(ledger, now); });
   Report report = summarise(plan, ledger);
   print_summary(report);

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "bench/check_flag.hpp"
+#include "bench/node_flags.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 
@@ -49,6 +50,7 @@ void add_flags(CLI::App& command, Series& series) {
       ->check(CLI::Range(0.0001, 100.0));
   command.add_option("--block-bytes", size.block_bytes, "A multiple of 256")
       ->check(CLI::Range(256, 1 << 26));
+  add_node_flags(command, series.settings);
   command.add_option("--threads", series.settings.io_threads, "I/O threads a node; 0 chooses");
   add_check_flag(command, series.check);
   command.add_flag("--sockets", series.only_sockets,

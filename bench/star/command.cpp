@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/check_flag.hpp"
+#include "bench/node_flags.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
 #include "bench/star/scenarios.hpp"
@@ -134,6 +135,7 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
         .add_option("--pause-ms", size.pause_ms, "Stop the hub for so long, early in each storm")
         ->check(CLI::Range(0, 1500));
   }
+  add_node_flags(command, size.settings);
   command.add_option("--threads", size.settings.io_threads,
                      "I/O threads a node; 0 lets Stile choose");
   command.add_option("--json", arguments->json_file, "Write the figures here")->type_name("FILE");

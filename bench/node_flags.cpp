@@ -1,0 +1,38 @@
+#include "bench/node_flags.hpp"
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <string>
+
+#include "bench/or_throw.hpp"
+
+namespace stile::bench {
+
+void add_node_flags(CLI::App& command, Config& settings) {
+  settings.key = ClusterKey::generate();
+  CLI::Option* key = command.add_option_function<std::string>(
+      "--key",
+      [&settings](const std::string& file) { settings.key = or_throw(ClusterKey::load(file)); },
+      "The cluster key, from `stile keygen` (default, on one machine: a new one)");
+  key->type_name("FILE");
+  command
+      .add_flag_callback(
+          "--no-key", [&settings] { settings.key.reset(); },
+          "For comparison: no cluster key, so checksums in place of signatures")
+      ->excludes(key);
+  command
+      .add_option("--streams", settings.streams,
+                  "Connections on each fabric lane under a backlog; 0 lets Stile choose")
+      ->check(CLI::Range(0, 16));
+
+  const std::map<std::string, ZeroCopy> choices = {
+      {"automatic", ZeroCopy::automatic}, {"never", ZeroCopy::never}, {"always", ZeroCopy::always}};
+  command
+      .add_option_function<std::string>(
+          "--zero-copy",
+          [&settings, choices](const std::string& name) { settings.zero_copy = choices.at(name); },
+          "When to lend pages to the kernel instead of copying them")
+      ->check(CLI::IsMember(choices));
+}
+
+}  // namespace stile::bench
