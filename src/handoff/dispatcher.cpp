@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "node/agent.hpp"
 #include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
@@ -67,8 +66,7 @@ Feeder& Dispatcher::feeder_for(const Address& peer, std::uint64_t process) {
   return feeders_
       .emplace(
           std::piecewise_construct, std::tuple(process),
-          std::forward_as_tuple(node::Agent::connect_for_transfers(node_, pinned, completions_),
-                                process, shared_))
+          std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process, shared_))
       ->second;
 }
 
@@ -97,7 +95,7 @@ void Dispatcher::run() {
 /// True if there may be more.
 bool Dispatcher::handle_completions() {
   std::array<Completion, 64> completions;
-  const std::size_t count = completions_->poll(completions);
+  const std::size_t count = completions_.poll(completions);
   const Instant now = clock_now();
   for (std::size_t at = 0; at < count; ++at) {
     Feeder& feeder = Feeder::of(completions[at]);

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "handoff/feeder.hpp"
-#include "node/completions.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
@@ -35,8 +34,7 @@ class Dispatcher {
 
   Node& node_;
   Doorbell doorbell_;
-  const std::shared_ptr<node::Completions> completions_ =
-      std::make_shared<node::Completions>(&doorbell_);
+  const CompletionQueue completions_{&doorbell_};
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
 
   std::mutex mutex_;

@@ -19,11 +19,6 @@ class Agent {
  public:
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
 
-  /// An endpoint with soft refusals. If the address names a process, it waits for that one while
-  /// any lane is silent, across resets too.
-  [[nodiscard]] static Endpoint connect_for_transfers(Node& node, const Address& peer,
-                                                      std::shared_ptr<Completions> queue);
-
   Agent() = default;
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;

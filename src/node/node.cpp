@@ -88,11 +88,11 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions, 
   return endpoint;
 }
 
-Endpoint node::Agent::connect_for_transfers(Node& node, const Address& peer,
-                                            std::shared_ptr<Completions> queue) {
-  const Birth birth = node.agent_.birth();
-  PeerLanes lanes(birth.inherited() ? Address() : peer, PeerLanes::Purpose::transfer);
-  auto outbound = Outbound::open(node.agent_->context, std::move(lanes), std::move(queue));
+Endpoint Node::connect_to_process(const Address& peer, const CompletionQueue& completions) {
+  const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
+  node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::transfer);
+  auto outbound =
+      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share());
   outbound->make_soft();
   return Endpoint(std::move(outbound), birth);
 }

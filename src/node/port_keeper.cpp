@@ -9,6 +9,7 @@
 #include <system_error>
 #include <tuple>
 
+#include "lanes/ports/main_address.hpp"
 #include "values/errno_text.hpp"
 #include "values/thread.hpp"
 
@@ -70,6 +71,11 @@ Status PortKeeper::read_names(const Config& config) {
   for (const LaneConfig& lane : config.lanes) {
     auto name = PortName::parse(lane);
     if (!name) return tl::unexpected(name.error());
+    if ((config.key || config.insecure) && name->is_loopback() && ports::is_own_name(lane.listen)) {
+      const SocketAddress main = ports::main_address(ports::Host::read().value_or(ports::Host()));
+      name->address = ports::wildcard_like(main, name->tcp_port);
+      name->advertise = name->advertise.value_or(main);
+    }
     if (!name->is_loopback() && !config.key && !config.insecure) {
       return fail(Errc::invalid_argument,
                   fmt::format("{} is not a loopback address, so the node needs a cluster key (see "

@@ -33,6 +33,12 @@ Ip to_ip(const in6_addr& ipv6) {
   return ip;
 }
 
+std::optional<Ip> ipv6_of(std::string_view text) {
+  in6_addr ipv6{};
+  if (::inet_pton(AF_INET6, std::string(text).c_str(), &ipv6) == 1) return to_ip(ipv6);
+  return std::nullopt;
+}
+
 tl::unexpected<Error> bad_address(std::string_view text, std::string_view reason) {
   return fail(Errc::invalid_argument,
               fmt::format("bad address {}: {}", values::quote(text), reason));
@@ -40,7 +46,7 @@ tl::unexpected<Error> bad_address(std::string_view text, std::string_view reason
 
 struct HostAndPort {
   std::string host;
-  bool bracketed = false;
+  bool is_ipv6 = false;
   std::uint16_t port = 0;
 };
 
@@ -48,6 +54,10 @@ Result<HostAndPort> split(std::string_view text) {
   // The C library would stop at a NUL, and accept what came before it.
   if (!std::ranges::all_of(text, [](char c) { return c > ' ' && c <= '~'; })) {
     return bad_address(text, "it has a space or an unprintable character");
+  }
+  if (const std::size_t zone = text.find('%');
+      zone != std::string_view::npos && text.find(':') < zone) {
+    return bad_address(text, "a zone means nothing to other hosts; use an address that needs none");
   }
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0 || text.ends_with(']')) {
@@ -60,35 +70,36 @@ Result<HostAndPort> split(std::string_view text) {
   if (host.starts_with('[') && host.ends_with(']')) {
     return HostAndPort{std::string(host.substr(1, host.size() - 2)), true, *port};
   }
-  if (host.find(':') != std::string_view::npos) {
-    return bad_address(text, "an IPv6 address goes in brackets, as in [fd00::1]:7000");
-  }
-  return HostAndPort{std::string(host), false, *port};
+  if (host.find(':') == std::string_view::npos) return HostAndPort{std::string(host), false, *port};
+  // Programs join a host and a port with a colon. That will do, unless the port could be a group.
+  if (ipv6_of(host) && !ipv6_of(text)) return HostAndPort{std::string(host), true, *port};
+  return bad_address(text, "an IPv6 address goes in brackets, as in [fd00::1]:7000");
 }
 
 std::optional<Ip> numeric_ip(const HostAndPort& parts) {
-  if (parts.bracketed) {
-    in6_addr ipv6{};
-    if (::inet_pton(AF_INET6, parts.host.c_str(), &ipv6) == 1) return to_ip(ipv6);
-  } else {
-    in_addr ipv4{};
-    if (::inet_pton(AF_INET, parts.host.c_str(), &ipv4) == 1) return to_ip(ipv4);
-  }
+  if (parts.is_ipv6) return ipv6_of(parts.host);
+  in_addr ipv4{};
+  if (::inet_pton(AF_INET, parts.host.c_str(), &ipv4) == 1) return to_ip(ipv4);
   return std::nullopt;
 }
 
-/// Prefers IPv4, so that hosts whose resolvers sort differently agree on what a name means.
+/// Prefers what other hosts can reach, and then IPv4, so that hosts whose resolvers sort
+/// differently agree on what a name means.
 std::optional<Ip> choose_ip(const addrinfo* found) {
-  std::optional<Ip> ipv6;
+  std::vector<SocketAddress> all;
   for (; found != nullptr; found = found->ai_next) {
     if (found->ai_family == AF_INET) {
-      return to_ip(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr);
-    }
-    if (found->ai_family == AF_INET6 && !ipv6) {
-      ipv6 = to_ip(reinterpret_cast<const sockaddr_in6*>(found->ai_addr)->sin6_addr);
+      all.push_back({to_ip(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr)});
+    } else if (found->ai_family == AF_INET6) {
+      const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6*>(found->ai_addr)->sin6_addr;
+      if (!IN6_IS_ADDR_LINKLOCAL(&ipv6)) all.push_back({to_ip(ipv6)});
     }
   }
-  return ipv6;
+  if (all.empty()) return std::nullopt;
+  const auto rank = [](const SocketAddress& each) {
+    return std::pair(each.is_loopback(), !each.is_ipv4());
+  };
+  return std::ranges::min_element(all, {}, rank)->ip;
 }
 
 }  // namespace
@@ -107,7 +118,7 @@ Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
   if (!parts) return tl::unexpected(parts.error());
   // The resolver would read a mistyped "10.0.1" as 10.0.0.1.
   const bool is_name = parts->host.find_first_not_of("0123456789.") != std::string::npos;
-  if (parts->bracketed || !is_name) return parse(text);
+  if (parts->is_ipv6 || !is_name) return parse(text);
 
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;

@@ -7,7 +7,6 @@
 
 #include <limits>
 
-#include "stile/address.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 
@@ -125,19 +124,6 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
 }
 
 }  // namespace
-
-Result<Config> Config::on_host(std::string_view host_port) {
-  const bool has_port = host_port.find(':') != std::string_view::npos && !host_port.ends_with(']');
-  // Once for all the lanes: a name may have several addresses, and give them in turn.
-  auto socket = SocketAddress::resolve(fmt::format("{}{}", host_port, has_port ? "" : ":0"));
-  if (!socket) return tl::unexpected(socket.error());
-  Config config;
-  for (LaneConfig& lane : config.lanes) {
-    lane.listen = socket->to_string();
-    socket->port = 0;
-  }
-  return config;
-}
 
 Result<Config> Config::parse(std::string_view toml, const std::filesystem::path& directory) {
   if (toml.size() > kMaxTextBytes) {

@@ -103,7 +103,8 @@ TEST_F(Discovery, ANodeOnOneHostHasFourLanesThereAndTheFirstHasTheGivenPort) {
   EXPECT_EQ(config.lanes[0].listen, "127.0.0.1:7000");
   EXPECT_EQ(config.lanes[3].listen, "127.0.0.1:0");
   EXPECT_EQ(must(Config::on_host("[fd00::1]")).lanes[0].listen, "[fd00::1]:0");
-  EXPECT_THAT(Config::on_host("fd00::1"), FailsWith(Errc::invalid_argument, "brackets"));
+  EXPECT_EQ(must(Config::on_host("fd00::1")).lanes[0].listen, "[fd00::1]:0");
+  EXPECT_EQ(must(Config::on_host("fd00::1:12345")).lanes[0].listen, "[fd00::1]:12345");
   EXPECT_THAT(Config::on_host(""), FailsWith(Errc::invalid_argument, "HOST:PORT"));
 
   owner_ = must(Node::start(must(Config::on_host("127.0.0.9"))));

@@ -58,6 +58,14 @@ TEST(SocketAddress, SaysWhatIsWrongWithBadText) {
   }
 }
 
+TEST(SocketAddress, AnIpv6AddressNeedsNoBracketsBeforeAPortThatCannotBeAGroup) {
+  EXPECT_EQ(parsed("fd00::2:42469"), parsed("[fd00::2]:42469"));
+  EXPECT_EQ(parsed("fd00:0:0:0:0:0:0:2:70"), parsed("[fd00::2]:70"));
+  for (const auto* text : {"fe80::1%eth0:12345", "[fe80::1%eth0]:70"}) {
+    EXPECT_THAT(SocketAddress::resolve(text), FailsWith(Errc::invalid_argument, "zone")) << text;
+  }
+}
+
 TEST(SocketAddress, ErrorsEscapeAndShortenWhatTheyQuote) {
   const auto result = SocketAddress::parse("\x1b[2J" + std::string(10'000, 'x'));
   ASSERT_THAT(result, FailsWith(Errc::invalid_argument, "\\x1b[2J"));

@@ -48,6 +48,11 @@ void bind_config(py::module_& module) {
                     const Unlocked unlocked;
                     return must(Config::on_host(host_port));
                   })
+      .def_static("from_environment",
+                  [](const std::string& host_port) {
+                    // With the lock, under which Python changes the environment.
+                    return must(Config::from_environment(host_port));
+                  })
       .def_static("load", [](const Path& file) { return must(Config::load(file)); })
       .def_readwrite("lanes", &Config::lanes)
       .def_readwrite("insecure", &Config::insecure)

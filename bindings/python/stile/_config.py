@@ -107,6 +107,14 @@ class Config:
         return Config(lanes=_lanes_of(_core.Config.on_host(expect(str, host_port))), **settings)
 
     @staticmethod
+    def from_environment(host_port: str = "") -> Config:
+        """The file that STILE_CONFIG names, with STILE_KEY_FILE's key unless it has one.
+
+        Unless it has lanes, they are on STILE_HOST, or else on `host_port`, or else on loopback.
+        """
+        return _from_core(_core.Config.from_environment(expect(str, host_port)))
+
+    @staticmethod
     def parse(toml: str, directory: Path = "") -> Config:
         """Reads TOML. A relative `key_file` is taken from `directory`."""
         return _from_core(_core.Config.parse(expect(str, toml), directory))

@@ -1,0 +1,54 @@
+#include "lanes/ports/main_address.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <climits>
+#include <string>
+
+namespace stile::ports {
+namespace {
+
+std::string first_label(std::string_view name) {
+  std::string label(name.substr(0, name.find_first_of(".:")));
+  for (char& c : label) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+  return label;
+}
+
+}  // namespace
+
+SocketAddress main_address(const Host& host, std::optional<SocketAddress> like) {
+  SocketAddress best = *SocketAddress::parse(!like || like->is_ipv4() ? "127.0.0.1:0" : "[::1]:0");
+  int best_rank = -1;
+  for (const Interface& interface : host.interfaces) {
+    if (!interface.enabled) continue;
+    for (const Subnet& own : interface.addresses) {
+      const bool is_ipv4 = own.member.is_ipv4();
+      if (own.member.is_loopback() || (like && like->is_ipv4() != is_ipv4)) continue;
+      const bool is_default = std::ranges::any_of(host.routes, [&](const Route& route) {
+        return route.to.bits == 0 && route.interface == interface.name &&
+               route.to.member.is_ipv4() == is_ipv4;
+      });
+      const int rank = (is_default ? 8 : 0) + (interface.carrier ? 4 : 0) +
+                       (interface.is_card ? 2 : 0) + (is_ipv4 ? 1 : 0);
+      if (rank > best_rank) best = own.member;
+      best_rank = std::max(best_rank, rank);
+    }
+  }
+  return best;
+}
+
+SocketAddress wildcard_like(const SocketAddress& address, std::uint16_t port) {
+  return {SocketAddress::parse(address.is_ipv4() ? "0.0.0.0:0" : "[::]:0")->ip, port};
+}
+
+bool is_own_name(std::string_view host_port) {
+  std::array<char, HOST_NAME_MAX + 1> own{};
+  if (::gethostname(own.data(), own.size() - 1) != 0) return false;
+  const std::string label = first_label(host_port);
+  return label != "localhost" && label != "127" && label == first_label(own.data());
+}
+
+}  // namespace stile::ports
