@@ -45,6 +45,12 @@ In that one seed (18069) the answers' own TCP stream stalled at 1.06 s, before a
 which the unchanged protocol shows on slower links, though one seed cannot prove it. At 0.5, 1 and 2 Mbit/s it failed a living peer in 55 of 92, 25 of 284 and 0 of 318 seeds; with leases, in 63, 18 and 2.
 Work stood still for 2 s in 38 of those 694 seeds before, and in 63 with leases. The simulator scales payloads down but not acks, so such links are far harder on it than real ones, and the weather was narrowed to rates that the unchanged protocol passes.
 
+### Reports that nothing dated
+
+Four of a million seeds (163072 is one) failed a living peer in the same way, and it was a regression after all. TCP stood still for 1.6 s, the lease ran out, and what then trickled in was held, so it made no
+progress, which used to be the answer. The target did report every 50 ms. But reports were dated only once a probe had been answered, and every probe was still behind the payload.
+A welcome now carries the target's boot clock, and was written after our hello left. That gives each report an earliest time, which is proof and needs no allowance.
+
 ### How often the clock is read
 
 `CLOCK_BOOTTIME` costs 32 ns here. It is read before and after each read of a socket, and not for each operation. So the copy that a replaced process may finish is one turn's work, not one operation.

@@ -168,6 +168,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   channel.welcomed = true;
   check_owner();
   lease_.handle_clock(welcome->clock, now);
+  clock_.handle_welcome(welcome->clock, channel.greeted_at, now);
   session_ = welcome->session;
   confirm_session(channel.greeted_at);
   room_.opening_bytes = welcome->opening_bytes;
@@ -237,7 +238,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   std::memcpy(entries.data(), body.data(), body.size());
   const Instant probed_at = report.answers_probe ? channel.probe_composed_at : kNever;
   if (report.answers_probe) confirm_session(probed_at);
-  clock_.handle_report(report.clock, probed_at, channel.own_wait, now);
+  clock_.handle_report(report.clock, ack.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
   // A trial begins with a probe. On long lanes, the next would be due when that is answered.

@@ -4,8 +4,19 @@
 
 namespace stile::protocol {
 
-void PeerClock::handle_report(Duration target_clock, Instant probed_at, Duration own_wait,
-                              Instant now) {
+void PeerClock::handle_welcome(Duration boot_clock, Instant greeted_at, Instant now) {
+  if (greeted_at_ != kNever && greeted_at < earliest_time_of(boot_clock, now)) return;
+  boot_clock_ = boot_clock;
+  greeted_at_ = greeted_at;
+}
+
+Instant PeerClock::earliest_time_of(Duration boot_clock, Instant now) const {
+  const Duration elapsed = boot_clock - boot_clock_;
+  return std::min(now, greeted_at_ + elapsed - std::chrono::abs(elapsed) / kDriftAllowance);
+}
+
+void PeerClock::handle_report(Duration target_clock, Duration boot_clock, Instant probed_at,
+                              Duration own_wait, Instant now) {
   const bool answers_probe = probed_at != kNever;
   Instant written_at = now;
   if (reported_at_ != kNever) {
@@ -17,7 +28,9 @@ void PeerClock::handle_report(Duration target_clock, Instant probed_at, Duration
     }
     if (answers_probe) written_at = std::max(written_at, std::min(probed_at, now));
   } else if (!answers_probe || probed_at + own_wait + kLongestWayBack < heard_us_at_) {
-    return;  // Nothing tells its age, and it answers no question of this silence.
+    // It answers no question of this silence, so only the welcome can tell its age.
+    if (greeted_at_ != kNever) handle_proof(earliest_time_of(boot_clock, now) + own_wait, now);
+    return;
   }
   STILE_RARE_IF(written_at + kLongestWayBack < now, "origin: an old answer comes late");
   // Going back and forth would add up the allowances.

@@ -35,11 +35,14 @@ class PeerClock {
     if (now - arrivals.latest >= kLapse) arrivals = {.latest = now, .earlier = arrivals.latest};
     handle_proof(arrivals.earlier + own_wait, now);
   }
+  /// The target's boot clock showed this after our hello had left.
+  void handle_welcome(Duration boot_clock, Instant greeted_at, Instant now);
   /// A report, which a target writes only when it has just read something of ours. `probed_at` is
   /// when the probe that it answers was composed, or never.
-  void handle_report(Duration target_clock, Instant probed_at, Duration own_wait, Instant now);
+  void handle_report(Duration target_clock, Duration boot_clock, Instant probed_at,
+                     Duration own_wait, Instant now);
   /// The next to report may be another machine.
-  void forget_target() { reported_at_ = kNever; }
+  void forget_target() { reported_at_ = greeted_at_ = kNever; }
 
   /// Since the last answer, nothing has been asked: it all waits for our own thread.
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
@@ -105,12 +108,17 @@ class PeerClock {
     put_off_to(heard_us_at + kLongestWayBack);
   }
 
+  [[nodiscard]] Instant earliest_time_of(Duration boot_clock, Instant now) const;
+
   Instant heard_us_at_{};
   Instant since_{};  // The same, put off by the way back and by our own delays.
   Instant expected_by_{};
   // The last report: what the target's clock said, and at the latest, ours.
   Duration target_clock_{};
   Instant reported_at_ = kNever;
+  // The promptest welcome: what the target's boot clock said, and at the earliest, ours.
+  Duration boot_clock_{};
+  Instant greeted_at_ = kNever;
   Span stopped_for_{};  // How much of `since_` is owed to excuse().
   bool asked_ = false;
   bool opening_excused_ = false;  // Once in a silence, or handshakes alone could keep it going.
