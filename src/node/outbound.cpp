@@ -387,10 +387,13 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   using Verdict = PeerIdentity::Verdict;
   const protocol::Incarnation who{answerer.address.incarnation};
   const Match match = peer().match(lane, answerer, who == outbound_.context_->incarnation);
+  const bool is_new = who != outbound_.identity_.pin();
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
   outbound_.origin_.set_successor_answered(
       outbound_.identity_.has_candidate(outbound_.situation()));
   if (verdict == Verdict::accept) {
+    if (is_new && outbound_.identity_.is_presumed() && !peer().is_as_given(lane, answerer))
+      outbound_.origin_.presume(who);
     if (auto layout = peer().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
     return true;
   }
@@ -432,6 +435,7 @@ Status Outbound::redirect(const Address& peer) {
   lanes.guess(*context_->ports.states());
   adopt(std::move(lanes));
   identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
+  origin_.vouch_for(identity_.pin());
   origin_.set_successor_answered(false);
   lane_errors_.clear();
   return {};
@@ -462,7 +466,11 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   message += fmt::format(": {}", stile::describe(failure.code));
   if (failure.code == Errc::peer_restarted && origin_.last_met() == protocol::Incarnation::unknown)
     message += "; the process that its address names has been replaced, so resolve() it again";
-  if (failure.unsent) {
+  if (failure.unsent && failure.code == Errc::peer_restarted) {
+    message +=
+        "; it was not sent, since the node that answers has only some of the peer's lanes: connect "
+        "to the peer's present address, or first issue work with one of its handles";
+  } else if (failure.unsent) {
     message +=
         "; it was not sent, since its handle is of another process: get the peer's present handle, "
         "and reset the endpoint";

@@ -23,6 +23,11 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
   }
   // It is told nothing, and its lanes are not learnt: the lost process may yet answer the reset.
   if (situation.is_bound && who != situation.owner) return Verdict::replaced;
+  if (who != pin_) {
+    const Match enough = pin_ == Incarnation::unknown ? Match::partial : Match::whole;
+    is_presumed_ = who != situation.owner && match < enough &&
+                   !is_on_every_lane({who, lane, match}, situation);
+  }
   accept(lane, who);
   return Verdict::accept;
 }

@@ -59,6 +59,8 @@ class PeerIdentity {
       : pin_(named), is_typed_(named == protocol::Incarnation::unknown) {}
 
   [[nodiscard]] protocol::Incarnation pin() const { return pin_; }
+  /// It got the pin with only some of the lanes, so it may be a neighbour.
+  [[nodiscard]] bool is_presumed() const { return is_presumed_; }
 
   /// `who` has admitted a dial on that lane.
   [[nodiscard]] Verdict judge(protocol::LaneId lane, protocol::Incarnation who, Match match,
@@ -106,6 +108,7 @@ class PeerIdentity {
   unsigned held_lanes_ = 0;          // A bit for each that has led to the pinned process.
   bool is_typed_;
   bool has_met_ = false;
+  bool is_presumed_ = false;
   bool fell_silent_ = false;  // The pinned process has, for two seconds.
   bool was_nowhere_ = false;  // Since it last spoke, every lane has refused or led elsewhere.
 };

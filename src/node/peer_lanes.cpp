@@ -145,6 +145,12 @@ Match PeerLanes::match(LaneId lane, const lanes::Answerer& answerer, bool is_sel
   return std::ranges::all_of(told.lanes, is_at_a_known_host) ? Match::partial : Match::foreign;
 }
 
+bool PeerLanes::is_as_given(LaneId lane, const lanes::Answerer& answerer) const {
+  return answerer.has_claim || std::ranges::all_of(given().lanes, [&](const LaneAddress& each) {
+           return each.socket == socket(lane) || has(answerer.address, each.socket);
+         });
+}
+
 void PeerLanes::turn_to(protocol::Incarnation process) {
   if (process == laid_out_for_) return;
   if (laid_out_for_ != protocol::Incarnation::unknown)

@@ -104,6 +104,8 @@ class PeerLanes {
   /// Of a node that has admitted a dial. `is_self` says that it is this very node.
   [[nodiscard]] Match match(protocol::LaneId lane, const lanes::Answerer& answerer,
                             bool is_self) const;
+  /// It has the name, or every lane, that the application gave.
+  [[nodiscard]] bool is_as_given(protocol::LaneId lane, const lanes::Answerer& answerer) const;
   /// Of one that has been accepted. Gives the layout to adopt, if it is new.
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
   /// That process is wanted. Gives the layout to adopt, if its own has given way to another's.

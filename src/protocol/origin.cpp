@@ -33,6 +33,7 @@ void Origin::issue(const Request& request) {
   const Sequence first = queue_.tail();
   queue_.push(request);
   if (!failure_) note_owner(Incarnation{request.at.owner}, first);
+  if (!failure_ && wire::is_call(request.opcode)) note_call(first);
   completions_owed_ += request.tagged ? 1 : 0;
   unsent_bytes_ += request.length;
   if (request.opcode == wire::Opcode::notify) credit_.begin_to_ask();
@@ -48,6 +49,7 @@ void Origin::reset(OptionalTag tag) {
   cancel();
   failure_.reset();
   incarnation_ = owner_ = Incarnation::unknown;
+  first_call_ = Sequence::none;
   has_work_ = false;
   make_room_for_completion(tag.has_value());
   queue_.reset(tag);

@@ -68,6 +68,12 @@ class Origin {
   /// The process that it wants is lost, and another answers in its place. Work that waits gets
   /// peer_restarted, or bad_key if its owner was never met.
   void handle_replaced();
+  /// The driver lets that process succeed a lost one, though it may be only a neighbour. Its keys
+  /// guard its memory, but a call has none. So it gets no call until the application names it.
+  void presume(Incarnation successor) { presumed_ = successor; }
+  void vouch_for(Incarnation process) {
+    if (process == presumed_) presumed_ = Incarnation::unknown;
+  }
   /// If so, the two seconds end as handle_replaced() does, and not with peer_failed.
   void set_successor_answered(bool answered) { successor_answered_ = answered; }
 
@@ -241,8 +247,9 @@ class Origin {
     Instant expires_at{};
   };
   void note_owner(Incarnation owner, Sequence first);
+  void note_call(Sequence sequence);
   void check_owner();
-  void refuse_unsent(Sequence sequence);
+  void refuse_unsent(Sequence sequence, Errc code = Errc::bad_key);
   void fail_if_rejected();
   void fail_at_rejection();
   void fail_unanswered();
@@ -339,6 +346,8 @@ class Origin {
   std::optional<Failure> failure_;
   Incarnation owner_ = Incarnation::unknown;  // The first that a handle has named since the reset,
   Sequence owned_from_{};                     // and where.
+  Sequence first_call_ = Sequence::none;      // Since the reset.
+  Incarnation presumed_ = Incarnation::unknown;
   LeaseGrantor lease_;
   Doubt doubt_;
   Instant all_expired_at_{};  // The writes that any reset has left in doubt.

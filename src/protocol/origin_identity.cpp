@@ -13,6 +13,7 @@ void Origin::note_owner(Incarnation owner, Sequence first) {
   const bool is_first = !std::exchange(has_work_, true);
   if (owner == Incarnation::unknown || owner == owner_) return;
   if (owner_ != Incarnation::unknown) return refuse_unsent(first);
+  vouch_for(owner);
   owner_ = owner;
   owned_from_ = first;
   const auto is_another = [&](Incarnation met) {
@@ -30,17 +31,23 @@ void Origin::note_owner(Incarnation owner, Sequence first) {
   check_owner();
 }
 
+void Origin::note_call(Sequence sequence) {
+  first_call_ = std::min(first_call_, sequence);
+  check_owner();
+}
+
 void Origin::check_owner() {
-  if (is_bound() && owner_ != Incarnation::unknown && owner_ != incarnation_)
-    refuse_unsent(owned_from_);
+  if (!is_bound()) return;
+  if (owner_ != Incarnation::unknown && owner_ != incarnation_) refuse_unsent(owned_from_);
+  if (incarnation_ == presumed_) refuse_unsent(first_call_, Errc::peer_restarted);
 }
 
 // As after the target's own rejection, nothing from there on leaves.
-void Origin::refuse_unsent(Sequence sequence) {
+void Origin::refuse_unsent(Sequence sequence, Errc code) {
   if (sequence >= rejected_) return;
   STILE_RARE("origin: a handle is another process's");
   rejected_ = sequence;
-  rejection_ = Errc::bad_key;
+  rejection_ = code;
 }
 
 // A handle is called bad only while the endpoint's own process answers. If that has restarted, the

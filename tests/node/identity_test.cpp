@@ -34,6 +34,10 @@ class Identity : public testing::Test {
     must(endpoint.ping(Tag{}));
     return next_completion(origin.completions()).code;
   }
+  Errc notify(Endpoint& endpoint) {
+    must(endpoint.notify({}, Tag{}));
+    return next_completion(origin.completions()).code;
+  }
   [[nodiscard]] LaneSnapshot lane(unsigned index) const {
     return origin.snapshot().endpoints.at(0).lanes.at(index);
   }
@@ -113,6 +117,42 @@ TEST_F(Identity, ANeighbourWithAllButTheFirstPortIsNotThePeerBeforeAResetOrAfter
   EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
   EXPECT_EQ(ping(endpoint), Errc::ok);
   EXPECT_THAT(neighbour.snapshot().origins, IsEmpty());
+}
+
+TEST_F(Identity, ANewcomerThatAnswersAResetIsNotifiedOnlyOnceTheApplicationNamesIt) {
+  Node newcomer = start("newcomer", {{0, 0}});
+  std::uint64_t word = 0;
+  const Region region = must(newcomer.register_region(std::as_writable_bytes(std::span(&word, 1))));
+  for (const bool by_handle : {false, true}) {
+    Endpoint endpoint = origin.connect(of_a_dead_node);
+    for (const bool waits_for_the_reset : {false, true, false}) {
+      must(endpoint.reset(waits_for_the_reset ? OptionalTag(Tag{}) : OptionalTag()));
+      if (waits_for_the_reset) {
+        ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+      }
+      ASSERT_EQ(notify(endpoint), Errc::peer_restarted);
+      EXPECT_THAT(endpoint.error()->message(), HasSubstr("only some of the peer's lanes"));
+      EXPECT_EQ(newcomer.notifications().size(), 0U);
+    }
+    must(endpoint.reset());
+    must(by_handle ? endpoint.add(region.handle().at(0), 1)
+                   : endpoint.redirect(newcomer.address()));
+    EXPECT_EQ(notify(endpoint), Errc::ok);
+    EXPECT_TRUE(newcomer.notifications().poll());
+  }
+}
+
+TEST_F(Identity, ARestartOnEveryLaneThatWasGivenIsNotifiedAfterABareReset) {
+  for (const bool lone : {false, true}) {
+    std::optional<Node> peer = start("peer", config_for(old));
+    Endpoint endpoint = origin.connect(lone ? Address{{old.lanes[0]}} : peer->address());
+    ASSERT_EQ(notify(endpoint), Errc::ok);
+    peer.reset();
+    peer = lone ? start("restart", {{0, 0}}) : start("restart", config_for(old));
+    must(endpoint.reset());
+    EXPECT_EQ(notify(endpoint), Errc::ok);
+    EXPECT_EQ(peer->notifications().size(), 1U);
+  }
 }
 
 TEST_F(Identity, AnySelectionOfANodesLanesNamesIt) {
