@@ -32,11 +32,10 @@ So a fence has such an index asked first, and is refused only if the answer come
 A wrong guess: that one question by the index's own address would do. That lane may be down while the process lives by its others, or be a relay that was turned.
 So the process's own endpoint is probed at the same time, and the question counts only if that finds it lost.
 
-## What is left, and what is weaker than before
+## What that left
 
-A block with Y's key, by an index that stands for X, fails. It stops a signal by Y's index [only if that key has been sent to Y too](whose-key-it-is.md).
-The old provider also caught a new key where the index was a relay's. That is why a dead peer behind a relay cancelled everybody's fences.
-That case is now within the limit, and needs the address to be inserted again.
+A block with Y's key, by an index that stands for X, fails. That it also stops a signal by Y's index takes [a rule about keys](whose-key-it-is.md).
+The old provider caught it only where the index was a relay's, by waiting. That is why a dead peer behind a relay cancelled everybody's fences.
 
 ## Tests
 
@@ -46,7 +45,7 @@ Every call in `recovery_test.cpp` now retries `-FI_EAGAIN`. Scenes that post to 
 |---|---|
 | `UnlistedName.KnownIssueASignalInAnotherRegionPassesAWriteByAnotherNodesName`, with a forged name | `MovedAddress.*`: two processes and an address that really moves. The last one pins the limit |
 | `UnlistedName.AKeyThatAnyAddressOfTheNodeHasUsed…`, `.ThoughThatAddressUsesItOnlyAfterTheWrite` | The same names. The signal is cancelled at once, so its entry may come first |
-| `TurnedRelay.AFailedBlockStopsASignal…`, `.AndThoughItWasGivenBeside…` | **Weaker:** the block's key has been used at the target before. Signals by both indices are stopped |
+| `TurnedRelay.AFailedBlockStopsASignal…`, `.AndThoughItWasGivenBeside…` | Weaker at first, since the block's key had been used at the target before. [Since restored](whose-key-it-is.md#asking-the-fences-process) |
 | `UnlistedName.AWriteThatFails…`, `.AndIfOnlyTheWritesLastSegment…`, `.TextThatWasLookedUp…`, `.AndSoDoesANameThatDoesNotSay…` | `.TextThatWasLookedUpMustStillBeAnswered`: the block is refused, whatever its keys |
 | `UnlistedName.SoDoesTheNodesOwnName…`, `.HoweverManyOtherRegions…` | `.TheNodesOwnNameIsOnePeerWithIt…`; the same name |
 | `Recovery.KnownIssueTextThatHasNeverAnswered…`, `.NorForAnOperationOfNoBytesByText…` | `.NorForTextThatHasNeverBeenAnswered`: the fences succeed |

@@ -6,11 +6,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "outcome.hpp"
 #include "stile/endpoint.hpp"
+#include "stray_check.hpp"
 
 namespace stile::fabric {
 
@@ -48,7 +50,8 @@ struct Operation {
   std::size_t issued = 0;
   std::size_t completed = 0;
   bool held = false;
-  bool follows_stray_work = false;  ///< It is fenced, and so is cancelled in its turn.
+  Trials trials{};                            ///< Of the keys that it is the first to bring.
+  std::unique_ptr<StrayCheck> stray_check{};  ///< If trials at other Peers may be ahead of it.
 
   [[nodiscard]] std::size_t size() const { return checks.size() + parts.size(); }
   [[nodiscard]] Part& operator[](std::size_t at) {

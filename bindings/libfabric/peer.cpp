@@ -39,10 +39,10 @@ bool Audience::has_unread_error() const {
 }
 
 Peer::Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience,
-           KeyOwners& keys)
+           KeyTrials& trials)
     : progress_(domain.progress()),
       leftovers_(domain.leftovers()),
-      keys_(keys),
+      trials_(trials),
       audience_(&audience),
       address_(std::move(address)),
       endpoint_(connected != nullptr ? std::move(*connected)
@@ -71,7 +71,9 @@ void Peer::inherit_failure() {
 // away, and that error would stick with no entry to tell of it.
 void Peer::reset() {
   stuck_.reset();
-  if (failed_) keys_.clear_failures(this);
+  if (failed_) trials_.clear_failures(this);
+  sent_keys_.clear();
+  trial_at_fence_ = trial_at_operation_ = 0;
   failed_ = a_part_has_failed_ = false;
   owes_reset_ = true;
 }
@@ -96,6 +98,8 @@ void Peer::probe() noexcept {
 }
 
 void Peer::follow() noexcept {
+  sent_keys_.clear();
+  trial_at_fence_ = trial_at_operation_ = 0;
   probe();
   follows_ = is_probing();
 }
@@ -147,14 +151,27 @@ void Peer::accept(Operation&& operation) {
   }
   // Even an operation of no bytes succeeds only if the peer answers.
   if (operation.parts.empty()) operation.parts.push_back({.kind = Part::Kind::ping});
-  operation.held = !stuck_ && (released_ < operations_.size() || awaits_reads(operation) ||
-                               is_probing() || needs_a_probe());
+  const std::uint64_t checked = operation.fenced ? trial_at_fence_ : trial_at_operation_;
+  if (checked != trials_.last() && !stuck_) {
+    Trials others = trials_.of_others(*this, checked, !operation.fenced);
+    if (!others.empty()) operation.stray_check = std::make_unique<StrayCheck>(std::move(others));
+  }
+  operation.held = !stuck_ && (operation.stray_check || released_ < operations_.size() ||
+                               awaits_reads(operation) || is_probing() || needs_a_probe());
   if (operation.held) progress_.start_thread();
-  keys_.prepare(*this, operation);
 
   Operation& accepted = operations_.emplace_back(std::move(operation));
-  keys_.begin(*this, accepted);
-  accepted.follows_stray_work = accepted.fenced && keys_.has_stray_work(*this);
+  try {
+    trials_.open(*this, sent_keys_, accepted);
+  } catch (...) {
+    operations_.pop_back();
+    throw;
+  }
+  if (accepted.fenced) {
+    trials_.fence(*this, trial_at_fence_);
+    trial_at_fence_ = trials_.last();
+  }
+  trial_at_operation_ = trials_.last();
   parts_ += accepted.size();
   progress_.take_room(accepted.size());
   if (accepted.held) {
@@ -188,6 +205,7 @@ void Peer::advance() noexcept {
     }
   }
   report();
+  trials_.wake();
 }
 
 /// False if it must go on waiting.
@@ -204,10 +222,8 @@ bool Peer::issue(Operation& operation) {
     if (!sent) stick(sent.error());
     return !sent;
   }
-  if (operation.follows_stray_work) {
-    stick({Errc::cancelled, "earlier work with this peer's key went by another process's address"});
-    return true;
-  }
+  if (operation.stray_check && !check_for_strays(*operation.stray_check)) return false;
+  if (stuck_) return true;
   Status status = pay_reset();
   if (operation.fenced) endpoint_.fence();
   while (status && operation.issued < operation.size()) {
@@ -223,9 +239,51 @@ bool Peer::issue(Operation& operation) {
   return true;
 }
 
+/// False if the operation must go on waiting. Otherwise it may go, unless the Peer is stuck.
+bool Peer::check_for_strays(StrayCheck& check) {
+  if (question_.is_wanted) return false;
+  switch (check.next()) {
+    case StrayCheck::Step::pass:
+      return true;
+    case StrayCheck::Step::cancel:
+      stick(
+          {Errc::cancelled,
+           "earlier work failed by another process's address, with a key that may be this peer's"});
+      return true;
+    case StrayCheck::Step::await_verdict:
+      trials_.await_verdict(*this);
+      return false;
+    case StrayCheck::Step::ask:
+      break;
+  }
+  Status sent = pay_reset();
+  if (sent && question_.is_open) return false;  // It is from before the reset, which ends it.
+  if (sent) sent = check.ask(endpoint_, process(), question_.answer, question_.tag());
+  if (!sent) {
+    stick(sent.error());
+    return true;
+  }
+  question_.is_open = question_.is_wanted = true;
+  progress_.expect_completion();
+  return false;
+}
+
+void Peer::heed_keys(const Completion& completion) noexcept {
+  question_.is_open = false;
+  if (std::exchange(question_.is_wanted, false)) {
+    if (const Errc code = outcome_of(completion, true); code != Errc::ok) {
+      stick(explain(code));
+    } else {
+      operations_[released_].stray_check->heed(question_.answer.result);
+    }
+  }
+  advance();
+}
+
 // A rejection is of one operation. Those behind it are only cancelled.
 void Peer::stick(const Error& error) {
   if (error.code() == Errc::peer_failed || error.code() == Errc::peer_restarted) answered_ = false;
+  question_.is_wanted = false;
   if (!stuck_) stuck_ = is_rejection(error.code()) ? Error(Errc::cancelled) : error;
 }
 
@@ -279,7 +337,7 @@ void Peer::report() {
     } else {
       operation.deliver();
     }
-    keys_.end(*this, operation);
+    trials_.close(operation);
     if (audience_ != nullptr) audience_->tell(operation.outcome);
     if (operation.issued == 0) progress_.wake();  // No completion has rung for it.
   }
@@ -301,8 +359,9 @@ void Peer::retire() {
   stick(Error(Errc::cancelled));
   advance();
   // The reset or the close has cancelled them, for which Stile does not need the network.
-  progress_.collect_until([this] { return operations_.empty() && !is_probing(); });
-  if (failed_) keys_.remove(*this);
+  progress_.collect_until(
+      [this] { return operations_.empty() && !is_probing() && !question_.is_open; });
+  trials_.remove(*this);
 }
 
 std::optional<Error> Peer::endpoint_error() const {

@@ -3,7 +3,8 @@
 // Every part names that process as its owner, so Stile sends it nowhere else. Parts complete in the
 // order of issue, so a tag need only name the peer: the part is the one at the front. An operation
 // is issued as it is accepted, unless it must be held: behind a fence until the reads ahead of it
-// have filled their buffers, or behind a probe, or until the process has no Leftovers.
+// have filled their buffers, or behind a probe, or until the process has no Leftovers, or for a
+// StrayCheck.
 #pragma once
 
 #include <cstddef>
@@ -13,7 +14,7 @@
 
 #include "counter.hpp"
 #include "cq.hpp"
-#include "key_owners.hpp"
+#include "key_trials.hpp"
 #include "lane_sets.hpp"
 #include "operation.hpp"
 #include "stile/endpoint.hpp"
@@ -36,7 +37,7 @@ class Peer final : public Recipient {
  public:
   /// The address has the incarnation. Takes `connected`, if given, which that process has answered.
   Peer(Domain& domain, Address address, Endpoint* connected, const Audience& audience,
-       KeyOwners& keys);
+       KeyTrials& trials);
 
   [[nodiscard]] std::uint64_t process() const { return address_.incarnation; }
   /// With the lanes of every index that has stood for the process.
@@ -90,12 +91,26 @@ class Peer final : public Recipient {
     std::unique_ptr<AddressText> listing;  ///< While one is outstanding.
   };
 
+  /// For the StrayCheck of the first operation that is held.
+  struct KeyQuestion final : Recipient {
+    explicit KeyQuestion(Peer& sender) : peer(sender) {}
+    using Recipient::tag;
+    void complete(const Completion& completion) noexcept override { peer.heed_keys(completion); }
+
+    Peer& peer;
+    StrayCheck::Answer answer;
+    bool is_open = false;
+    bool is_wanted = false;  ///< Its operation has not failed meanwhile.
+  };
+
   [[nodiscard]] Status pay_reset();
   [[nodiscard]] Status send_probe();
   void end_probe(const Completion& completion) noexcept;
   void fail_probe(const Error& error);
   [[nodiscard]] bool awaits_reads(const Operation& operation) const;
   [[nodiscard]] bool needs_a_probe() const;
+  [[nodiscard]] bool check_for_strays(StrayCheck& check);
+  void heed_keys(const Completion& completion) noexcept;
   [[nodiscard]] bool issue(Operation& operation);
   void stick(const Error& error);
   void report();
@@ -105,17 +120,22 @@ class Peer final : public Recipient {
 
   Progress& progress_;
   Leftovers& leftovers_;
-  KeyOwners& keys_;
+  KeyTrials& trials_;
   const Audience* audience_;
   Address address_;
   std::deque<Operation> operations_;
   Probe probe_{*this};
+  KeyQuestion question_{*this};
+  SentKeys sent_keys_;
   Endpoint endpoint_;  // After all that can throw, since it may be taken from another.
 
   std::size_t released_ = 0;  // So many at the front are not held.
   std::size_t reading_ = 0;   // Of those, the reads and fetches.
   std::size_t held_fences_ = 0;
   std::size_t parts_ = 0;
+  // The last trial when these were accepted. What they check, later work need not.
+  std::uint64_t trial_at_fence_ = 0;
+  std::uint64_t trial_at_operation_ = 0;
 
   std::optional<Error> stuck_;  // For whatever has not been issued.
   bool answered_ = true;

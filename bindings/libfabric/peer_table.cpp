@@ -111,7 +111,7 @@ void PeerTable::attach(Slot& slot, const Address& address, Endpoint* connected) 
     slot.peer = peer;
     return;
   }
-  listed = slot.peer = std::make_shared<Peer>(domain_, address, connected, audience_, keys_);
+  listed = slot.peer = std::make_shared<Peer>(domain_, address, connected, audience_, trials_);
   if (failed_and_removed_.erase(address.incarnation) > 0) slot.peer->inherit_failure();
 }
 
@@ -130,7 +130,7 @@ void PeerTable::detach(Slot& slot) {
 
 void PeerTable::clear_removed_failures() {
   failed_and_removed_.clear();
-  keys_.clear_failures(nullptr);
+  trials_.clear_failures(nullptr);
 }
 
 /// Once the follower has its answer, this lists it under the process that gave it.

@@ -60,7 +60,7 @@ class PeerTable {
 
   Domain& domain_;
   const Audience& audience_;
-  KeyOwners keys_;
+  KeyTrials trials_;
   std::vector<Slot> slots_;
   std::map<std::uint64_t, std::weak_ptr<Peer>> by_process_;
   std::set<std::uint64_t> failed_and_removed_;  // Until every error has been read.

@@ -15,6 +15,7 @@
 #include "stile/error.hpp"
 #include "stile/notifications.hpp"
 #include "stile/process_local.hpp"
+#include "stile/region.hpp"
 
 namespace stile {
 
@@ -34,7 +35,20 @@ enum class Service : std::uint16_t {
   inbox,
   transfers,
   tickets,
+  /// Every node has it. The request is an array of KeyDigest. Bit i % 8 of the result's byte i / 8
+  /// is clear only if the node has never given out key i. It may be set for another's key: about
+  /// once in 60 when the node has made 100,000 regions and grants, and almost always after 2
+  /// million.
+  keys,
   first_free = 1024,
+};
+
+/// Stands for a key in a question to a process that must not learn it.
+struct KeyDigest {
+  /// `asked` is that process's incarnation.
+  [[nodiscard]] static KeyDigest of(RegionKey key, std::uint64_t asked) noexcept;
+
+  std::array<unsigned char, 16> bytes{};
 };
 
 struct CallResult {

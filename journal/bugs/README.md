@@ -23,7 +23,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
 - [While the name server was silent, a request to etcd took the resolver's whole time](dns-outage-overruns-etcd-timeout.md)
-- [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
@@ -414,6 +413,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### libfabric and MPI
 
+- [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
 - [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)
 - [A fenced add by a restarted peer's new name passes a failed block by its later lane](fabric-add-passes-block-by-later-lane-after-restart.md)

@@ -1,6 +1,6 @@
 # `FI_FENCE` did not order what went through another spelling of the same peer
 
-**Status:** fixed in part: a block by an index that stands for one process does not stop a signal to another, though its address has moved there, unless its key has been sent there too. `MovedAddress.*` shows what holds, now that [an index stands for one process](../an-index-is-a-process.md). The rest of this entry is from before that.
+**Status:** fixed, now that [an index stands for one process](../an-index-is-a-process.md) and a fence [asks whose key it is](../whose-key-it-is.md). `MovedAddress.*` shows it. The rest of this entry is from before that.
 
 **Found by** independent testing of the libfabric provider.
 

@@ -123,6 +123,7 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};
   context.editions.common.identity.address.incarnation = raw(context.incarnation);
   context.regions->set_owner(raw(context.incarnation));
+  std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
   agent->directory->set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;

@@ -46,6 +46,7 @@ void Registration::unpin(bool signalled) {
 RegionKey RegionTable::draw_key() {
   RegionKey key{};
   while (protocol::raw(key) < kReservedKeys) randombytes_buf(&key, sizeof key);
+  issued_keys_.add(KeyDigest::of(key, owner_));
   return key;
 }
 

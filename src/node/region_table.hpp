@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "node/calls/issued_keys.hpp"
 #include "node/grants/grant_table.hpp"
 #include "node/pins.hpp"
 #include "protocol/target_memory.hpp"
@@ -88,7 +89,8 @@ class RegionTable {
   static constexpr std::uint64_t kReservedKeys = 16;
   static_assert(protocol::raw(kNodeClock.key) < kReservedKeys);
 
-  [[nodiscard]] static RegionKey draw_key();
+  [[nodiscard]] RegionKey draw_key();
+  [[nodiscard]] IssuedKeys& issued_keys() { return issued_keys_; }
   /// The node's incarnation, for its handles. It is set before any region is added.
   void set_owner(std::uint64_t owner) { owner_ = owner; }
   [[nodiscard]] std::uint64_t owner() const { return owner_; }
@@ -147,6 +149,7 @@ class RegionTable {
   std::atomic<std::uint64_t> enlisted_{0};  // Ever.
   std::atomic<std::size_t> size_{0};
   GrantTable grants_;
+  IssuedKeys issued_keys_;
 };
 
 /// One session's way to the regions, under that session's lock. To unpin with nothing signalled

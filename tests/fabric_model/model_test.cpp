@@ -1,5 +1,5 @@
 // Random programs, in random Worlds, over the whole provider. The checker never looks inside it: a
-// write is for the process whose key it has, unless its index may have stood for another.
+// write is for the process whose key it has.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rdma/fi_endpoint.h>
@@ -14,13 +14,14 @@
 
 #include "fabric_model/world.hpp"
 #include "libfabric/domain.hpp"
-#include "libfabric/key_owners.hpp"
+#include "libfabric/key_trials.hpp"
 #include "support/heap.hpp"
 
 namespace stile::test {
 namespace {
 
 constexpr std::size_t kNever = SIZE_MAX;
+constexpr std::uint64_t kWrongKeysEnd = 2000;
 
 struct Index {
   fi_addr_t index = 0;
@@ -37,9 +38,9 @@ struct Write {
   const Index* by = nullptr;
   const Process* to = nullptr;
   bool is_fenced = false;
-  bool may_be_misdirected = false;
+  /// Its key is nobody's, and its index may have stood for another: nothing says it is for `to`.
+  bool is_for_nobody = false;
   std::uint64_t key = 0;
-  bool was_passed = false;
   bool has_landed = false;
   std::optional<int> outcome{};
   std::size_t read_at = kNever;
@@ -53,7 +54,6 @@ class Program {
   explicit Program(World& world) : world_(world) {
     world.on_landing = [this](const Process& at, std::uint64_t number, bool is_late) {
       is_late ? check_late(at, number) : check_order(at, number);
-      if (!is_late && writes_[number].is_fenced) check_keys(at, number);
       writes_[number].has_landed = true;
     };
     fi_av_attr table{};
@@ -131,8 +131,10 @@ class Program {
     }
     const iovec local{&word_, sizeof word_};
     const fi_rma_iov remote{number, sizeof word_, key};
-    Write& added =
-        writes_.emplace_back(Write{&by, &to, is_fenced, by.may_stand_for != std::set{&to}, key});
+    const bool is_wrong = key < kWrongKeysEnd;
+    if (!is_wrong) world_.give_out(RegionKey{key});
+    Write& added = writes_.emplace_back(
+        Write{&by, &to, is_fenced, is_wrong && by.may_stand_for != std::set{&to}, key});
     const fi_msg_rma message{&local, nullptr, 1, by.index, &remote, 1, &added};
     const std::clock_t start = std::clock();
     const ssize_t status = fi_writemsg(endpoint_, &message, is_fenced ? FI_FENCE : 0);
@@ -240,7 +242,6 @@ class Program {
 
  private:
   void open() {
-    opened_at_ = writes_.size();
     fi_tx_attr sending{};
     fi_ep_attr kind{.type = FI_EP_RDM};
     fi_info info{.caps = FI_RMA | FI_WRITE, .tx_attr = &sending, .ep_attr = &kind};
@@ -269,27 +270,27 @@ class Program {
     return std::ranges::find_first_of(one.has_led_to, other.has_led_to) != one.has_led_to.end();
   }
 
-  /// Only a removal cancels a write, or an earlier failure at its own process, or one with a
-  /// key that has been sent there too.
+  /// Only a removal cancels a write, or an earlier failure at its own process, or one with that
+  /// process's key.
   void check_cancellation(const Write& cancelled) {
     std::size_t number = 0;
     while (&writes_[number] != &cancelled) ++number;
-    const auto has_a_key_sent_there = [&](const Write& earlier) {
-      const auto end = std::next(writes_.begin(), static_cast<std::ptrdiff_t>(number + 1));
-      return std::any_of(writes_.begin(), end, [&](const Write& other) {
-        return other.key == earlier.key && are_kin(*other.by, *cancelled.by) &&
-               (other.has_landed || other.cleared_at > number);
+    const auto has_its_key = [&](const Write& earlier) {
+      return std::ranges::any_of(cancelled.by->has_led_to, [&](const Process* process) {
+        return process->claims_every_key || (earlier.to == process && earlier.key >= kWrongKeysEnd);
       });
     };
-    const auto is_the_cause = [&](const Write& earlier) {
-      // Of two unanswered writes with one key, the provider cannot tell that this is the stray one.
-      if (cancelled.is_fenced && cancelled.may_be_misdirected && !cancelled.has_landed &&
-          earlier.key == cancelled.key && earlier.by != cancelled.by && earlier.read_at > number) {
-        return true;
+    const auto is_before_a_fence = [&](const Write& earlier) {
+      for (std::size_t at = number;; --at) {
+        if (writes_[at].is_fenced && (at == number || are_kin(*writes_[at].by, *earlier.by)))
+          return true;
+        if (&writes_[at] == &earlier) return false;
       }
+    };
+    const auto is_the_cause = [&](const Write& earlier) {
       return earlier.outcome != 0 && earlier.cleared_at > number &&
              (are_kin(*earlier.by, *cancelled.by) ||
-              (cancelled.is_fenced && has_a_key_sent_there(earlier)));
+              (has_its_key(earlier) && is_before_a_fence(earlier)));
     };
     require(cancelled.by->is_removed ||
                 std::any_of(writes_.begin(), writes_.begin() + static_cast<std::ptrdiff_t>(number),
@@ -309,35 +310,14 @@ class Program {
   /// All that is ahead of its fence has landed, unless the program knew better when it posted this.
   void check_order(const Process& at, std::size_t number) {
     note(fmt::format("write {} lands", number));
-    require(!writes_[number].was_passed, fmt::format("write {} has been passed", number));
     bool is_fenced = writes_[number].is_fenced;
     for (std::size_t earlier = number; earlier-- > 0;) {
       Write& other = writes_[earlier];
       if (other.to != &at || other.acknowledged_at <= number) continue;
-      // One that went astray is excused, unless by the same index, for as long as it never lands.
-      const bool is_excused = other.may_be_misdirected && other.by != writes_[number].by;
-      if (is_excused && !other.has_landed) {
-        other.was_passed |= is_fenced;
-        continue;
-      }
+      if (other.is_for_nobody && other.by != writes_[number].by) continue;
       require(!is_fenced || other.has_landed,
               fmt::format("write {} has passed write {}", number, earlier));
       is_fenced |= other.is_fenced;
-    }
-  }
-
-  /// No write is excused if it has the fence's key, or one that has worked at the fence's process.
-  void check_keys(const Process& at, std::size_t fence) {
-    std::set known{writes_[fence].key};
-    for (std::size_t number = opened_at_; number < fence; ++number) {
-      const Write& write = writes_[number];
-      if (write.to == &at && write.outcome == 0) known.insert(write.key);
-    }
-    for (std::size_t number = opened_at_; number < fence; ++number) {
-      const Write& write = writes_[number];
-      if (write.has_landed || write.acknowledged_at <= fence || !known.contains(write.key))
-        continue;
-      require(false, fmt::format("write {} has passed write {}, of a known key", fence, number));
     }
   }
 
@@ -352,7 +332,6 @@ class Program {
   World& world_;
   std::deque<Write> writes_;
   std::uint64_t word_ = 0;
-  std::size_t opened_at_ = 0;
   bool was_refused_ = false;
   fabric::Fabric fabric_;
   fabric::Domain domain_{fabric_, Node::start({}).value(), {}, FI_MR_PROV_KEY};
@@ -789,7 +768,7 @@ TEST(Model, AStrayBlockStopsItsOwnersFencesAloneHoweverManyKeysFollowIt) {
   ASSERT_TRUE(program.signal(to_owner, owner));
   program.write(program.insert(dead.address, dead, false), owner, owner.key(0), false);
   program.drain();
-  for (std::uint64_t region = 0; region <= 2 * fabric::KeyOwners::kRemembered; ++region) {
+  for (std::uint64_t region = 0; region <= 2 * fabric::KeyTrials::kMostSentKeys; ++region) {
     program.write(program.indices.back(), dead, dead.key(0) + (region << 32U), false);
     ASSERT_TRUE(program.read_one());
   }
@@ -797,6 +776,45 @@ TEST(Model, AStrayBlockStopsItsOwnersFencesAloneHoweverManyKeysFollowIt) {
   EXPECT_FALSE(program.signal(to_owner, owner));
   program.enable();
   EXPECT_TRUE(program.signal(to_owner, owner));
+  EXPECT_EQ(program.broken, "");
+}
+
+TEST(Model, AStrayBlockStopsAnEarlierPostedSignalThoughItsErrorIsClearedBeforeTheOwnerAnswers) {
+  World world;
+  Program program(world);
+  const Process& other = start_node(world, 0);
+  const Process& owner = start_node(world, 1);
+  program.write(program.insert(other.address, other, false), owner, owner.key(1), false);
+  program.write(program.insert(owner.address, owner, false), owner, owner.key(0), true);
+  world.step(*world.busy().front(), false);
+  ASSERT_TRUE(program.read_one());
+  program.enable();
+  program.drain();
+  EXPECT_EQ(program.succeeded(), 0U);
+  EXPECT_EQ(program.broken, "");
+}
+
+TEST(Model, AProcessThatCanDisownNoKeyHasItsFenceWaitAndFailOnlyWithAFirstUse) {
+  World world;
+  Program program(world);
+  Process& other = start_node(world, 0);
+  Process& worn = start_node(world, 1);
+  worn.claims_every_key = true;
+  const Index& to_other = program.insert(other.address, other, false);
+  const Index& to_worn = program.insert(worn.address, worn, false);
+  program.write(to_other, other, other.key(0), false);
+  program.write(to_worn, worn, worn.key(0), true);
+  world.step(*world.busy().back(), false);
+  program.poll();
+  EXPECT_EQ(world.busy().size(), 1U);
+  program.drain();
+  EXPECT_FALSE(program.any_has_failed());
+
+  other.is_alive = false;
+  program.write(to_other, other, other.key(0), false);
+  EXPECT_TRUE(program.signal(to_worn, worn));
+  program.write(to_other, other, other.key(1), false);
+  EXPECT_FALSE(program.signal(to_worn, worn));
   EXPECT_EQ(program.broken, "");
 }
 

@@ -1,4 +1,6 @@
 // As much of Stile's API as the provider links to, played by the World.
+#include <algorithm>
+
 #include "fabric_model/world.hpp"
 #include "stile/control.hpp"
 #include "stile/node.hpp"
@@ -49,6 +51,13 @@ Status Endpoint::get(std::span<std::byte> /*into*/, RemoteAddress /*from*/, Opti
 
 Status Endpoint::atomic(const Atomic& /*atomic*/, OptionalTag /*tag*/) {
   return not_played();
+}
+
+Status Endpoint::get_then_call(std::span<const Get> gets, const Call& call, OptionalTag tag) {
+  if (call.service != Service::keys || call.request.size() > kMaxCallBytes) return not_played();
+  std::vector<KeyDigest> digests(call.request.size() / sizeof(KeyDigest));
+  std::ranges::copy(call.request, std::as_writable_bytes(std::span(digests)).begin());
+  return submit(*outbound_, {Work::Kind::keys, tag, gets.front().from, {}, digests, call.result});
 }
 
 void Endpoint::fence() {}  // Each stream is applied in order.

@@ -9,8 +9,12 @@ namespace {
 
 World* the_world = nullptr;
 
+std::uint64_t owner_of(RegionKey key) {
+  return static_cast<std::uint32_t>(key) / 2;
+}
+
 bool is_key_of(const Process& process, RegionKey key) {
-  return static_cast<std::uint32_t>(key) / 2 == process.number;
+  return owner_of(key) == process.number;
 }
 
 void tell_address(const Process& process, std::span<char> answer) {
@@ -70,9 +74,10 @@ const Process* World::named_by(const Address& address, bool now) const {
 
 // The process that is wanted answers by any lane. Once it is lost, whoever matches does.
 const Process* World::answerer(const Stream& stream) const {
-  const auto put = std::ranges::find(stream.work, Work::Kind::put, &Work::kind);
+  const auto owned =
+      std::ranges::find_if(stream.work, [](const Work& work) { return work.at.owner != 0; });
   const std::uint64_t wanted =
-      stream.is_bound || put == stream.work.end() ? stream.address.incarnation : put->at.owner;
+      stream.is_bound || owned == stream.work.end() ? stream.address.incarnation : owned->at.owner;
   const auto process = std::ranges::find(processes, wanted, &Process::number);
   if (process != processes.end() &&
       (reaches(stream.address, *process, true) ||
@@ -98,8 +103,7 @@ void World::step(Stream& stream, bool is_patient) {
   }
   if (stream.is_bound && stream.met != process) return fail(stream, Errc::peer_restarted);
   const Work work = stream.work.front();
-  if (work.kind == Work::Kind::put && work.at.owner != process->number)
-    return fail(stream, Errc::bad_key);
+  if (work.at.owner != 0 && work.at.owner != process->number) return fail(stream, Errc::bad_key);
   stream.met = process;
   stream.is_bound = true;
   stream.address.incarnation = process->number;
@@ -113,11 +117,26 @@ void World::step(Stream& stream, bool is_patient) {
     on_landing(*process, work.at.offset, false);
   } else if (work.kind == Work::Kind::question) {
     tell_address(*process, work.answer);
+  } else if (work.kind == Work::Kind::keys) {
+    tell_keys(*process, work);
   } else if (work.kind == Work::Kind::reset) {
     std::erase_if(late_writes_, [&](const LateWrite& write) { return write.stream == &stream; });
   }
   stream.work.pop_front();
   if (work.tag) completions.push_back({work.tag->value});
+}
+
+void World::give_out(RegionKey key) {
+  digests_.insert(KeyDigest::of(key, owner_of(key)).bytes);
+}
+
+void World::tell_keys(const Process& process, const Work& work) const {
+  *work.result = {.size = static_cast<std::uint8_t>((work.digests.size() + 7) / 8)};
+  for (std::size_t at = 0; at < work.digests.size(); ++at) {
+    if (process.claims_every_key || digests_.contains(work.digests[at].bytes)) {
+      work.result->data[at / 8] |= std::byte{1} << (at % 8);
+    }
+  }
 }
 
 void World::fail(Stream& stream, Errc code) {

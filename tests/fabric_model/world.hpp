@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -22,7 +23,8 @@ struct Process {
   bool has_the_private_lane = false;  ///< Others may list it, on machines of their own.
   bool is_alive = true;
   bool is_paused = false;
-  std::uint64_t last_seen = 0;  ///< The newest process when it died.
+  bool claims_every_key = false;  ///< As one does that has given out millions.
+  std::uint64_t last_seen = 0;    ///< The newest process when it died.
 
   /// Of its two regions. It accepts them whatever their upper 32 bits.
   [[nodiscard]] std::uint64_t key(unsigned region) const {
@@ -31,12 +33,14 @@ struct Process {
 };
 
 struct Work {
-  enum class Kind : std::uint8_t { put, ping, question, reset };
+  enum class Kind : std::uint8_t { put, ping, question, keys, reset };
 
   Kind kind = Kind::ping;
   OptionalTag tag{};
   RemoteAddress at{};
   std::span<char> answer{};
+  std::vector<KeyDigest> digests{};
+  CallResult* result = nullptr;
   bool is_overdue = false;
 };
 
@@ -79,6 +83,8 @@ class World {
   /// Lets the writes land that were left in the sockets of nodes which are running again.
   void land_late_writes();
   void fail(Stream& stream, Errc code);
+  /// Its owner, if it has one, will know its digest.
+  void give_out(RegionKey key);
 
   std::list<Process> processes;
   std::vector<SocketAddress> down;
@@ -98,7 +104,9 @@ class World {
   };
 
   [[nodiscard]] const Process* answerer(const Stream& stream) const;
+  void tell_keys(const Process& process, const Work& work) const;
 
+  std::set<decltype(KeyDigest::bytes)> digests_;  // Each is as its key's owner would be asked.
   std::vector<LateWrite> late_writes_;
 };
 

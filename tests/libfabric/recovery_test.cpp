@@ -170,10 +170,8 @@ class Recovery : public testing::Test, protected Link {
     EXPECT_EQ(target.word(0), 0U);
   }
 
-  /// They went to two processes, so their entries come in either order.
   void expect_a_stray_block_to_stop_its_signal(int error) {
-    const std::set errors{port.next().error, port.next().error};
-    EXPECT_EQ(errors, (std::set{error, FI_ECANCELED}));
+    expect_both_to_fail(error);
     EXPECT_TRUE(untouched(target.bytes(0, 16)));
     ok(fi_enable(port.ep()));
     EXPECT_EQ(port.outcome(add_one(32, FI_FENCE)), 0);
@@ -926,6 +924,21 @@ TEST_F(Recovery, AnIndexThatIsInsertedWhileTheOnlyOneIsAskedAgainDoesNotPassItsW
   expect_both_to_fail(FI_EACCES);
 }
 
+TEST_F(Recovery, ASuccessorWithOneOfTheOldLanesCanBeAskedAboutKeysBeforeItsFirstWrite) {
+  Address lanes = target.address();
+  for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
+  use(peer);
+  target.restart(lanes);
+  ASSERT_EQ(port.outcome(ping(peer)), FI_ECONNRESET);
+  ok(fi_enable(port.ep()));
+  use(peer);
+  Target silent;
+  silent.process().stop();
+  ok(write_by(port.insert(silent.name), 0, silent.key));
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+  EXPECT_EQ(target.word(0), 1U);
+}
+
 TEST_F(Recovery, ANeighbourThatHasTakenAPortIsAnotherPeerAfterAFailure) {
   Target neighbour;
   const fi_addr_t stale = peer;
@@ -1187,14 +1200,38 @@ TEST_F(MovedAddress, AndIfTheOldNameIsRemovedBeforeTheSignal) {
   expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
 }
 
-// The limit in docs/libfabric.md. The target has never been sent the block's key, so the block
-// cannot be told from one for the dead process, which must stop no other peer.
-TEST_F(MovedAddress, ABlockByTheOldNameWithAKeyNeverSentToItsOwnerStopsNoSignal) {
+TEST_F(MovedAddress, ABlockByTheOldNameWithAKeyNeverSentToItsOwnerStopsItsSignal) {
   post_a_block_and_its_signal(old, whole);
-  const std::set errors{port.next().error, port.next().error};
-  EXPECT_EQ(errors, (std::set{0, FI_ECONNRESET}));
-  EXPECT_EQ(target.word(0), 1U);
-  EXPECT_TRUE(untouched(target.bytes(8, 8)));
+  expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
+}
+
+TEST_F(MovedAddress, AndIfTheFenceGoesAstrayTooAndTheSignalHasNone) {
+  ok(write_by(old, 8, target.second_key));
+  ok(store_by(old, target.second_key, 1, FI_FENCE));
+  ok(add_one(0, 0));
+  for (int i = 0; i < 3; ++i) EXPECT_NE(port.next().error, 0);
+  EXPECT_TRUE(untouched(target.memory));
+}
+
+TEST_F(MovedAddress, AndThoughNobodyAnswersAtTheAddress) {
+  is_stalled = true;
+  post_a_block_and_its_signal(old, whole);
+  expect_a_stray_block_to_stop_its_signal(FI_EHOSTUNREACH);
+}
+
+TEST_F(MovedAddress, AndAmongMoreKeysThanOneQuestionHoldsWhichByThemselvesStopNothing) {
+  constexpr std::uint64_t kOthers = 300;
+  for (const std::uint64_t first_key : {target.second_key, first.second_key}) {
+    reopen();
+    ok(write_by(old, 8, first_key));
+    for (std::uint64_t n = 0; n < kOthers; ++n) ok(write_by(old, 8, first.key + n));
+    ok(add_one(0, FI_FENCE));
+    std::multiset<int> errors;
+    for (std::uint64_t n = 0; n < kOthers + 2; ++n) errors.insert(port.next().error);
+    const unsigned signals = first_key == target.second_key ? 0 : 1;
+    EXPECT_EQ(errors.count(0), signals);
+    EXPECT_EQ(target.word(0), signals);
+  }
 }
 
 /// A name with another first lane, as after a renumbering. Only the relay there leads to the node.
@@ -1337,14 +1374,11 @@ class TurnedRelay : public Recovery {
   }
 
   void expect_a_failed_block_to_stop_its_signal(fi_addr_t by) {
-    ASSERT_EQ(port.outcome(write_by(peer, 24, target.second_key)), 0);
     turn_the_relay();
     const fi_addr_t whole = peer;
     post_a_block_and_its_signal(by, whole);
-    peer = by;
-    ok(add_one(0, FI_FENCE));
-    const std::set errors{port.next().error, port.next().error, port.next().error};
-    EXPECT_TRUE(errors.contains(FI_ECANCELED) && !errors.contains(0));
+    EXPECT_NE(port.next().error, 0);
+    EXPECT_EQ(port.next().error, FI_ECANCELED);
     EXPECT_TRUE(untouched(target.bytes(0, 16)));
     ok(fi_enable(port.ep()));
     expect_one_peer(by, whole);
@@ -1377,18 +1411,23 @@ TEST_F(TurnedRelay, AndThoughItWasGivenBesideALaneOfTheFirstNode) {
   expect_a_failed_block_to_stop_its_signal(relayed);
 }
 
-// The limit in docs/libfabric.md. To stop the first signal, it would have to wait for the relay.
-TEST_F(TurnedRelay, ABlockWithAKeyNeverSentToItsOwnerStopsOnlyASignalByItsOwnIndex) {
+TEST_F(TurnedRelay, ItStopsASignalByItsOwnIndexToo) {
   const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
   write_to_the_first(relayed);
   turn_the_relay();
   post_a_block_and_its_signal(relayed, peer);
   peer = relayed;
   ok(add_one(16, FI_FENCE));
-  const std::multiset errors{port.next().error, port.next().error, port.next().error};
-  EXPECT_EQ(errors.count(0), 1U);
-  EXPECT_EQ(target.word(0), 1U);
-  EXPECT_TRUE(untouched(target.bytes(8, 16)));
+  for (int i = 0; i < 3; ++i) EXPECT_NE(port.next().error, 0);
+  EXPECT_TRUE(untouched(target.memory));
+}
+
+TEST_F(TurnedRelay, SoDoesABlockThatTheFirstNodeRejectsOverAConnectionFromBefore) {
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  write_to_the_first(relayed);
+  relay.lead_to(target.address().lanes[0].socket);
+  post_a_block_and_its_signal(relayed, peer);
+  expect_a_stray_block_to_stop_its_signal(FI_EKEYREJECTED);
 }
 
 TEST_F(TurnedRelay, WorkWithAKeyThatHasWorkedAtTheFirstNodeHoldsUpNobody) {

@@ -5,12 +5,12 @@ namespace stile::node {
 std::shared_ptr<GrantedRanges> GrantedRanges::open(std::shared_ptr<Registration> region,
                                                    std::span<const ByteRange> ranges,
                                                    Rights rights) {
-  GrantTable& table = region->table().grants();
+  RegionTable& table = region->table();
   auto grant = std::make_shared<GrantedRanges>(std::move(region), ranges);
   grant->rights = rights;
   for (;;) {
-    grant->key = RegionTable::draw_key();
-    if (table.add(grant)) return grant;
+    grant->key = table.draw_key();
+    if (table.grants().add(grant)) return grant;
   }
 }
 
