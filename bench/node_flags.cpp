@@ -20,6 +20,7 @@ void add_node_flags(CLI::App& command, Config& settings) {
           "--no-key", [&settings] { settings.key.reset(); },
           "For comparison: no cluster key, so checksums in place of signatures")
       ->excludes(key);
+  command.add_flag("--encrypt", settings.encrypt, "Encrypt every lane")->excludes("--no-key");
   command
       .add_option("--streams", settings.streams,
                   "Connections on each fabric lane under a backlog; 0 lets Stile choose")

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <bit>
 #include <deque>
 #include <vector>
 
@@ -111,7 +112,8 @@ class Reading {
     for (const lanes::Seal& seal : seals) {
       if (left() < seal.chunk_bytes) return false;
       const Bytes chunk = take(seal.chunk_bytes);
-      if (lanes::checksum(chunk) != seal.checksum) {
+      if (std::bit_cast<std::array<std::uint64_t, 2>>(seal.tag) !=
+          std::array<std::uint64_t, 2>{lanes::checksum(chunk)}) {
         return (seal.flags & lanes::Seal::kLent) != 0 ? damaged(lanes::Unsealer::kLoanSpoilt)
                                                       : damaged();
       }

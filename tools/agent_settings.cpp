@@ -185,6 +185,7 @@ Status apply_flags(const AgentFlags& flags, AgentSettings& settings) {
     config.key = *key;
   }
   if (flags.insecure) config.insecure = *flags.insecure;
+  if (flags.encrypt) config.encrypt = *flags.encrypt;
   if (flags.io_threads) config.io_threads = *flags.io_threads;
   if (flags.busy_poll_us) config.busy_poll = std::chrono::microseconds(*flags.busy_poll_us);
   return apply_lane_flags(flags, config.lanes);

@@ -46,6 +46,7 @@ struct AgentFlags {
   std::vector<std::string> advertise;
   std::optional<std::string> key_file;
   std::optional<bool> insecure;
+  std::optional<bool> encrypt;
   std::optional<unsigned> io_threads;
   std::optional<unsigned> busy_poll_us;
   std::vector<AgentSetting> agent;

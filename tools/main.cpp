@@ -69,6 +69,9 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
   command.add_flag_function(
       "--insecure", [&flags](std::int64_t ayes) { flags.insecure = ayes > 0; },
       "Allow listening beyond loopback without a key");
+  command.add_flag_function(
+      "--encrypt", [&flags](std::int64_t ayes) { flags.encrypt = ayes > 0; },
+      "Encrypt every lane, not only fallbacks beyond loopback");
   command
       .add_option("--io-threads", flags.io_threads,
                   "The most threads that move bytes; 0 is up to one for each core")

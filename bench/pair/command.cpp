@@ -79,6 +79,8 @@ Workload workload_from(const Arguments& arguments) {
           "--release excludes --no-fence and --blocking-flush");
   require(workload.settings.zero_copy == Config().zero_copy || arguments.via == "stile",
           "--zero-copy needs --via stile");
+  require(!workload.settings.encrypt || arguments.via == "stile" || arguments.via == "provider",
+          "--encrypt needs --via stile or --via provider");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || arguments.via == "provider" || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");

@@ -98,6 +98,10 @@ stile_status stile_config_set_insecure(stile_config* config, bool insecure) {
   return set(config, &Config::insecure, insecure);
 }
 
+stile_status stile_config_set_encrypt(stile_config* config, bool encrypt) {
+  return set(config, &Config::encrypt, encrypt);
+}
+
 stile_status stile_config_set_io_threads(stile_config* config, unsigned threads) {
   return set(config, &Config::io_threads, threads);
 }

@@ -41,7 +41,12 @@ std::optional<std::filesystem::path> path_setting(const char* name) {
 
 Result<Config> load_config() {
   const auto file = path_setting("config");
-  return file ? Config::load(*file) : Config{};
+  auto config = file ? Config::load(*file) : Config{};
+  int encrypt = 0;
+  if (fi_param_get_bool(&provider, "encrypt", &encrypt) == -FI_EINVAL)
+    return fail(Errc::invalid_argument, "FI_STILE_ENCRYPT must be 0 or 1");
+  if (config && encrypt != 0) config->encrypt = true;
+  return config;
 }
 
 std::optional<std::filesystem::path> control_directory() {
@@ -74,6 +79,9 @@ extern "C" FI_EXT_INI {
   fi_param_define(&provider, "config", FI_PARAM_STRING,
                   "A TOML file with the lanes, key and threads of each domain's node "
                   "(default: four lanes on loopback)");
+  fi_param_define(&provider, "encrypt", FI_PARAM_BOOL,
+                  "Encrypt every lane; it needs a cluster key (default: as the file says, or only "
+                  "fallbacks beyond loopback)");
   fi_param_define(&provider, "control_dir", FI_PARAM_STRING,
                   "A directory in which each domain opens PID-N.sock, for `stile status` and "
                   "`stile fault` (default: none)");

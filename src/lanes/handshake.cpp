@@ -10,6 +10,7 @@
 #include <numeric>
 #include <utility>
 
+#include "lanes/hmac.hpp"
 #include "values/check.hpp"
 
 namespace stile::lanes {
@@ -30,25 +31,8 @@ MutableBytes room_for(Message& message) {
 }
 
 template <typename Message>
-Bytes bytes_of(const Message& message) {
-  return std::as_bytes(std::span(&message, 1));
-}
-
-template <typename Message>
 std::uint64_t checksum_of(const Message& message) {
   return checksum(bytes_of(message).first(offsetof(Message, checksum)));
-}
-
-Handshake::Mac sign(const std::array<std::uint8_t, 32>& key, std::initializer_list<Bytes> parts) {
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, key.data(), key.size());
-  for (const Bytes part : parts) {
-    crypto_auth_hmacsha256_update(&state, reinterpret_cast<const unsigned char*>(part.data()),
-                                  part.size());
-  }
-  Handshake::Mac mac;
-  crypto_auth_hmacsha256_final(&state, mac.data());
-  return mac;
 }
 
 bool same(const Handshake::Mac& a, const Handshake::Mac& b) {
@@ -81,6 +65,21 @@ std::uint16_t absent_lanes(const Address& address, const ports::Host* host) {
     if (!socket.is_loopback() && !host->has(socket)) absent |= 1U << at;
   }
   return absent;
+}
+
+/// A fallback that leaves loopback is taken to cross a network that others use. Each end judges by
+/// what it knows, and it is enough that one of them insists.
+bool is_exposed(const Identity& self, const Handshake::Setting& setting, Handshake::Role role) {
+  const unsigned place = self.place_of(setting.lane);
+  const LaneAddress own =
+      place < self.address.lanes.size() ? self.address.lanes[place] : LaneAddress();
+  if (role == Handshake::Role::acceptor)
+    return own.fallback && !(setting.local.is_loopback() && own.socket.is_loopback());
+  const auto is_dialled_fallback = [&](const LaneAddress& lane) {
+    return lane.fallback && lane.socket == setting.sought.dialled;
+  };
+  return !setting.sought.dialled.is_loopback() &&
+         (own.fallback || std::ranges::any_of(setting.sought.address.lanes, is_dialled_fallback));
 }
 
 template <typename Matches>
@@ -127,6 +126,12 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
   output_ = bytes_of(ours);
+
+  Share& share = role == Role::dialler ? reply_.share : share_;
+  share = {.key = credentials.pair->public_key(), .offer = credentials.offer};
+  if (credentials.encrypt || is_exposed(credentials.identity, setting, role))
+    share.offer.ciphers &= ~(bit_of(Cipher::umac) | bit_of(Cipher::aes_gmac));
+  share.checksum = checksum_of(share);
 
   if (role == Role::dialler) {
     reply_.response = {.address = pack(credentials.identity.address),
@@ -180,12 +185,9 @@ Status Handshake::handle_opening() {
   }
   version_ = highest;
 
-  Share& share = role_ == Role::dialler ? reply_.share : share_;
-  share = {.key = credentials_.pair->public_key(), .offer = credentials_.offer};
-  share.checksum = checksum_of(share);
   if (role_ == Role::acceptor) {
     vouched_for_ = sodium_memcmp(theirs.voucher.data(), voucher().data(), sizeof(Voucher)) == 0;
-    output_ = bytes_of(share);
+    output_ = bytes_of(share_);
   }
   input_ = room_for(role_ == Role::dialler ? share_ : reply_.share);
   step_ = Step::share;
@@ -194,7 +196,8 @@ Status Handshake::handle_opening() {
 
 Status Handshake::handle_share() {
   if (their_share().checksum != checksum_of(their_share())) return fail_as_damaged();
-  const auto terms = negotiate(credentials_.offer, their_share().offer);
+  const auto terms =
+      negotiate((role_ == Role::dialler ? reply_.share : share_).offer, their_share().offer);
   if (!terms) {
     if (role_ == Role::dialler) output_ = bytes_of(reply_.share);  // So that both can say why.
     return tl::unexpected(terms.error());
@@ -307,7 +310,7 @@ Answerer Handshake::answerer() const {
 bool Handshake::agree_on_secret() {
   const auto agreed = credentials_.pair->agree(their_share().key);
   if (!agreed) return false;
-  secret_ = sign(credentials_.key.bytes,
+  secret_ = hmac(credentials_.key.bytes,
                  {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
                   bytes_of(share_), bytes_of(reply_.share), bytes_of(*agreed)});
   return true;
@@ -317,25 +320,25 @@ bool Handshake::agree_on_secret() {
 void Handshake::derive_seal_keys() {
   if (credentials_.key.bytes == ClusterKey().bytes) return;
   seal_keys_ = std::bit_cast<SealKeys>(
-      sign(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
+      hmac(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
   if (role_ == Role::acceptor) std::swap(seal_keys_->sending, seal_keys_->receiving);
 }
 
 Handshake::Voucher Handshake::voucher() const {
   const Mac mac =
-      sign(credentials_.key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
+      hmac(credentials_.key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
   return {mac[0], mac[1], mac[2], mac[3]};
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.
 Handshake::Mac Handshake::response_mac() const {
-  return sign(secret_, {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
+  return hmac(secret_, {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
                         bytes_of(reply_.response).first(offsetof(Response, mac))});
 }
 
 // The response's MAC stands for everything before it.
 Handshake::Mac Handshake::verdict_mac() const {
-  return sign(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
+  return hmac(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
                         bytes_of(verdict_).first(offsetof(Verdict, mac))});
 }
 

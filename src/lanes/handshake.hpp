@@ -49,6 +49,7 @@ struct Credentials {
   Identity identity;
   Versions versions;
   Offer offer{};
+  bool encrypt = false;  ///< On every lane, and not only on a fallback beyond loopback.
   const Credentials* earlier = nullptr;  ///< With an address that the node had before, and so on.
   const ClaimedNames* claimed = nullptr;
   std::shared_ptr<const KeyPair> pair = std::make_shared<KeyPair>();
@@ -72,7 +73,7 @@ class Handshake {
   struct Setting {
     Sought sought;                              ///< A dialler's.
     SocketAddress local;                        ///< An acceptor's end of it,
-    unsigned lane = 0;                          ///< the lane that took it,
+    unsigned lane = 0;                          ///< the lane that took it or made it,
     std::shared_ptr<const ports::Host> host{};  ///< and its machine, if that is known.
     LinkParameters link{};
   };

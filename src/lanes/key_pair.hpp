@@ -33,7 +33,7 @@ class KeyPair {
 
  private:
   /// Agreeing costs more than the rest of a handshake, and a peer makes many connections.
-  static constexpr std::size_t kMostRemembered = 1024;
+  static constexpr std::size_t kMostRemembered = 8192;
 
   Secret private_{};
   PublicKey public_{};

@@ -35,8 +35,8 @@ void Link::shake_hands() {
 
     const Status status = handshake_->received(count);
     if (const auto keys = handshake_->take_seal_keys()) {
-      sealer_.set_key(keys->sending);
-      unsealer_.set_key(keys->receiving);
+      sealer_.set_key(keys->sending, handshake_->terms().cipher);
+      unsealer_.set_key(keys->receiving, handshake_->terms().cipher);
     }
     if (!status) {
       was_refused_ = handshake_->met_someone_else();

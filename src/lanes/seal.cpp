@@ -1,13 +1,32 @@
 #include "lanes/seal.hpp"
 
-#include <nettle/umac.h>
+#include <sodium.h>
 #include <xxhash.h>
 
 #if defined(__x86_64__)
 #include <xxh_x86dispatch.h>  // Picks the widest vectors that the processor has.
 #endif
 
+#include <bit>
+#include <cstring>
+
+#include "lanes/hmac.hpp"
+#include "values/check.hpp"
+
 namespace stile::lanes {
+namespace {
+
+constexpr char kStretchLabel = 'K';
+constexpr char kLoanLabel = 'L';
+
+/// It ties a tag to its place in the stream, and to the rest of its seal. GCM covers the length.
+Signer::Nonce nonce_of(const Seal& seal, std::uint64_t number) {
+  Signer::Nonce nonce = {seal.flags, seal.padding_bytes};
+  std::memcpy(&nonce[nonce.size() - sizeof number], &number, sizeof number);
+  return nonce;
+}
+
+}  // namespace
 
 std::uint64_t checksum(Bytes chunk) {
   return XXH3_64bits(chunk.data(), chunk.size());
@@ -17,58 +36,62 @@ std::uint32_t Seal::own_check(std::uint64_t number) const {
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(this, offsetof(Seal, check), number));
 }
 
-struct Signet::Key {
-  SealKey bytes{};
-  std::unique_ptr<umac64_ctx> expanded{};  // 2.5 KiB, so not kept while idle.
-};
-
-void Signet::Deleter::operator()(Key* key) const {
-  delete key;
-}
-
-void Signet::set_key(const SealKey& key) {
-  key_.reset(new Key{key});
+void Signet::set_key(const SealKey& key, Cipher cipher) {
+  key_ = std::make_unique<Key>(Key{key});
+  cipher_ = cipher;
 }
 
 Seal Signet::seal(Bytes chunk, std::uint64_t number, std::uint8_t flags,
                   std::uint8_t padding_bytes) {
-  Seal seal{0, static_cast<std::uint16_t>(chunk.size()), flags, padding_bytes};
-  seal.checksum = sum(seal, chunk, number);
+  STILE_CHECK(!encrypts());
+  Seal seal{{}, static_cast<std::uint16_t>(chunk.size()), flags, padding_bytes};
+  seal.tag = sign(seal, chunk, number);
   seal.check = check(seal, number);
   return seal;
 }
 
-std::uint64_t Signet::sum(const Seal& seal, Bytes chunk, std::uint64_t number) {
-  if (!key_) return checksum(chunk);
-  // The nonce ties the tag to the chunk's place in the stream, and to the rest of its seal.
-  return mac(chunk, {number, std::uint64_t{seal.flags} << 8U | seal.padding_bytes});
+Seal Signet::encrypt(Bytes chunk, std::byte* to, std::uint64_t number) {
+  Seal seal{.chunk_bytes = static_cast<std::uint16_t>(chunk.size())};
+  seal.tag = gcm_for(number).encrypt(nonce_of(seal, number), chunk, to);
+  seal.check = check(seal, number);
+  return seal;
+}
+
+bool Signet::open(const Seal& seal, MutableBytes chunk, std::uint64_t number) {
+  const Signer::Tag tag = encrypts() ? gcm_for(number).decrypt(nonce_of(seal, number), chunk)
+                                     : sign(seal, chunk, number);
+  return crypto_verify_16(tag.data(), seal.tag.data()) == 0;
+}
+
+Signer::Tag Signet::sign(const Seal& seal, Bytes chunk, std::uint64_t number) {
+  if (!key_) return std::bit_cast<Signer::Tag>(std::array<std::uint64_t, 2>{checksum(chunk)});
+  return key_for(number).sign(nonce_of(seal, number), chunk);
 }
 
 // A lent chunk that does not match is not taken for damage, so a forger must not be able to say
 // that it was lent.
 std::uint32_t Signet::check(const Seal& seal, std::uint64_t number) {
   if (!key_ || (seal.flags & Seal::kLent) == 0) return seal.own_check(number);
-  constexpr std::uint64_t kOfNoChunk = 1 << 16;
-  const Bytes fields = std::as_bytes(std::span(&seal, 1)).first(offsetof(Seal, check));
-  return static_cast<std::uint32_t>(mac(fields, {number, kOfNoChunk}));
+  // Not a tag of GCM's cut short, since each guess that passed would tell something of its key.
+  const Mac mac = hmac(key_->secret, {bytes_of(kLoanLabel), bytes_of(number),
+                                      bytes_of(seal).first(offsetof(Seal, check))});
+  return std::bit_cast<std::array<std::uint32_t, 8>>(mac).front();
 }
 
-std::uint64_t Signet::mac(Bytes message, const std::array<std::uint64_t, 2>& nonce) {
-  auto& [bytes, expanded] = *key_;
-  if (!expanded) {
-    expanded = std::make_unique<umac64_ctx>();
-    umac64_set_key(expanded.get(), bytes.data());
+AesGcm& Signet::gcm_for(std::uint64_t number) {
+  STILE_CHECK(encrypts());
+  return static_cast<AesGcm&>(key_for(number));
+}
+
+Signer& Signet::key_for(std::uint64_t number) {
+  const std::uint64_t stretch = number / kSealsPerKey;
+  if (!key_->stretch || key_->stretch->number != stretch) {
+    const Mac mac = hmac(key_->secret, {bytes_of(kStretchLabel), bytes_of(stretch)});
+    const auto key = std::bit_cast<std::array<Signer::Key, 2>>(mac).front();
+    key_->stretch = std::make_unique<Stretch>(
+        Stretch{stretch, cipher_ == Cipher::umac ? Signer::umac(key) : AesGcm::make(key)});
   }
-  umac64_set_nonce(expanded.get(), sizeof nonce, reinterpret_cast<const std::uint8_t*>(&nonce));
-  umac64_update(expanded.get(), message.size(),
-                reinterpret_cast<const std::uint8_t*>(message.data()));
-  std::uint64_t tag = 0;
-  umac64_digest(expanded.get(), sizeof tag, reinterpret_cast<std::uint8_t*>(&tag));
-  return tag;
-}
-
-void Signet::trim() {
-  if (key_) key_->expanded.reset();
+  return *key_->stretch->signer;
 }
 
 }  // namespace stile::lanes

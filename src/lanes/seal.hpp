@@ -2,7 +2,8 @@
 // passes on none that does not match (promise 10). So nothing above a link ever sees damage.
 //
 // Between nodes that have a cluster key the checksum is a MAC, under a key for this direction of
-// this connection. Whoever carries the bytes can then only delay them, or end the stream.
+// this connection. Whoever carries the bytes can then only delay them, or end the stream. If the
+// two ends have agreed to encrypt, it cannot read them either.
 //
 // The same check makes it safe to lend the caller's pages to the kernel. They cannot be
 // recalled, so after an error the caller may change them while a target that was only
@@ -16,6 +17,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "lanes/aes_gcm.hpp"
+#include "lanes/terms.hpp"
 #include "values/bytes.hpp"
 
 namespace stile::lanes {
@@ -34,7 +37,7 @@ struct Seal {
   static constexpr std::uint8_t kMoreFollow = 1;  ///< Seals, before the chunks begin.
   static constexpr std::uint8_t kLent = 2;
 
-  std::uint64_t checksum = 0;
+  Signer::Tag tag{};  ///< Without a key: the chunk's checksum, and zeros.
   std::uint16_t chunk_bytes = 0;
   std::uint8_t flags = 0;
   /// Zeros behind the seal, to put a lent chunk where it is in its cache line at the
@@ -47,39 +50,58 @@ struct Seal {
   [[nodiscard]] std::uint32_t own_check(std::uint64_t number) const;
 };
 
-static_assert(sizeof(Seal) == 16 && kMaxChunkBytes <= UINT16_MAX);
+static_assert(sizeof(Seal) == 24 && kMaxChunkBytes <= UINT16_MAX);
 
+/// The secret of one direction of one connection. The cipher's keys are derived from it.
 using SealKey = std::array<std::uint8_t, 16>;
 
-/// Makes and checks the seals of one stream: with XXH3 or, once it has a key, UMAC-64 (RFC 4418).
+/// Each such stretch of a stream has a key of its own. That is 24 GiB at most, a fifteenth of what
+/// TLS 1.3 allows AES-GCM under one key.
+inline constexpr std::uint64_t kSealsPerKey = 1 << 20;
+
+/// Makes and checks the seals of one stream: with XXH3 or, once it has a key, with a Cipher.
+///
+/// A seal's number is its nonce. So two different chunks with one number must never both leave the
+/// process, even in part: whoever saw both could forge others, and compare their contents.
 class Signet {
  public:
   /// Before the first seal.
-  void set_key(const SealKey& key);
+  void set_key(const SealKey& key, Cipher cipher = Cipher::aes_gmac);
+  [[nodiscard]] bool encrypts() const { return cipher_ == Cipher::aes_gcm; }
 
-  /// Two different seals with one number must never both leave, or the key is weakened.
+  /// For a chunk that is sent as it is, so not if it encrypts.
   [[nodiscard]] Seal seal(Bytes chunk, std::uint64_t number, std::uint8_t flags = 0,
                           std::uint8_t padding_bytes = 0);
+  /// If it encrypts. What is to be sent goes to `to`, which may be where the chunk is.
+  [[nodiscard]] Seal encrypt(Bytes chunk, std::byte* to, std::uint64_t number);
+
   [[nodiscard]] bool is_intact(const Seal& seal, std::uint64_t number) {
     return check(seal, number) == seal.check;
   }
-  [[nodiscard]] bool matches(const Seal& seal, Bytes chunk, std::uint64_t number) {
-    return sum(seal, chunk, number) == seal.checksum;
+  /// Checks the chunk, and decrypts it in place if need be. If false, its bytes are of no use.
+  [[nodiscard]] bool open(const Seal& seal, MutableBytes chunk, std::uint64_t number);
+
+  void trim() {
+    if (key_) key_->stretch.reset();
   }
 
-  void trim();
-
  private:
-  struct Key;
-  struct Deleter {
-    void operator()(Key* key) const;
+  [[nodiscard]] Signer::Tag sign(const Seal& seal, Bytes chunk, std::uint64_t number);
+  [[nodiscard]] std::uint32_t check(const Seal& seal, std::uint64_t number);
+  [[nodiscard]] Signer& key_for(std::uint64_t number);
+  [[nodiscard]] AesGcm& gcm_for(std::uint64_t number);
+
+  struct Stretch {
+    std::uint64_t number = 0;
+    std::unique_ptr<Signer> signer;
+  };
+  struct Key {
+    SealKey secret{};
+    std::unique_ptr<Stretch> stretch{};  // Large, so not kept while idle.
   };
 
-  [[nodiscard]] std::uint64_t sum(const Seal& seal, Bytes chunk, std::uint64_t number);
-  [[nodiscard]] std::uint32_t check(const Seal& seal, std::uint64_t number);
-  [[nodiscard]] std::uint64_t mac(Bytes message, const std::array<std::uint64_t, 2>& nonce);
-
-  std::unique_ptr<Key, Deleter> key_;
+  std::unique_ptr<Key> key_;
+  Cipher cipher_ = Cipher::aes_gmac;
 };
 
 }  // namespace stile::lanes

@@ -46,7 +46,8 @@ Bytes pack(SliceCursor<Bytes>& from, std::size_t wanted_bytes, MutableBytes room
 Transfer Sealer::write(FaultySocket& socket, std::span<const Bytes> from, Handling handling) {
   Cursor cursor(from);
   const std::size_t total = total_size(from);
-  const std::size_t lendable_bytes = total_size(from.last(handling.lendable));
+  const std::size_t lendable_bytes =
+      signet_.encrypts() ? 0 : total_size(from.last(handling.lendable));
   for (std::size_t left = total; left > 0;) {
     std::size_t to_lend = std::min(left, lendable_bytes);
     if (to_lend < kLeastLoanBytes) to_lend = 0;
@@ -82,11 +83,16 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
   SliceList<Bytes> list;
   for (; count < storage.size() && sealed_bytes < bytes; ++count) {
     Run& run = storage[count];
-    if (snapshot || (is_short(from.peek()) && is_short(from.peek(1)))) {
+    const bool packed = snapshot || (is_short(from.peek()) && is_short(from.peek(1)));
+    if (packed || signet_.encrypts()) {
       if (room.empty()) room = scratch_.of_this_thread();
       // Behind its seal, so that a series of such runs is one slice to the kernel.
-      run.chunk = pack(from, bytes - sealed_bytes, room.subspan(sizeof(Seal)));
-      run.seal = signet_.seal(run.chunk, seals_ + count);
+      const MutableBytes place = room.subspan(sizeof(Seal));
+      const Bytes plain =
+          packed ? pack(from, bytes - sealed_bytes, place) : from.take(kMaxChunkBytes);
+      run.chunk = place.first(plain.size());
+      run.seal = signet_.encrypts() ? signet_.encrypt(plain, place.data(), seals_ + count)
+                                    : signet_.seal(plain, seals_ + count);
       std::memcpy(room.data(), &run.seal, sizeof(Seal));
       list.push(room.first(sizeof(Seal) + run.chunk.size()));
       room = room.subspan(sizeof(Seal) + run.chunk.size());
@@ -100,7 +106,7 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
   }
   const Transfer sent =
       socket.write(list.slices(), sealed_bytes < offered_bytes ? Sending::more : Sending::copy);
-  position_ += sent.bytes;
+  advance(sent.bytes);
 
   Step step{.whole = sent.bytes == list.bytes(), .error = sent.error};
   std::size_t left = sent.bytes;
@@ -114,8 +120,8 @@ Sealer::Step Sealer::copy(FaultySocket& socket, Cursor from, std::size_t bytes, 
     // Even if none of it left: the next try then sums nothing until the socket has room.
     owe(bytes_of(seal).subspan(of_seal));
     owe(chunk.subspan(of_chunk));
-    owed_caller_bytes_ = static_cast<std::uint32_t>(chunk.size() - of_chunk);
-    break;
+    owed_caller_bytes_ = static_cast<std::uint16_t>(chunk.size() - of_chunk);
+    break;  // No byte of the later runs has left, so their numbers may be used again.
   }
   return step;
 }
@@ -124,11 +130,11 @@ Sealer::Step Sealer::pay(FaultySocket& socket, std::size_t offered_bytes) {
   const Bytes owed(owed_);
   const Transfer sent =
       socket.write({&owed, 1}, owed_caller_bytes_ < offered_bytes ? Sending::more : Sending::copy);
-  position_ += sent.bytes;
+  advance(sent.bytes);
   owed_.erase(owed_.begin(), owed_.begin() + static_cast<std::ptrdiff_t>(sent.bytes));
   const std::size_t taken =
       owed_caller_bytes_ - std::min<std::size_t>(owed_caller_bytes_, owed_.size());
-  owed_caller_bytes_ -= static_cast<std::uint32_t>(taken);
+  owed_caller_bytes_ -= static_cast<std::uint16_t>(taken);
   return {taken, owed_.empty(), sent.error};
 }
 
@@ -154,7 +160,7 @@ Sealer::Step Sealer::lend(FaultySocket& socket, Cursor from) {
   SliceList<Bytes> pages;
   pages.push(from, loan_bytes_);
   const Transfer sent = socket.write(pages.slices(), Sending::lend);
-  position_ += sent.bytes;
+  advance(sent.bytes);
   loan_bytes_ -= static_cast<std::uint32_t>(sent.bytes);
   return {sent.bytes, sent.bytes == pages.bytes(), sent.error};
 }

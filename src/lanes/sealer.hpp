@@ -12,7 +12,7 @@ namespace stile::lanes {
 
 /// How the bytes of one write get into the socket.
 struct Handling {
-  /// So many slices, the last ones, need not be copied.
+  /// So many slices, the last ones, need not be copied. What is encrypted always is.
   std::size_t lendable = 0;
   /// Seal a copy. It is slower, but holds even if the bytes change meanwhile.
   bool snapshot = false;
@@ -21,7 +21,9 @@ struct Handling {
 class Sealer {
  public:
   /// Before the first write.
-  void set_key(const SealKey& key) { signet_.set_key(key); }
+  void set_key(const SealKey& key, Cipher cipher = Cipher::aes_gmac) {
+    signet_.set_key(key, cipher);
+  }
 
   /// As FaultySocket::write. As many bytes as were not taken must be offered again. If they
   /// are not the same ones, either may arrive; only a loan's seal breaks.
@@ -50,17 +52,18 @@ class Sealer {
   [[nodiscard]] Step pay(FaultySocket& socket, std::size_t offered_bytes);
   void begin_loan(Cursor from, std::size_t bytes);
   [[nodiscard]] Step lend(FaultySocket& socket, Cursor from);
+  void advance(std::size_t bytes) { position_ = static_cast<std::uint8_t>(position_ + bytes); }
   void owe(Bytes bytes) { owed_.insert(owed_.end(), bytes.begin(), bytes.end()); }
 
   Scratch scratch_;
-  Signet signet_;
-  std::uint64_t seals_ = 0;   // That have begun to leave, or are owed.
-  std::size_t position_ = 0;  // In the stream.
+  std::uint64_t seals_ = 0;              // That have begun to leave, or are owed.
+  [[no_unique_address]] Signet signet_;  // The next fields fill its padding.
+  std::uint8_t position_ = 0;            // In the stream. Only its place in a cache line matters.
 
-  // What the stream must go on with, in this order.
-  std::vector<std::byte> owed_;          // The rest of a run that was cut short, or a loan's seals.
-  std::uint32_t owed_caller_bytes_ = 0;  // So many of those, the last, stand for the caller's next.
+  // What the stream must go on with: what is owed, and then the loan.
+  std::uint16_t owed_caller_bytes_ = 0;  // So many of those owed, the last, are the caller's next.
   std::uint32_t loan_bytes_ = 0;
+  std::vector<std::byte> owed_;  // The rest of a run that was cut short, or a loan's seals.
 };
 
 }  // namespace stile::lanes

@@ -13,9 +13,12 @@
 
 namespace stile::lanes {
 
-/// Of those that both ends offer, the highest is used.
+/// Of those that both ends offer, the highest is used. So an end that wants encryption offers
+/// nothing else. Without a cluster key neither applies, and bytes are only checksummed.
 enum class Cipher : std::uint8_t {
-  umac,  ///< Signed and not encrypted. Without a cluster key, only checksummed.
+  aes_gcm,   ///< Encrypted and signed.
+  umac,      ///< Only signed.
+  aes_gmac,  ///< Likewise. A node offers it if its processor makes it the faster.
 };
 
 /// What carries the bytes after the handshake. Likewise.
@@ -26,16 +29,21 @@ enum class LinkKind : std::uint8_t {
 /// What the other end needs to set up the agreed kind of link. Zeros for TCP.
 using LinkParameters = std::array<std::uint8_t, 64>;
 
+template <typename Choice>
+[[nodiscard]] constexpr std::uint32_t bit_of(Choice choice) {
+  return 1U << static_cast<unsigned>(choice);
+}
+
 struct Offer {
   std::uint64_t features = 0;           ///< A bit for each that this end has. None is defined yet.
   std::uint64_t required_features = 0;  ///< Those of them that it will not do without.
-  std::uint32_t ciphers = 1U << static_cast<unsigned>(Cipher::umac);  ///< A bit for each.
-  std::uint32_t link_kinds = 1U << static_cast<unsigned>(LinkKind::tcp);
+  std::uint32_t ciphers = bit_of(Cipher::aes_gcm) | bit_of(Cipher::umac) | bit_of(Cipher::aes_gmac);
+  std::uint32_t link_kinds = bit_of(LinkKind::tcp);
 };
 
 struct Terms {
   std::uint64_t features = 0;  ///< Those that both ends have.
-  Cipher cipher{};
+  Cipher cipher = Cipher::aes_gmac;
   LinkKind link_kind{};
 
   friend bool operator==(const Terms&, const Terms&) = default;

@@ -96,7 +96,8 @@ bool Unsealer::open_chunk(Bytes& held) {
   const Seal seal = run_[next_chunk_];
   if (held.size() < seal.chunk_bytes) return false;
   const std::uint64_t number = seals_taken_ - run_.size() + next_chunk_;
-  if (!signet_.matches(seal, held.first(seal.chunk_bytes), number)) {
+  // What is held is always in a buffer of ours.
+  if (!signet_.open(seal, {const_cast<std::byte*>(held.data()), seal.chunk_bytes}, number)) {
     error_ = (seal.flags & Seal::kLent) != 0 ? kLoanSpoilt : kDamaged;
     return false;
   }

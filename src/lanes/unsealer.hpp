@@ -22,7 +22,9 @@ class Unsealer {
   static constexpr int kLoanSpoilt = ESTALE;
 
   /// Before the first read.
-  void set_key(const SealKey& key) { signet_.set_key(key); }
+  void set_key(const SealKey& key, Cipher cipher = Cipher::aes_gmac) {
+    signet_.set_key(key, cipher);
+  }
 
   /// As FaultySocket::read. The last slice is for bytes that the caller will look at; the others
   /// are written past the caches. After a short read, nothing more can be had until the socket
@@ -58,7 +60,6 @@ class Unsealer {
   [[nodiscard]] Transfer receive(FaultySocket& socket, Bytes& held, std::size_t bytes);
 
   Scratch scratch_;
-  Signet signet_;
   std::vector<std::byte> kept_;   // What is held between reads: two chunks or so at most.
   std::unique_ptr<Shelf> shelf_;  // In its place, if it has read ahead.
   std::size_t position_ = 0;      // In the stream, of what the socket gives next.
@@ -68,9 +69,10 @@ class Unsealer {
   std::uint32_t next_chunk_ = 0;
   std::uint32_t open_bytes_ = 0;  // At the front of what is held: checked, and not yet passed on.
 
-  int error_ = 0;
+  [[no_unique_address]] Signet signet_;  // The next fields fill its padding.
   bool active_ = false;
   std::atomic<bool> unread_{false};
+  int error_ = 0;
 };
 
 }  // namespace stile::lanes

@@ -28,6 +28,9 @@ Status validate(const Config& config) {
   if (config.key && config.key->bytes == ClusterKey().bytes) {
     return fail(Errc::invalid_argument, "the cluster key is all zeros; see `stile keygen`");
   }
+  if (config.encrypt && !config.key) {
+    return fail(Errc::invalid_argument, "encrypt needs a cluster key; see `stile keygen`");
+  }
   if (config.io_threads > kMaxThreads) {
     return fail(Errc::invalid_argument, fmt::format("io_threads may be {} at most", kMaxThreads));
   }
@@ -115,6 +118,9 @@ Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
   context.editions.common.key = config.key.value_or(ClusterKey());
+  context.editions.common.encrypt = config.encrypt;
+  if (config.key && !lanes::AesGcm::is_wide())
+    context.editions.common.offer.ciphers &= ~bit_of(lanes::Cipher::aes_gmac);
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;

@@ -87,7 +87,7 @@ bool RawPeer::receive(MutableBytes into) {
     if (!receive_bare(std::as_writable_bytes(std::span(&seal, 1)))) return false;
     std::vector<std::byte> chunk(seal.chunk_bytes);
     if (!receive_bare(chunk)) return false;
-    STILE_CHECK(seal.flags == 0 && receiving_.matches(seal, chunk, seals_received_++));
+    STILE_CHECK(seal.flags == 0 && receiving_.open(seal, chunk, seals_received_++));
     unsealed_.insert(unsealed_.end(), chunk.begin(), chunk.end());
   }
   std::copy_n(unsealed_.begin(), into.size(), into.begin());
@@ -133,8 +133,8 @@ bool RawPeer::shake_hands(lanes::Handshake::Role role, const lanes::Credentials&
     if (!receive(into) || !handshake.received(into.size())) return false;
   }
   if (const auto keys = handshake.take_seal_keys()) {
-    sending_.set_key(keys->sending);
-    receiving_.set_key(keys->receiving);
+    sending_.set_key(keys->sending, handshake.terms().cipher);
+    receiving_.set_key(keys->receiving, handshake.terms().cipher);
   }
   sealing_ = true;
   return true;

@@ -42,8 +42,8 @@ class InMemory : public Handshakes {
 
   /// Carries a byte at a time, for as long as there are any.
   void shake(const Meddler& meddle = [](Role, MutableBytes, std::size_t) {}) {
-    Handshake::Setting setting{.sought = {kAcceptors.lanes[2].socket, kAcceptors, {}, claim},
-                               .lane = 2};
+    const SocketAddress socket = known.lanes[lane].socket;
+    Handshake::Setting setting{.sought = {socket, known, {}, claim}, .local = socket, .lane = lane};
     setting.sought.address.incarnation = sought;
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
@@ -54,6 +54,8 @@ class InMemory : public Handshakes {
     }
   }
 
+  Address known = kAcceptors;  ///< To the dialler.
+  unsigned lane = 2;
   NameDigest claim{};
   std::uint64_t sought = 0;
   std::unique_ptr<End> dialler;
@@ -209,12 +211,13 @@ TEST_F(InMemory, OnlyTheProcessThatIsSoughtIsSentAnythingAheadOfItsVerdict) {
   }
 }
 
-constexpr Offer kOfALaterRelease{.features = 0b110, .ciphers = 0b11, .link_kinds = 0b101};
+constexpr Offer kOfALaterRelease{.features = 0b110, .ciphers = 0b1111, .link_kinds = 0b101};
 
 TEST_F(InMemory, BothEndsTakeTheBestTermsThatTheyShare) {
   of_dialler.offer = kOfALaterRelease;
-  const Terms later{.features = 0b110, .cipher = Cipher{1}, .link_kind = LinkKind{2}};
-  for (const auto& [offer, terms] : {std::pair(Offer(), Terms()), {kOfALaterRelease, later}}) {
+  const Terms later{.features = 0b110, .cipher = Cipher{3}, .link_kind = LinkKind{2}};
+  for (const auto& [offer, terms] :
+       {std::pair(Offer(), Terms{.cipher = Cipher::aes_gcm}), {kOfALaterRelease, later}}) {
     of_acceptor.offer = offer;
     shake();
     for (const End* end : {dialler.get(), acceptor.get()}) {
@@ -227,7 +230,7 @@ TEST_F(InMemory, BothEndsTakeTheBestTermsThatTheyShare) {
 TEST_F(InMemory, WhatOneEndInsistsOnAndTheOtherLacksIsNamedAtBoth) {
   const std::pair<Offer, const char*> demands[] = {
       {{.features = 2, .required_features = 2}, "features"},
-      {{.ciphers = 2}, "ciphers"},
+      {{.ciphers = 8}, "ciphers"},
       {{.link_kinds = 2}, "kinds of link"}};
   for (Credentials* later : {&of_dialler, &of_acceptor}) {
     for (const auto& [offer, what] : demands) {
@@ -253,6 +256,71 @@ TEST_F(InMemory, NobodyCanTalkTheTermsDown) {
       std::memcpy(&sent[fresh], &share, sizeof share);
     });
     EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
+  }
+}
+
+class Ciphers : public InMemory {
+ protected:
+  Cipher agreed() {
+    shake();
+    EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+    EXPECT_EQ(dialler->handshake.terms(), acceptor->handshake.terms());
+    return dialler->handshake.terms().cipher;
+  }
+};
+
+TEST_F(Ciphers, AFabricLaneIsSignedUnlessEitherEndWantsItEncrypted) {
+  lane = 0;
+  EXPECT_EQ(agreed(), Cipher::aes_gmac);
+  for (Credentials* end : {&of_dialler, &of_acceptor}) {
+    end->encrypt = true;
+    EXPECT_EQ(agreed(), Cipher::aes_gcm);
+    end->encrypt = false;
+  }
+}
+
+TEST_F(Ciphers, UmacSignsIfGmacIsSlowAtEitherEnd) {
+  lane = 0;
+  for (Credentials* end : {&of_dialler, &of_acceptor}) {
+    end->offer.ciphers &= ~bit_of(Cipher::aes_gmac);
+    EXPECT_EQ(agreed(), Cipher::umac);
+    end->offer = {};
+  }
+}
+
+TEST_F(Ciphers, ALaneBeyondLoopbackIsEncryptedIfEitherEndTakesItForAFallback) {
+  EXPECT_EQ(agreed(), Cipher::aes_gcm);
+  for (Address* view : {&known, &of_acceptor.identity.address}) {
+    view->lanes[lane].fallback = false;
+    EXPECT_EQ(agreed(), Cipher::aes_gcm);
+    view->lanes[lane].fallback = true;
+  }
+}
+
+TEST_F(Ciphers, AFallbackOnLoopbackIsOnlySigned) {
+  known = of_acceptor.identity.address =
+      must(Address::parse("127.0.0.1:1,127.0.0.2:1,+127.0.0.3:1"));
+  EXPECT_EQ(agreed(), Cipher::aes_gmac);
+}
+
+TEST_F(Ciphers, AnEndThatWantsEncryptionCannotBeTalkedOutOfIt) {
+  lane = 0;
+  for (const Role wary : {Role::dialler, Role::acceptor}) {
+    of_dialler.encrypt = wary == Role::dialler;
+    of_acceptor.encrypt = wary == Role::acceptor;
+    for (const std::uint32_t forged : {bit_of(Cipher::aes_gmac), Offer().ciphers}) {
+      shake([&](Role, MutableBytes sent, std::size_t fresh) {
+        if (fresh != sizeof(Handshake::Opening)) return;
+        Handshake::Share share;
+        std::memcpy(&share, &sent[fresh], sizeof share);
+        share.offer.ciphers = forged;
+        share = test::checksummed(share);
+        std::memcpy(&sent[fresh], &share, sizeof share);
+      });
+      EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
+      Handshake& end = (wary == Role::dialler ? dialler : acceptor)->handshake;
+      EXPECT_TRUE(!end.take_seal_keys() || end.terms().cipher == Cipher::aes_gcm);
+    }
   }
 }
 

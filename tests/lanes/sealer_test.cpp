@@ -63,6 +63,27 @@ TEST(Sealer, FramesArriveWholeUnderAKey) {
   }
 }
 
+TEST(Sealer, FramesArriveWholeWhenEncrypted) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SealedPair pair(seed % 2 == 0 ? std::optional(9000) : std::nullopt, seed);
+    pair.snapshot = seed >= 2;
+    pair.sealer.set_key({1}, Cipher::aes_gcm);
+    pair.unsealer.set_key({1}, Cipher::aes_gcm);
+    expect_random_frames_to_arrive(pair, 2 * kMiB);
+  }
+}
+
+TEST(Sealer, WhatIsEncryptedIsNeverLentAndKeepsItsSealWhileItsSourceChanges) {
+  const test::RestlessMemory source(256 * kKiB);
+  SealedPair pair;
+  pair.sealer.set_key({1}, Cipher::aes_gcm);
+  pair.unsealer.set_key({1}, Cipher::aes_gcm);
+  for (int round = 0; round < 40; ++round) pair.send({source.all()}, 1);
+  pair.finish();
+  EXPECT_EQ(pair.error, ECONNRESET);
+  EXPECT_EQ(pair.received.size(), 40 * source.all().size());
+}
+
 TEST(Sealer, FramesArriveWholeThroughTinySockets) {
   for (const int socket_bytes : {4000, 9000, 30'000}) {
     SCOPED_TRACE(socket_bytes);

@@ -126,6 +126,15 @@ TEST_F(Configured, ABadFileMeansNoOffer) {
   EXPECT_FALSE(get_info(usual_hints().get()));
 }
 
+TEST_F(Configured, EncryptionCanBeAskedForAndThenNeedsAKey) {
+  setenv("FI_STILE_ENCRYPT", "please", 1);
+  EXPECT_FALSE(get_info(usual_hints().get()));
+  setenv("FI_STILE_ENCRYPT", "1", 1);
+  EXPECT_ANY_THROW(Port());
+  unsetenv("FI_STILE_ENCRYPT");
+  EXPECT_NO_THROW(Port());
+}
+
 TEST_F(Configured, ANodeHasANameHoweverManyLanesItHas) {
   for (const int lanes : {8, 9, 16}) {
     configure_lanes(lanes);

@@ -68,11 +68,12 @@ bool Forwarder::pass_on(Joint& joint, bool outward, const std::stop_token& stop)
   std::array<std::byte, kLongestPassageBytes> buffer;
   const MutableBytes into = MutableBytes(buffer).first(passage_bytes_);
   lanes::Transfer moved = joint.ends[from].read({&into, 1});
+  std::optional<std::vector<std::byte>> instead;
   if (tamper_ && moved.bytes > 0) {
-    tamper_({joint.number, outward, joint.read_bytes[from], into.first(moved.bytes)});
+    tamper_({joint.number, outward, joint.read_bytes[from], into.first(moved.bytes), instead});
   }
   joint.read_bytes[from] += moved.bytes;
-  for (Bytes rest = into.first(moved.bytes);
+  for (Bytes rest = instead ? *instead : into.first(moved.bytes);
        !rest.empty() && moved.error == 0 && !stop.stop_requested();
        rest = rest.subspan(moved.bytes)) {
     moved = joint.ends[1 - from].write({&rest, 1});

@@ -3,8 +3,10 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "lanes/socket.hpp"
 
@@ -19,6 +21,7 @@ class Forwarder {
     bool outward;              ///< From the dialler.
     std::uint64_t offset;      ///< In that direction's stream.
     stile::MutableBytes bytes;
+    std::optional<std::vector<std::byte>>& instead;  ///< If set, it goes on in their place.
   };
   using Tamper = std::function<void(const Passage&)>;
 

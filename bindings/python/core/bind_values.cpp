@@ -56,6 +56,7 @@ void bind_config(py::module_& module) {
       .def_static("load", [](const Path& file) { return must(Config::load(file)); })
       .def_readwrite("lanes", &Config::lanes)
       .def_readwrite("insecure", &Config::insecure)
+      .def_readwrite("encrypt", &Config::encrypt)
       .def_readwrite("io_threads", &Config::io_threads)
       .def_readwrite("streams", &Config::streams)
       .def_readwrite("queue_depth", &Config::queue_depth)

@@ -16,6 +16,7 @@ Path: TypeAlias = "str | os.PathLike[str]"
 _DEFAULTS = _core.Config()
 _PLAIN_SETTINGS = (
     "insecure",
+    "encrypt",
     "io_threads",
     "busy_poll_us",
     "streams",
@@ -85,12 +86,14 @@ class Config:
     Listening anywhere else needs a `key`, or `insecure`. Zero `io_threads`, `streams` or
     `max_connections` leaves the choice to Stile. `streams` is how many connections an endpoint has
     on each fabric lane while a backlog lasts. `queue_depth` is how much one endpoint may have
-    outstanding, besides one batch that is longer than that.
+    outstanding, besides one batch that is longer than that. With a key, fallback lanes beyond
+    loopback are encrypted; with `encrypt`, all lanes are.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
     key: ClusterKey | None = None
     insecure: bool = _DEFAULTS.insecure
+    encrypt: bool = _DEFAULTS.encrypt
     io_threads: int = _DEFAULTS.io_threads
     busy_poll_us: int = _DEFAULTS.busy_poll_us
     streams: int = _DEFAULTS.streams

@@ -51,6 +51,7 @@ class Config(metaclass=_Bound):
     lanes: list[Lane]
     key: bytes | None
     insecure: bool
+    encrypt: bool
     io_threads: int
     busy_poll_us: int
     streams: int

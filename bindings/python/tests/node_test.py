@@ -45,6 +45,7 @@ def test_every_setting_is_read_from_toml_and_the_key_is_never_shown(tmp_path):
     key.save(tmp_path / "key")
     (tmp_path / "node.toml").write_text(
         'key_file = "key"\ninsecure = true\nio_threads = 2\nbusy_poll_us = 5\nqueue_depth = 9\n'
+        "encrypt = true\n"
         'streams = 4\nzero_copy = "never"\nmax_connections = 99\n[[lane]]\nlisten = "127.0.0.1:0"\n'
     )
     config = Config.load(tmp_path / "node.toml")
@@ -52,6 +53,7 @@ def test_every_setting_is_read_from_toml_and_the_key_is_never_shown(tmp_path):
         lanes=(Lane("127.0.0.1:0"),),
         key=stile.ClusterKey.load(tmp_path / "key"),
         insecure=True,
+        encrypt=True,
         io_threads=2,
         busy_poll_us=5,
         streams=4,

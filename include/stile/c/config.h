@@ -51,6 +51,9 @@ stile_status stile_config_set_key(stile_config* config, const stile_cluster_key*
 /// Allows listening beyond loopback without a key.
 stile_status stile_config_set_insecure(stile_config* config, bool insecure);
 
+/// Encrypts every connection of the node, and not only fallbacks beyond loopback. It needs a key.
+stile_status stile_config_set_encrypt(stile_config* config, bool encrypt);
+
 /// The most threads that may move bytes; 0 is as many as the process has cores.
 stile_status stile_config_set_io_threads(stile_config* config, unsigned threads);
 
