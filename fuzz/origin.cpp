@@ -285,7 +285,8 @@ class Attack {
     for (const Completion& completion : origin_.completions()) {
       STILE_CHECK(completion.tag == completed_);
       STILE_CHECK(completion.ok() || completion.code >= Errc::bad_key);
-      STILE_CHECK(completion.code <= Errc::peer_restarted);
+      STILE_CHECK(completion.code <= Errc::peer_restarted ||
+                  completion.code == Errc::device_failed);
       buffers_[completed_++].seal();
     }
     origin_.completions().clear();

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "sim/contents.hpp"
+#include "sim/device.hpp"
 #include "sim/markers.hpp"
 
 namespace stile::sim {
@@ -31,8 +32,8 @@ Errc refusal(const Scenario& scenario, const protocol::Request& piece) {
   return Errc::ok;
 }
 
-Memory::Memory(World& world, const Keys& keys, std::uint64_t its_owner)
-    : owner(its_owner), resets_seen(world.scenario.hosts), world_(world) {
+Memory::Memory(World& world, const Keys& keys, std::uint64_t its_owner, Device& device)
+    : owner(its_owner), resets_seen(world.scenario.hosts), world_(world), device_(device) {
   const Scenario& scenario = world.scenario;
   const Bytes initial =
       draw_contents(world.random, scenario.regions.size() * scenario.region_bytes);
@@ -51,6 +52,13 @@ void Memory::rekey(RegionKey key) {
   const std::size_t size = world_.scenario.region_bytes;
   registrations_.push_back(
       {{key, MutableBytes(bytes_).subspan(region * size, size), world_.scenario.regions[region]}});
+  if ((world_.scenario.device_regions >> region & 1U) != 0) registrations_.back().device = &device_;
+}
+
+tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> Memory::take_buffer(
+    protocol::Device& /*device*/) {
+  if (auto buffer = device_.take_buffer()) return buffer;
+  return tl::unexpected(Errc::try_again);
 }
 
 Memory::Registration* Memory::find(RegionKey key) {

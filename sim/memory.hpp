@@ -33,9 +33,11 @@ class Keys {
 /// Why a target that knew the key would have to refuse this piece, or ok.
 [[nodiscard]] Errc refusal(const Scenario& scenario, const protocol::Request& piece);
 
+class Device;
+
 class Memory final : public protocol::Regions {
  public:
-  Memory(World& world, const Keys& keys, std::uint64_t its_owner);
+  Memory(World& world, const Keys& keys, std::uint64_t its_owner, Device& device);
 
   /// Registers the key, and revokes the one that its region had. As in the node,
   /// the revocation is over when its last pin has gone.
@@ -43,6 +45,14 @@ class Memory final : public protocol::Regions {
 
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& view, bool signalled) override;
+  tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(
+      protocol::Device& device) override;
+
+  /// False of a landing's buffer.
+  [[nodiscard]] bool holds(Bytes bytes) const {
+    return std::less_equal<>()(bytes_.data(), bytes.data()) &&
+           std::less_equal<>()(bytes.data(), bytes_.data() + bytes_.size());
+  }
 
   struct Place {
     std::size_t offset;   ///< In the piece.
@@ -52,7 +62,7 @@ class Memory final : public protocol::Regions {
   [[nodiscard]] std::optional<Place> admit(Bytes touched, const protocol::Request& piece,
                                            bool atomic);
   void check_against_shadow();
-  /// For when no thread is inside a read or a copy.
+  /// For when no thread is inside a read or a copy, and nothing is landing.
   void check_unpinned();
 
   const std::uint64_t owner;
@@ -69,6 +79,7 @@ class Memory final : public protocol::Regions {
   [[nodiscard]] Registration* find(RegionKey key);
 
   World& world_;
+  Device& device_;
   std::vector<std::byte> bytes_;
   std::vector<std::byte> shadow_;
   std::deque<Registration> registrations_;

@@ -455,6 +455,7 @@ Duration OriginNode::longest_held_question() const {
 }
 
 bool OriginNode::in_motion() const {
+  if (world_.device_work > 0) return true;
   return std::any_of(connections_.rbegin(), connections_.rend(),
                      [](const auto& connection) { return connection->in_motion(); });
 }

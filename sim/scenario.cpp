@@ -232,6 +232,17 @@ Scenario draw_with_calls(Random& random) {
   return scenario;
 }
 
+Scenario draw_with_device(Random& random) {
+  const Weather other = random.pick({Weather::calm, Weather::slow, Weather::takeover});
+  Scenario scenario = Scenario::draw(random.pick({Weather::stormy, Weather::calls, other}), random);
+  const unsigned all = (1U << scenario.regions.size()) - 1;
+  scenario.device_regions = static_cast<unsigned>(random.between(1, all));
+  scenario.device_buffers = random.spread(1, 32);
+  const std::size_t piece = std::min(scenario.tuning.piece_bytes, scenario.region_bytes);
+  scenario.device_buffer_bytes = random.spread(piece, 4 * piece);
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -264,6 +275,7 @@ Weather Scenario::draw_weather(Random& random) {
 
 Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::calls) return draw_with_calls(random);
+  if (weather == Weather::devices) return draw_with_device(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)

@@ -48,12 +48,13 @@ enum class Weather : std::uint8_t {
   takeover,  ///< Stormy, and other processes get the target's addresses while it lives.
   crawl,     ///< A link so slow that work takes longer to arrive than its deadline allows.
   calls,     ///< Any weather without links, with calls, notifications or soft refusals.
+  devices,   ///< Likewise, with or without those, and some regions are on a device.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
      "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
-     "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls"});
+     "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -102,6 +103,11 @@ struct Scenario {
   protocol::Ration ration;      ///< Each origin's.
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;
+  /// A bit for each region whose puts and gets go by landings. Unlike a GPU's, it takes atomics
+  /// too.
+  unsigned device_regions = 0;
+  std::size_t device_buffers = 0;
+  std::size_t device_buffer_bytes = 0;
 
   // What each application issues.
   std::vector<Train> trains;  ///< By when they are due. If there are any, they are all the work.

@@ -62,7 +62,7 @@ class TargetNode::Inbound final : public Task, Witness {
         for (const protocol::Copy& copy : channel_->gets->copies) {
           co_await preemption();
           std::copy(copy.from.begin(), copy.from.end(), copy.to);
-          touched(copy.get, copy.from);
+          if (node_.memory.holds(copy.from)) touched(copy.get, copy.from);
         }
         co_await preemption();
         end_copy();
@@ -178,7 +178,8 @@ class TargetNode::Inbound final : public Task, Witness {
                         [&](MutableBytes part, std::size_t slice) {
                           socket.read(part);
                           const protocol::Range puts = channel_->writing;
-                          if (slice < puts.size()) touched(puts.begin + slice, part);
+                          if (slice < puts.size() && node_.memory.holds(part))
+                            touched(puts.begin + slice, part);
                         });
   }
 
@@ -253,7 +254,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void pass_on_wakeups() {
     node_.follow_up(origin_);
-    if (node_.calls_under_way_ == 0) node_.memory.check_unpinned();
+    if (node_.calls_under_way_ == 0 && node_.device.is_idle()) node_.memory.check_unpinned();
 
     OriginSnapshot origin;
     target_->describe(origin);
@@ -285,7 +286,8 @@ class TargetNode::Inbound final : public Task, Witness {
 
 TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation)
     : process(world),
-      memory(world, keys, incarnation),
+      device(world, process, *this),
+      memory(world, keys, incarnation, device),
       world_(world),
       clock_(world),
       incarnation_(protocol::Incarnation{incarnation}),
@@ -293,11 +295,13 @@ TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation
       sessions_(world.scenario.origins) {}
 
 TargetNode::~TargetNode() {
+  device.switch_off();
   sessions_.clear();
 }
 
 Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
   handlers_.try_emplace(origin, world_, memory, ledger);
+  ledgers_[origin] = &ledger;
   Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
   task.wake();
   return task;
@@ -343,7 +347,8 @@ void TargetNode::cut_off(Instant until) {
 }
 
 bool TargetNode::forget(std::size_t origin) {
-  if (!sessions_[origin] || sessions_[origin]->has_channels()) return false;
+  if (!sessions_[origin] || sessions_[origin]->has_channels() || sessions_[origin]->has_landings())
+    return false;
   sessions_[origin].reset();
   return true;
 }
@@ -356,8 +361,31 @@ void TargetNode::disconnect(std::size_t origin) {
   follow_up(origin);
 }
 
+void TargetNode::landed(std::size_t origin, protocol::Landing& landing, Errc outcome) {
+  protocol::Target& target = *sessions_[origin];
+  const auto end = [&] { target.end_landing(landing, outcome); };
+  if (outcome == Errc::try_again) {
+    world_.impair(0ns);
+    shortage_.forbid_allocation(end);
+  } else if (!shortage_.spares(end)) {
+    world_.impair(0ns);
+    shortage_.forbid_allocation([&] { target.abandon(); });
+  }
+  follow_up(origin);
+}
+
+void TargetNode::buffer_freed() {
+  for (std::size_t origin = 0; origin < sessions_.size(); ++origin) {
+    if (sessions_[origin]) sessions_[origin]->handle_free_buffer();
+    follow_up(origin);
+  }
+}
+
 void TargetNode::follow_up(std::size_t origin) {
   if (!sessions_[origin]) return;
+  while (protocol::Landing* landing = sessions_[origin]->poll_landing()) {
+    device.submit(origin, *ledgers_.at(origin), *landing);
+  }
   while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
     static_cast<Inbound*>(channel->driver)->wake();
   }
@@ -380,6 +408,7 @@ void TargetNode::sever_a_connection() {
 
 void TargetNode::shut_down() {
   memory.check_against_shadow();
+  device.switch_off();
   sessions_.clear();
   world_.require(borrowed_bytes_ == 0, Checker::isolation,
                  "{} bytes of the staging budget were never repaid", borrowed_bytes_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/target.hpp"
+#include "sim/device.hpp"
 #include "sim/handlers.hpp"
 #include "sim/ledger.hpp"
 #include "sim/local_clock.hpp"
@@ -16,7 +17,7 @@
 
 namespace stile::sim {
 
-class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::BootClock {
+class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Owner {
  public:
   TargetNode(World& world, const Keys& keys, std::uint64_t incarnation);
   TargetNode(const TargetNode&) = delete;
@@ -42,6 +43,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::B
   void shut_down();
 
   Process process;
+  Device device;
   Memory memory;
   bool lies = false;  ///< It welcomes any hello, whichever process and session that names.
 
@@ -53,6 +55,9 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::B
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
   Duration boot_time() override { return clock_.now().time_since_epoch(); }
+  void landed(std::size_t origin, protocol::Landing& landing, Errc outcome) override;
+  Memory& its_memory() override { return memory; }
+  void buffer_freed() override;
   /// False until the origin's hello may be taken.
   [[nodiscard]] bool collect_debt(std::size_t origin, std::uint32_t cutoff);
   protocol::Target& session(std::size_t origin);
@@ -69,6 +74,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, protocol::B
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};
   std::map<std::size_t, Handlers> handlers_;  // By origin.
+  std::map<std::size_t, Ledger*> ledgers_;
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Inbound>> connections_;
 };

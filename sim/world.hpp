@@ -100,6 +100,7 @@ struct World {
   Instant progress_at{};     ///< When an operation last touched memory or completed.
   Instant expiring_until{};  ///< A reset has had reason to wait for old writes until then.
   Instant withheld_until{};  ///< A target has had no room for notifications until then.
+  unsigned device_work = 0;  ///< Buffers that are out, and news of one that is back.
   std::optional<Violation> violation;
   const bool tracing;
 

@@ -57,6 +57,7 @@ class Lease {
   void end() { deadline_ = {}; }
 
   [[nodiscard]] Duration time() const { return time_; }
+  [[nodiscard]] Duration deadline() const { return deadline_; }
   [[nodiscard]] bool has_expired() const { return time_ >= deadline_; }
   [[nodiscard]] bool is_running_out() const { return time_ + kLeaseTerm / 2 >= deadline_; }
 

@@ -25,7 +25,7 @@ bool Origin::handle_outcomes(OriginChannel& channel, Bytes body) {
       std::copy_n(body.begin(), outcome.size, result.data.begin());
       queue_.answer(outcome.sequence, result);
     } else {
-      if (!queue_.is_soft() || opcode == Opcode::get || !wire::is_rejection(outcome.code)) {
+      if (!queue_.is_soft() || opcode == Opcode::get || !wire::is_refusal(outcome.code)) {
         return false;
       }
       if (outcome.kind == Kind::stopped) queue_.mark_begun(outcome.sequence);

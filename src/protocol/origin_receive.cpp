@@ -280,7 +280,7 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
 }
 
 bool Origin::handle_rejection(Sequence sequence, Errc reason) {
-  if (!wire::is_rejection(reason) || sequence >= unsent_ || queue_.is_settled(sequence)) {
+  if (!wire::is_refusal(reason) || sequence >= unsent_ || queue_.is_settled(sequence)) {
     return false;
   }
   if (queue_.is_soft()) {

@@ -68,6 +68,7 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   applied_.clear();  // It keeps its memory.
   applied_.insert({Sequence{0}, hello.start});
   begun_.reset();
+  if (landings_) landings_->disown();
   confirmed_ = replied_ = hello.start;
   rejected_ = Sequence::none;
   rejection_ = Errc::ok;
@@ -92,6 +93,7 @@ void Target::abandon() noexcept {
   for (const auto& channel : channels_) {
     close(*channel);
     if (!channel->reading && !channel->copying) channel->pins.release();
+    if (landings_ && !channel->reading) landings_->drop(*channel, Landing::State::filling);
   }
 }
 
@@ -109,6 +111,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   if (spoke_last && confirmed_ != applied_.floor()) volunteer_news(now - kHeartbeat);
   std::erase(wakeups_, &channel);
   if (outcomes_) outcomes_->forget(channel);
+  if (landings_) landings_->forget(channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
   // Nothing that is held has been acknowledged, and each connection that brought a copy
   // has ended. So an origin that comes back sends it again, and one that does not is
@@ -116,9 +119,9 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   STILE_RARE_IF(!has_channels() && held_.in_use(),
                 "target: held operations leave with their origin");
   if (!has_channels()) held_.discard(kEverything);
-  // It may have been the one to come back for held operations, or the write that a twin
-  // or a welcome was waiting for.
-  if (next_due() == nullptr && !used_regions) return;
+  // It may have been the one to come back for held operations or after a landing, or the write that
+  // a twin or a welcome was waiting for.
+  if (next_due() == nullptr && !used_regions && !landings_) return;
   for (const auto& other : channels_) wake(*other);
 }
 
@@ -175,7 +178,7 @@ Usage Target::usage() const {
   for (const auto& channel : channels_) {
     if (channel->is_closed()) continue;
     usage.established = ++usage.connections;
-    const bool in_mid_frame = channel->in_bundle() || channel->blocked;
+    const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel);
     const Duration trip = heard ? channel->round_trip : channel->handshake;
     const Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
     const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;

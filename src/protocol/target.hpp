@@ -20,6 +20,7 @@
 #include "protocol/credit.hpp"
 #include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/landings.hpp"
 #include "protocol/lease.hpp"
 #include "protocol/outcome_log.hpp"
 #include "protocol/ring.hpp"
@@ -58,7 +59,7 @@ class Target {
   };
 
   /// `session` must differ from that of every other Target of this incarnation.
-  /// A Target may be destroyed whenever it has no channels; its origin then fails.
+  /// A Target may be destroyed whenever it has no channels or landings; its origin then fails.
   /// The tuning must outlive it.
   Target(const Host& host, SessionId session, const Tuning& tuning);
   Target(const Target&) = delete;
@@ -91,6 +92,15 @@ class Target {
   /// asks after every wakeup and every read, until there is nothing.
   [[nodiscard]] std::span<const Copy> begin_copy(TargetChannel& channel);
   void end_copy(TargetChannel& channel);
+
+  /// A copy for a device to make. To be asked after every call, even one that throws, until there
+  /// is none. Each needs its end_landing(), in any order, whatever becomes of the channels.
+  [[nodiscard]] Landing* poll_landing() noexcept { return landings_ ? next_landing() : nullptr; }
+  /// With ok; with try_again if it never began, which takes no memory; or with device_failed.
+  void end_landing(Landing& landing, Errc outcome);
+  /// Regions::take_buffer() may have another answer now.
+  void handle_free_buffer() noexcept;
+  [[nodiscard]] bool has_landings() const { return landings_ && !landings_->empty(); }
 
   /// What to write, to be asked after that if the channel has something to say. If anything,
   /// end_write() must follow.
@@ -140,7 +150,10 @@ class Target {
 
  private:
   using Arrival = wire::Arrival;
+  using Resolved = PinnedRegions::Resolved;
   using Wait = TargetChannel::Wait;
+
+  static constexpr std::size_t kMaxPayloadSlices = 256;
 
   // target.cpp: which connections are let in.
   [[nodiscard]] bool is_outdated(const wire::Hello& hello) const;
@@ -162,21 +175,26 @@ class Target {
   void await_payload(TargetChannel& channel, Instant now);
   void time_trickle(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now);
   void plan_read(TargetChannel& channel);
+  [[nodiscard]] bool may_join_read(const Arrival& put) const;
+  void take_read(TargetChannel& channel, std::size_t count, bool written);
   void refuse(TargetChannel& channel);
 
   // target_apply.cpp: order, exactly once, and no late writes.
   struct Destination {
-    enum class Kind : std::uint8_t { region, staging, discard, wait } kind{};
+    enum class Kind : std::uint8_t { region, device, staging, discard, wait } kind{};
     MutableBytes bytes{};  // For what is missing of the payload.
+    Resolved on_device{};
   };
   [[nodiscard]] Destination destination(TargetChannel& channel, const Arrival& put);
   [[nodiscard]] bool is_wanted(const Arrival& arrival) const;
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
   [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
-  void apply(TargetChannel& channel, const Arrival& arrival);
+  [[nodiscard]] bool apply(TargetChannel& channel, const Arrival& arrival, bool was_held = false);
+  void apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at);
   void mark_begun(Range puts);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
+  void stop_at(Sequence sequence, Errc reason);
   void release_held(TargetChannel& channel);
   void follow_up(TargetChannel& channel);
 
@@ -189,7 +207,19 @@ class Target {
   [[nodiscard]] bool take_get(TargetChannel& channel, const Arrival& get);
   [[nodiscard]] bool is_stale(const Arrival& get) const;
   void set_copying(TargetChannel& channel, bool copying);
-  void begin_reply(TargetChannel& channel, const Arrival& get);
+  [[nodiscard]] bool answer(TargetChannel& channel, const Arrival& get);
+  void answer_fetched(TargetChannel& channel);
+  void begin_reply(TargetChannel& channel, Sequence get, Bytes from, Errc error);
+
+  // target_landings.cpp: the memory of devices.
+  [[nodiscard]] Landings& landings();
+  [[nodiscard]] bool admit(TargetChannel& channel, const Arrival& put, Resolved to, bool was_held);
+  [[nodiscard]] std::size_t plan_landing(TargetChannel& channel, Resolved to);
+  void end_filling(TargetChannel& channel, Landing& landing, std::size_t count);
+  [[nodiscard]] Errc fetch(TargetChannel& channel, const Arrival& get, Resolved from);
+  [[nodiscard]] Landing* next_landing() noexcept;
+  void settle(const Landing& landing);
+  [[nodiscard]] bool awaits_device(const TargetChannel& channel) const;
 
   // target_calls.cpp: calls, notifications and soft refusals.
   [[nodiscard]] OutcomeLog& room_for_outcome();
@@ -238,6 +268,7 @@ class Target {
   Ring<wire::Fetched> results_;           // In the order applied, until confirmed.
   SequenceSet flushes_;                   // Acknowledge when the floor passes one of these.
   std::unique_ptr<OutcomeLog> outcomes_;  // Once the era has had a call or a soft refusal.
+  std::unique_ptr<Landings> landings_;    // Once it has met a device.
   GrantedCredit credit_;
 
   std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.

@@ -15,10 +15,11 @@ bool Target::is_ready(const Arrival& arrival) const {
 
 // Asked before the key is looked at, so that an add that was applied still
 // reports success after a revocation. The first copy to arrive in full is the one
-// that counts, so once it is held, no other is wanted, whatever that contains.
+// that counts, so once it is held or admitted, no other is wanted, whatever that contains.
 bool Target::is_wanted(const Arrival& arrival) const {
   return arrival.sequence < rejected_ && !applied_.contains(arrival.sequence) &&
-         !held_.contains(arrival.sequence);
+         !held_.contains(arrival.sequence) &&
+         !(landings_ && landings_->has_admitted(arrival.sequence));
 }
 
 // Only one copy of a put is written at a time. Otherwise this one could finish,
@@ -63,27 +64,34 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
     channel.wait = Wait::twin;
     return {Kind::wait};
   }
-  const auto [at, error] = channel.pins.resolve(put);
+  const auto [at, error, device] = channel.pins.resolve(put);
+  if (device != nullptr) return {.kind = Kind::device, .on_device = {at, error, device}};
   if (error == Errc::ok) return {Kind::region, missing(at)};
   STILE_RARE_IF(channel.received_bytes > 0, "target: key revoked in mid-put");
   reject(channel, put.sequence, error);
   return {Kind::discard};
 }
 
-// For an operation that is here in full, and ready.
-void Target::apply(TargetChannel& channel, const Arrival& arrival) {
+// For an operation that is here in full, and ready. False if it has to wait for a buffer.
+bool Target::apply(TargetChannel& channel, const Arrival& arrival, bool was_held) {
   if (!is_wanted(arrival)) {
     STILE_RARE_IF(arrival.descriptor.opcode == Opcode::fetch, "target: unwanted fetch");
     if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
-    return;
+  } else if (arrival.descriptor.opcode == Opcode::call) {
+    apply_call(channel, arrival);
+  } else if (arrival.descriptor.opcode == Opcode::notify) {
+    apply_notification(channel, arrival);
+  } else if (const Resolved to = channel.pins.resolve(arrival); to.error != Errc::ok) {
+    reject(channel, arrival.sequence, to.error);
+  } else if (to.device != nullptr) {
+    return admit(channel, arrival, to, was_held);
+  } else {
+    apply_in_place(channel, arrival, to.at);
   }
-  if (arrival.descriptor.opcode == Opcode::call) return apply_call(channel, arrival);
-  if (arrival.descriptor.opcode == Opcode::notify) return apply_notification(channel, arrival);
-  const auto [at, error] = channel.pins.resolve(arrival);
-  if (error != Errc::ok) {
-    reject(channel, arrival.sequence, error);
-    return;
-  }
+  return true;
+}
+
+void Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at) {
   // Memory must not run out after this: what was applied and not recorded is applied again.
   applied_.make_room();
   if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
@@ -121,11 +129,15 @@ void Target::mark_applied(const Arrival& arrival) {
 // barrier above it is ever met.
 void Target::reject(TargetChannel& channel, Sequence sequence, Errc reason) {
   if (soft_) return refuse_softly(sequence, reason);
+  stop_at(sequence, reason);
+  channel.ack_due = true;
+}
+
+void Target::stop_at(Sequence sequence, Errc reason) {
   rejected_ = sequence;
   rejection_ = reason;
   held_.discard({sequence, Sequence::none});
   flushes_.insert(Sequence{raw(sequence) - 1});
-  channel.ack_due = true;
 }
 
 // A whole window may have been waiting for one put. It is applied a part at a time,
@@ -142,9 +154,16 @@ void Target::release_held(TargetChannel& channel) {
       wake(channel);
       break;
     }
-    const HeldOperations::Held held = held_.pop(*ready);
+    HeldOperations::Held held = held_.pop(*ready);
+    bool taken = false;
+    try {
+      taken = apply(channel, held.arrival, true);
+    } catch (...) {
+      held_.release(held);
+      throw;
+    }
+    if (!taken) return held_.hold(std::move(held));
     held_.release(held);
-    apply(channel, held.arrival);
     bytes += kOperationBytes + held.arrival.descriptor.length;
   }
 }
@@ -162,6 +181,7 @@ void Target::follow_up(TargetChannel& channel) {
     if (other->state == TargetChannel::State::greeted) wake(*other);
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
     const Arrival& next = other->arrivals[other->next];
+    if (other->wait == Wait::buffer && is_wanted(next)) continue;
     if (!is_wanted(next) || (is_due(next) && !twin_is_at_work(next))) wake(*other);
   }
 }

@@ -40,7 +40,8 @@ void Target::apply_notification(TargetChannel& channel, const Arrival& notificat
 // It counts as dealt with, so the floor passes it, and no copy of it is looked at again.
 void Target::refuse_softly(Sequence sequence, Errc reason) {
   OutcomeLog& log = room_for_outcome();
-  log.log_refusal(sequence, reason, begun_ && begun_->contains(sequence));
+  const bool landed = landings_ && landings_->first_begun(sequence) == sequence;
+  log.log_refusal(sequence, reason, landed || (begun_ && begun_->contains(sequence)));
   log.note_refusal(sequence, reason);
   applied_.insert(sequence);
 }

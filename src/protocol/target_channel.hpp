@@ -52,6 +52,7 @@ struct TargetChannel {
     twin,     ///< Another lane is in the middle of a write of the same put.
     memory,   ///< The next operation is early, and there is no room to hold it.
     output,   ///< The origin is not taking its replies.
+    buffer,   ///< The next put is for a device whose buffers are all taken.
   };
 
   /// From their turn until their replies are in `output`.

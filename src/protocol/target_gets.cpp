@@ -15,8 +15,8 @@
 namespace stile::protocol {
 namespace {
 
-std::size_t reply_bytes(const wire::Arrival& get) {
-  return sizeof(wire::Header) + sizeof(wire::Reply) + get.descriptor.length;
+std::size_t reply_bytes(std::size_t length) {
+  return sizeof(wire::Header) + sizeof(wire::Reply) + length;
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
   if (get.sequence >= rejected_) return true;
   if (!channel.gets) channel.gets = std::make_unique<TargetChannel::Gets>();
   channel.gets->unanswered.push(get);
-  channel.gets->reply_bytes += reply_bytes(get);
+  channel.gets->reply_bytes += reply_bytes(get.descriptor.length);
   if (get.descriptor.length > wire::kMaxInlineBytes && !std::exchange(channel.pulls, true))
     channel.served_beyond = confirmed_;
   return true;
@@ -63,47 +63,78 @@ std::span<const Copy> Target::begin_copy(TargetChannel& channel) {
   oldest_copy = Sequence::none;
   // The output must not move under the copies that point into it.
   std::ignore = channel.output.room(asked_bytes);
+  const std::size_t asked_before = asked_bytes;
   for (; !unanswered.empty(); unanswered.pop()) {
     const Arrival& get = unanswered.front();
     if (!copies.empty() && !channel.pins.has_room_for(get.descriptor.key)) break;
     if (is_stale(get)) {
       STILE_RARE("target: confirmed get dropped");
       ++counters_.duplicates_dropped;
-    } else {
-      begin_reply(channel, get);
-      oldest_copy = std::min(oldest_copy, get.sequence);
+      asked_bytes -= reply_bytes(get.descriptor.length);
+    } else if (!answer(channel, get)) {
+      break;
     }
-    asked_bytes -= reply_bytes(get);
   }
-  STILE_RARE_IF(channel.has_gets(), "target: gets need more pins than it has");
+  STILE_RARE_IF(!unanswered.empty() && !copies.empty(), "target: gets need more pins than it has");
+  if (landings_) answer_fetched(channel);
   set_copying(channel, !copies.empty());
   if (channel.copying) return copies;
   // If they were all stale, no write will come to make room.
-  if (channel.wait == Wait::output) wake(channel);
+  if (channel.wait == Wait::output && asked_bytes < asked_before) wake(channel);
   lease_.read(host_.clock);
   follow_up(channel);
   return copies;
 }
 
-void Target::begin_reply(TargetChannel& channel, const Arrival& get) {
-  const auto [at, error] = channel.pins.resolve(get);
-  const Bytes bytes(at, error == Errc::ok ? get.descriptor.length : 0);
+// False if it has to wait for a buffer, or for the copies that need the channel's pin.
+bool Target::answer(TargetChannel& channel, const Arrival& get) {
+  TargetChannel::Gets& gets = *channel.gets;
+  Resolved from = channel.pins.resolve(get);
+  if (from.device != nullptr) {
+    from.error = gets.copies.empty() ? fetch(channel, get, from) : Errc::try_again;
+    if (from.error != Errc::device_failed) return from.error == Errc::ok;
+  }
+  const std::size_t size = from.error == Errc::ok ? get.descriptor.length : 0;
+  begin_reply(channel, get.sequence, {from.at, size}, from.error);
+  gets.oldest_copy = std::min(gets.oldest_copy, get.sequence);
+  gets.reply_bytes -= reply_bytes(get.descriptor.length);
+  return true;
+}
+
+void Target::answer_fetched(TargetChannel& channel) {
+  while (Landing* const landing = landings_->find(channel, Landing::State::fetched)) {
+    // Memory ran out, and a lost connection has the origin ask again.
+    if (landing->outcome == Errc::try_again) return close(channel);
+    const bool ok = landing->outcome == Errc::ok;
+    Bytes rest = landing->buffer->bytes;
+    for (const auto& [get, place] : landing->pieces) {
+      begin_reply(channel, get, rest.first(ok ? place.size() : 0), landing->outcome);
+      rest = rest.subspan(place.size());
+      channel.gets->reply_bytes -= reply_bytes(place.size());
+    }
+    landing->state = Landing::State::replying;
+    if (!ok) landings_->drop(*landing);
+  }
+}
+
+void Target::begin_reply(TargetChannel& channel, Sequence get, Bytes from, Errc error) {
   wire::append_frame(channel.output, wire::FrameType::reply,
-                     wire::Reply{.sequence = get.sequence, .code = error}, bytes.size());
+                     wire::Reply{.sequence = get, .code = error}, from.size());
   if (error == Errc::ok) {
-    channel.gets->copies.push_back({get.sequence, bytes, channel.output.room(bytes.size()).data()});
-    channel.output.commit(bytes.size());
+    channel.gets->copies.push_back({get, from, channel.output.room(from.size()).data()});
+    channel.output.commit(from.size());
   } else if (soft_) {
-    refuse_get_softly(get.sequence, error);
+    refuse_get_softly(get, error);
   } else {
     // The flush that covers earlier operations may be behind this one, and never end.
-    flushes_.insert(Sequence{raw(get.sequence) - 1});
+    flushes_.insert(Sequence{raw(get) - 1});
     channel.ack_due = true;
   }
 }
 
 void Target::end_copy(TargetChannel& channel) {
   set_copying(channel, false);
+  if (landings_) landings_->drop(channel, Landing::State::replying);
   // If it has been closed meanwhile, its gets may belong to an era that has ended.
   STILE_RARE_IF(!channel.is_open(), "target: closed in mid-copy");
   for (const Copy& copy : channel.gets->copies) {

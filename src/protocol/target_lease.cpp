@@ -37,7 +37,9 @@ bool Target::shut_out(std::uint32_t cutoff) noexcept {
       if (!channel->is_closed()) close(*channel);
     }
     held_.discard({Sequence{0}, Sequence::none});
+    if (landings_) landings_->disown();
   }
+  if (landings_ && landings_->has_disowned()) return false;
   return std::ranges::none_of(channels_, [&](const auto& channel) {
     return channel->is_closed() && channel->uses_regions();
   });

@@ -71,8 +71,9 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
       return {.error = Errc::misaligned};
     }
     signalled_ = at;
+    return {.at = at};
   }
-  return {.at = at};
+  return {.at = at, .device = operation.length > 0 ? region.device : nullptr};
 }
 
 PinnedRegions::Resolved PinnedRegions::resolve_without_region(const wire::Descriptor& operation) {
@@ -99,6 +100,10 @@ bool PinnedRegions::keeps_to_the_signalled_page(const wire::Descriptor& operatio
 void PinnedRegions::release() {
   const bool signalled = std::exchange(signalled_, nullptr) != nullptr;
   if (pinned_ != nullptr) regions_.unpin(*std::exchange(pinned_, nullptr), signalled);
+}
+
+RegionPin PinnedRegions::hand_over() {
+  return {std::exchange(pinned_, nullptr), Unpin{&regions_}};
 }
 
 std::uint64_t PinnedRegions::apply_atomic(const wire::Arrival& atomic, std::byte* word) {

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "protocol/byte_queue.hpp"
@@ -23,12 +24,28 @@ class Gate {
   ~Gate() = default;
 };
 
+/// Has memory that the CPU cannot touch (landings.hpp). Only the driver knows more of it.
+class Device {
+ protected:
+  ~Device() = default;
+};
+
+/// Host memory that a device can copy to and from, with room for any one piece. To destroy it is to
+/// give it back.
+struct LandingBuffer {
+  virtual ~LandingBuffer() = default;
+  MutableBytes bytes;
+};
+
 struct RegionView {
   RegionKey key{};
   MutableBytes memory;
   Rights rights = Rights::none;
   std::uint64_t first_offset = 0;
   Gate* gate = nullptr;
+  /// Null for the host's memory. Atomics are applied in place, so `rights` must allow none that
+  /// the CPU cannot do.
+  Device* device = nullptr;
 };
 
 /// The node's regions. A revocation refuses new pins, and returns when the last
@@ -42,10 +59,21 @@ class Regions {
   virtual void changed(RegionView& /*region*/, const std::byte* /*word*/) {}
   /// What a get of kNodeClock gives now, if there is such a clock.
   [[nodiscard]] virtual std::optional<std::int64_t> read_clock() { return std::nullopt; }
+  /// Or else device_failed; or try_again, and Target::handle_free_buffer() will be called.
+  [[nodiscard]] virtual tl::expected<std::unique_ptr<LandingBuffer>, Errc> take_buffer(
+      Device& /*device*/) {
+    return tl::unexpected(Errc::device_failed);
+  }
 
  protected:
   ~Regions() = default;
 };
+
+struct Unpin {
+  Regions* regions;
+  void operator()(RegionView* region) const { regions->unpin(*region, false); }
+};
+using RegionPin = std::unique_ptr<RegionView, Unpin>;
 
 /// The region that a run of operations uses, pinned once for all of them. Any page may be slow to
 /// fault in, and neither another region's revocation nor a counter's waiter is to wait for that.
@@ -55,6 +83,7 @@ class PinnedRegions {
   struct Resolved {
     std::byte* at = nullptr;
     Errc error = Errc::ok;
+    Device* device = nullptr;  ///< If its bytes have to go by a landing.
   };
 
   explicit PinnedRegions(Regions& regions) : regions_(regions) {}
@@ -69,6 +98,9 @@ class PinnedRegions {
   /// Applies an atomic to the word that has just been resolved, and returns what was there.
   std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word);
   void release();
+  [[nodiscard]] bool has_pinned(const RegionView& region) const { return pinned_ == &region; }
+  /// The pin under which a put or a get has just been resolved.
+  [[nodiscard]] RegionPin hand_over();
 
  private:
   [[nodiscard]] bool keeps_to_the_signalled_page(const wire::Descriptor& operation) const;

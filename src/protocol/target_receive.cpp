@@ -13,7 +13,6 @@ namespace {
 // look only a little ahead among bulk puts, and far among small operations.
 constexpr std::size_t kShortLookahead = 512;
 constexpr std::size_t kLongLookahead = 64 << 10;
-constexpr std::size_t kMaxPayloadSlices = 256;
 
 }  // namespace
 
@@ -37,12 +36,16 @@ void Target::reconsider_parking(TargetChannel& channel) {
     if (other->wait != Wait::barrier) return is_busy(*other);
     return other->is_open() && is_ready(other->arrivals[other->next]);
   });
-  if (progress || next_due() != nullptr) return;
+  if (progress || next_due() != nullptr || has_landings()) return;
   for (const auto& parked : channels_) {
     if (parked->wait != Wait::barrier) continue;
     parked->gave_up_on = parked->arrivals[parked->next].barrier;
     if (parked.get() != &channel) wake(*parked);
   }
+}
+
+bool Target::may_join_read(const Arrival& put) const {
+  return put.is_bulk() && is_wanted(put) && is_ready(put) && !twin_is_at_work(put);
 }
 
 void Target::plan_read(TargetChannel& channel) {
@@ -59,14 +62,15 @@ void Target::plan_read(TargetChannel& channel) {
     if (first.kind == Destination::Kind::region) {
       for (; count < std::min(rest.size(), kMaxPayloadSlices); ++count) {
         const Arrival& put = rest[count];
-        if (!put.is_bulk() || !is_wanted(put) || !is_ready(put) || twin_is_at_work(put) ||
-            !channel.pins.has_room_for(put.descriptor.key)) {
-          break;
-        }
-        const auto [at, error] = channel.pins.resolve(put);
-        if (error != Errc::ok) break;
-        channel.slices.emplace_back(at, put.descriptor.length);
+        if (!may_join_read(put) || !channel.pins.has_room_for(put.descriptor.key)) break;
+        const Resolved to = channel.pins.resolve(put);
+        if (to.error != Errc::ok) break;
+        channel.slices.emplace_back(to.at, put.descriptor.length);
       }
+      writing = {rest.front().sequence, rest.front().sequence + count};
+    } else if (first.kind == Destination::Kind::device) {
+      count = plan_landing(channel, first.on_device);
+      if (channel.is_waiting()) return;
       writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::discard) {
       // The key may have gone since advance() looked, which the others should hear of.
@@ -87,6 +91,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (!channel.is_open()) {
     // Its operations may belong to an era that has ended.
     STILE_RARE_IF(written, "target: closed in mid-write");
+    if (landings_) landings_->drop(channel, Landing::State::filling);
     channel.pins.release();
     for (const auto& other : channels_) wake(*other);
     return;
@@ -95,7 +100,17 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   const bool came_short = count < total_size(std::span<const MutableBytes>(channel.slices));
   channel.read_bytes += count;
   unreported_bytes_ += count;
-  const std::size_t read_bytes = count;
+  take_read(channel, count, written);
+  advance(channel, now);
+  const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
+                        now - channel.bundle_opened_at >= tuning_.reissue_after;
+  if (trickles && count > 0) await_payload(channel, now);
+  if (channel.delivered_at == now) time_trickle(channel, count, trickles, now);
+}
+
+void Target::take_read(TargetChannel& channel, std::size_t count, bool written) {
+  if (Landing* landing = landings_ ? landings_->find(channel, Landing::State::filling) : nullptr)
+    return end_filling(channel, *landing, count);
   for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
     if (count == 0) break;
     const std::size_t filled = std::min(count, slice.size());
@@ -106,11 +121,6 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (count == channel.slices.back().size()) {
     channel.lookahead_bytes = static_cast<std::uint32_t>(std::min(8 * count, kLongLookahead));
   }
-  advance(channel, now);
-  const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
-                        now - channel.bundle_opened_at >= tuning_.reissue_after;
-  if (trickles && read_bytes > 0) await_payload(channel, now);
-  if (channel.delivered_at == now) time_trickle(channel, read_bytes, trickles, now);
 }
 
 // Only a read that leaves a bundle unfinished, and finds less than a piece, shows that the wait was
@@ -135,13 +145,13 @@ void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dr
 // The network is slow to bring this bundle. Waking for each packet would cost far more than
 // copying it. And the origin is to learn just how slow.
 void Target::await_payload(TargetChannel& channel, Instant now) {
-  const std::size_t enough = channel.received_bytes + tuning_.bundle_bytes;
+  const std::size_t have = channel.received_bytes + channel.input.size();
+  const std::size_t enough = have + tuning_.bundle_bytes;
   std::size_t bytes = 0;
   for (std::size_t at = channel.next; at < channel.arrivals.size() && bytes < enough; ++at) {
     if (channel.arrivals[at].is_bulk()) bytes += channel.arrivals[at].descriptor.length;
   }
-  channel.awaited_bytes =
-      static_cast<std::uint32_t>(std::min(bytes, enough) - channel.received_bytes);
+  channel.awaited_bytes = static_cast<std::uint32_t>(std::min(bytes, enough) - have);
   // Later, heartbeats will do. It must not take every report from its siblings: it may lose them.
   const bool fresh = now < channel.bundle_opened_at + kHeartbeat;
   if (fresh && unreported_bytes_ >= std::max(2 * tuning_.bundle_bytes, tuning_.piece_bytes))
@@ -242,7 +252,10 @@ bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
     if (!take_get(channel, arrival)) return false;
   } else if ((is_due(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival)) {
-    apply(channel, arrival);
+    if (!apply(channel, arrival)) {
+      channel.wait = Wait::buffer;
+      return false;
+    }
   } else if (auto held = held_.reserve(arrival)) {
     if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());
     STILE_RARE("target: small operation held");
@@ -260,6 +273,13 @@ bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
 bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   const Destination to = destination(channel, put);
   if (to.kind == Destination::Kind::wait || channel.input.empty()) return false;
+  if (to.kind == Destination::Kind::device) {  // It takes a put whole, or not at all.
+    Arrival whole = put;
+    whole.data = channel.input.bytes().data();
+    if (channel.input.size() < put.descriptor.length || !take_small(channel, whole)) return false;
+    channel.input.consume(put.descriptor.length);
+    return true;
+  }
 
   const std::size_t count =
       std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);

@@ -42,6 +42,8 @@ void Target::end_write(TargetChannel& channel, std::size_t count) {
 }
 
 bool Target::earlier_era_uses_regions() const {
+  STILE_RARE_IF(landings_ && landings_->has_disowned(), "target: welcome waits for a landing");
+  if (landings_ && landings_->has_disowned()) return true;
   return std::any_of(channels_.begin(), channels_.end(), [&](const auto& channel) {
     return channel->hello.era < era_ && channel->uses_regions();
   });
@@ -127,8 +129,9 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
 
 std::uint32_t Target::first_written() const {
   if (rejected_ == Sequence::none) return 0;
-  const Sequence first = std::min(applied_.first_from(rejected_),
-                                  begun_ ? begun_->first_from(rejected_) : Sequence::none);
+  const Sequence first = std::min({applied_.first_from(rejected_),
+                                   begun_ ? begun_->first_from(rejected_) : Sequence::none,
+                                   landings_ ? landings_->first_begun(rejected_) : Sequence::none});
   return first == Sequence::none ? 0 : static_cast<std::uint32_t>(first - rejected_) + 1;
 }
 
@@ -141,7 +144,7 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
   if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))
     channel.delivered_at = now;
   // An answer that is about to leave excuses a lane only for its probe.
-  const bool busy = unread > channel.awaited_bytes || channel.reading ||
+  const bool busy = unread > channel.awaited_bytes || channel.reading || awaits_device(channel) ||
                     (channel.is_waiting() && !stuck) || (!stuck && next_due() != nullptr);
   const std::int64_t quiet =
       busy || (!stuck && channel.is_about_to_answer()) ? 0 : (now - channel.delivered_at) / 1us;
@@ -166,7 +169,7 @@ std::uint16_t Target::rest_ms(const TargetChannel& channel, Instant now) const {
 bool Target::is_busy(const TargetChannel& channel) const {
   if (!channel.is_open() || channel.wait == Wait::memory) return false;
   if (!channel.reading && host_.sockets.is_neglected(channel)) return false;
-  if (channel.is_about_to_answer()) return true;
+  if (channel.is_about_to_answer() || awaits_device(channel)) return true;
   if (channel.wait == Wait::output) return false;
   return channel.reading || channel.is_waiting() || next_due() != nullptr ||
          host_.sockets.unread_bytes(channel) > channel.awaited_bytes;

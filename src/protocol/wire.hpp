@@ -249,6 +249,11 @@ constexpr bool is_rejection(Errc code) {
          code == Errc::access_denied;
 }
 
+/// What a target may answer in place of success. A device that fails may have written anything.
+constexpr bool is_refusal(Errc code) {
+  return is_rejection(code) || code == Errc::device_failed;
+}
+
 /// Takes a value off the front of `bytes`, if they hold one.
 template <typename T>
 [[nodiscard]] bool take(Bytes& bytes, T& value) {

@@ -313,6 +313,17 @@ RegionView* TargetRig::pin(RegionKey key) {
   return &region;
 }
 
+tl::expected<std::unique_ptr<LandingBuffer>, Errc> TargetRig::take_buffer(Device& /*device*/) {
+  struct Counted : LandingBuffer {
+    explicit Counted(int& count) : left(--count) { bytes = storage; }
+    ~Counted() override { ++left; }
+    int& left;
+    Buffer storage = Buffer(2 * kPieceBytes);
+  };
+  if (free_buffers > 0) return std::make_unique<Counted>(free_buffers);
+  return tl::unexpected(free_buffers == 0 ? Errc::try_again : Errc::device_failed);
+}
+
 bool TargetRig::borrow(std::size_t bytes) {
   if (borrowed_bytes + bytes > node_budget_bytes) return false;
   borrowed_bytes += bytes;

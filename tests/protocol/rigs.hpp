@@ -133,6 +133,7 @@ class TargetRig : Regions, StagingBudget, Sockets, BootClock {
   RegionView region;
   RecordedCalls calls;
   int pins = 0;
+  int free_buffers = 0;  ///< For landings, of two pieces each. Below zero, the device has failed.
   std::size_t node_budget_bytes = SIZE_MAX;
   std::size_t borrowed_bytes = 0;
   bool asleep = false;  ///< Its threads get no time.
@@ -144,6 +145,7 @@ class TargetRig : Regions, StagingBudget, Sockets, BootClock {
  private:
   RegionView* pin(RegionKey key) override;
   void unpin(RegionView& /*region*/, bool /*signalled*/) override { --pins; }
+  tl::expected<std::unique_ptr<LandingBuffer>, Errc> take_buffer(Device& device) override;
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
   std::size_t unread_bytes(const TargetChannel& channel) override;

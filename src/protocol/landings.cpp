@@ -1,0 +1,107 @@
+#include "protocol/landings.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace stile::protocol {
+namespace {
+
+using State = Landing::State;
+
+template <typename T>
+void make_room_in(std::vector<T>& items) {
+  if (items.size() == items.capacity()) items.reserve(std::max<std::size_t>(16, 2 * items.size()));
+}
+
+bool is_for_the_driver(const Landing& landing) {
+  return landing.state == State::ready || landing.state == State::under_way;
+}
+
+}  // namespace
+
+void Landing::make_room() {
+  make_room_in(pieces);
+  make_room_in(pins);
+}
+
+MutableBytes Landing::add(const wire::Arrival& arrival, std::byte* at, PinnedRegions& resolver) {
+  make_room();
+  const std::size_t size = arrival.descriptor.length;
+  pieces.push_back({arrival.sequence, {at, size}});
+  if (pins.empty() || !resolver.has_pinned(*pins.back())) pins.push_back(resolver.hand_over());
+  return buffer->bytes.subspan(std::exchange(used_bytes, used_bytes + size), size);
+}
+
+Landings::Opened Landings::open(Device& device, Landing::Way way, TargetChannel* bearer) {
+  auto buffer = regions_.take_buffer(device);
+  if (!buffer) return tl::unexpected(buffer.error());
+  return &all_.emplace_back(
+      Landing{.device = &device, .way = way, .buffer = std::move(*buffer), .bearer = bearer});
+}
+
+Landings::Opened Landings::with_room_for(std::size_t bytes, Device& device, Landing::Way way,
+                                         TargetChannel* bearer) {
+  if (!all_.empty()) {
+    Landing& last = all_.back();
+    if (last.state == State::ready && !last.disowned && last.device == &device && last.way == way &&
+        last.bearer == bearer && last.has_room_for(bytes)) {
+      return &last;
+    }
+  }
+  return open(device, way, bearer);
+}
+
+Landing* Landings::next_ready() noexcept {
+  const auto found = std::ranges::find(all_, State::ready, &Landing::state);
+  return found == all_.end() ? nullptr : &*found;
+}
+
+Landing* Landings::find(const TargetChannel& bearer, State state) {
+  const auto found = std::ranges::find_if(
+      all_, [&](const Landing& each) { return each.bearer == &bearer && each.state == state; });
+  return found == all_.end() ? nullptr : &*found;
+}
+
+void Landings::drop(const Landing& landing) noexcept {
+  all_.erase(std::ranges::find_if(all_, [&](const Landing& each) { return &each == &landing; }));
+}
+
+void Landings::drop(const TargetChannel& bearer, State state) noexcept {
+  all_.remove_if(
+      [&](const Landing& each) { return each.bearer == &bearer && each.state == state; });
+}
+
+void Landings::forget(const TargetChannel& bearer) noexcept {
+  all_.remove_if(
+      [&](const Landing& each) { return each.bearer == &bearer && !is_for_the_driver(each); });
+  for (Landing& each : all_) {
+    if (each.bearer == &bearer) each.bearer = nullptr;
+  }
+}
+
+void Landings::disown() noexcept {
+  for (Landing& each : all_) each.disowned = is_for_the_driver(each);
+  admitted_.clear();
+}
+
+void Landings::admit(Range puts) {
+  admitted_.make_room();
+  begun_.insert(puts);
+  admitted_.insert(puts);
+}
+
+void Landings::forget_below(Sequence floor) {
+  admitted_.erase_below(floor);
+  begun_.erase_below(floor);
+}
+
+bool Landings::has_disowned() const {
+  return std::ranges::any_of(all_, &Landing::disowned);
+}
+
+bool Landings::has_work_of(const TargetChannel& channel) const {
+  return std::ranges::any_of(
+      all_, [&](const Landing& each) { return each.bearer == &channel || each.bearer == nullptr; });
+}
+
+}  // namespace stile::protocol
