@@ -19,8 +19,9 @@ import zipfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
-SOURCES = ["CMakeLists.txt", "pyproject.toml", "bindings/python", "docs", "include", "src"]
+SOURCES = "CMakeLists.txt pyproject.toml bindings/python docs include src tools".split()
 SYSTEM_PYBIND11 = ["/usr/include/pybind11", "/usr/local/include/pybind11"]
+SYSTEM_CLI11 = ["/usr/include/CLI", "/usr/local/include/CLI"]
 
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 VERSION = re.search(r"project\(stile VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
@@ -51,6 +52,10 @@ def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
     with tempfile.TemporaryDirectory(prefix="stile-wheel-") as build:
         _compile(build)
         contents = Path(build, "python")
+        if _has_command():
+            scripts = contents / f"{STEM}.data" / "scripts"
+            scripts.mkdir(parents=True)
+            shutil.copy(Path(build, "stile"), scripts)
         record = f"{prepare_metadata_for_build_wheel(contents)}/RECORD"
         lines = []
         with zipfile.ZipFile(Path(wheel_directory, name), "w", zipfile.ZIP_DEFLATED) as wheel:
@@ -82,7 +87,7 @@ def _compile(build):
         "CMAKE_REQUIRE_FIND_PACKAGE_pybind11": "ON",
         "Python_EXECUTABLE": sys.executable,
         "STILE_BUILD_BENCH": "OFF",
-        "STILE_BUILD_COMMAND": "OFF",
+        "STILE_BUILD_COMMAND": "ON" if _has_command() else "OFF",
         "STILE_BUILD_SIM": "OFF",
         "STILE_INSTALL": "OFF",
     }
@@ -96,7 +101,13 @@ def _compile(build):
     subprocess.run(["cmake", "-S", ROOT, "-B", build, *generator, *definitions], check=True)
 
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL") or str(len(os.sched_getaffinity(0)))
-    subprocess.run(["cmake", "--build", build, "--target", "stile_python", "-j", jobs], check=True)
+    targets = ["stile_python", "stile_command"] if _has_command() else ["stile_python"]
+    subprocess.run(["cmake", "--build", build, "--target", *targets, "-j", jobs], check=True)
+
+
+def _has_command() -> bool:
+    """The package works without the `stile` command, which alone needs CLI11."""
+    return any(map(os.path.isdir, SYSTEM_CLI11))
 
 
 def _metadata():

@@ -93,4 +93,5 @@ def test_pip_installs_the_source_archive_without_downloading_anything(tmp_path):
     """
     version, file = run(*python, "-c", use).split()
     assert version == stile.__version__
+    assert version in run(tmp_path / "venv/bin/stile", "--version")
     assert Path(file).is_relative_to(tmp_path) and Path(file).with_name("py.typed").exists()
