@@ -2,7 +2,7 @@
 
     PYTHONPATH=build/python python3 bench/python_mooncake.py --senders 2 --slice-bytes 256
 
-It prints the median time of a call. The slices are shuffled anew for each, and every byte is checked.
+It prints the median time of a call. The slices are shuffled for each, and every byte is checked.
 """
 
 import argparse

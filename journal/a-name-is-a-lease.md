@@ -24,6 +24,17 @@ It is written once, as `LeasedNames`. The engine adds the holder's 16 bytes to t
 - Etcd showing a vacant name, or an earlier claim, only stops renewing the lease. To end it would fail transfers to a sound peer at every restore.
 - An etcd that flaps, say 3 s away and 1.7 s back, fails transfers after one lease. Each outage could be another restore, so the times between cannot be added up.
 
+**Can a name that nobody held be quick?** Not safely, so it is not. An entry that expired or was released does show that the predecessor's lease is over. But one that was deleted by hand,
+or lost to a restore of an older backup, is just as absent, and then the predecessor is still being written to. Two tests have those scenes.
+
+| Option | Why not |
+|---|---|
+| Skip the wait if the name is absent | The wrong answer above |
+| Ask another engine to vouch that etcd has lost nothing for a lease | The ranks of a cluster start together, so when it matters none is old enough. It also misses a deletion |
+| Return at once, and wait in the first registration, behind the loading of a model | Until then a probe or a notification would reach the predecessor and give 0, though the successor has started |
+
+`name_lease_s = 3` makes the wait 5 s.
+
 ## Tests that were replaced
 
 Successors in these scenes now wait out the lease, as every engine does outside the tests; most use one of 4 s.

@@ -37,6 +37,9 @@ class Pages {
   void append(RemoteAddress at, std::uint64_t size_bytes);
   /// As for the same request's pages in another layer. Indices are shared, and not copied.
   void append(const Pages& more);
+  /// Pages of the size of `model`, which is a single page, at these distances beyond it. They must
+  /// be of one allocation, and take 8 bytes each.
+  void append_like(const Pages& model, std::span<const std::uint64_t> offsets);
   /// Makes room for so many pages in all, where those of one PagePool::pages() count as one.
   void reserve(std::size_t count) { groups_.reserve(count); }
 

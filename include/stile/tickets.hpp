@@ -36,7 +36,8 @@ class Tickets {
   Serving serving_;
 };
 
-/// The writer's side. Ask for one only once the write has begun, and use it for that write alone.
+/// The writer's side, which TransferOptions::ticketed sees to. Ask for one only once the write has
+/// begun, and use it for that write alone.
 class Ticket {
  public:
   struct Request {
@@ -56,8 +57,12 @@ class Ticket {
   /// As Endpoint::put(). The ticket is spent once that succeeds. If the endpoint's error is
   /// `access_denied`, the ticket was overtaken or has lapsed: reset, and ask for another.
   [[nodiscard]] Status write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
+  /// The same, for a batch that more will follow. It does not spend the ticket.
+  [[nodiscard]] Status write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
 
  private:
+  [[nodiscard]] std::vector<Put> marked(std::span<const Put> puts) const;
+
   explicit Ticket(std::uint64_t number) : number_(number) {}
 
   std::uint64_t number_;

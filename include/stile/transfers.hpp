@@ -17,6 +17,7 @@
 namespace stile {
 
 class Node;
+class Transfer;
 namespace handoff {
 class Dispatcher;
 struct Job;
@@ -32,6 +33,15 @@ struct TransferOptions {
   /// answer and the transfer's start. Until then what it has not confirmed is sent again. It is no
   /// limit on a transfer that is moving, or waiting for the peer to take its notifications.
   std::chrono::nanoseconds deadline = kLeastDeadline;
+
+  /// For a short pull that must not wait even behind pages that are on their way. While the peer's
+  /// endpoint is busy it takes a second one, which has connections of its own.
+  bool urgent = false;
+  /// For memory that is behind stile/tickets.hpp. A push takes a ticket, and a new one whenever it
+  /// is overtaken. A pull brings one back, which spares the push that follows it a round trip.
+  bool ticketed = false;
+  /// Such a pull, which must be done, and have begun after the write that this push is for.
+  const Transfer* opening = nullptr;
 };
 
 enum class TransferState : std::uint8_t {
@@ -48,8 +58,7 @@ enum class TransferState : std::uint8_t {
 /// |---|---|---|
 /// | ok | All landed, and no copy lands again | Arrived once |
 /// | A rejection, or `cancelled` by cancel() | Some may have landed; no more will | Never arrives |
-/// | Any other error, or `cancelled` by a close | Some may yet land | At most once, after them all
-/// |
+/// | Any other, or by abandon() or a close | Some may yet land | At most once, after them all |
 class Transfer {
  public:
   explicit Transfer(std::shared_ptr<handoff::Job> job);
@@ -65,12 +74,16 @@ class Transfer {
   /// Sends no more of it, and returns at once. It is done when the peer has answered for what was
   /// sent, or has been silent for two seconds. If that was all of it, it still says ok.
   void cancel() const;
+  /// As cancel(), but it is soon done whatever the peer does, and some of it may yet land. The
+  /// peer's other transfers send again what they had on its way.
+  void abandon() const;
 
   [[nodiscard]] TransferState state() const;
   /// How many of its bytes, from the first on, are known to have landed.
   [[nodiscard]] std::uint64_t landed_bytes() const;
 
  private:
+  friend class Transfers;
   detail::ProcessLocal<handoff::Job> job_;
 };
 
@@ -104,6 +117,10 @@ class Transfers {
   /// Reads the peer's pages into local ones. Its notification tells the peer that they are read.
   [[nodiscard]] Result<Transfer> pull(const Address& peer, Pages from, Pages to,
                                       const TransferOptions& options = {});
+
+  /// Abandons what is unfinished, and waits for each peer to confirm that no failed push can land
+  /// any more: until it has been silent for two seconds, or for `grace` if it was silent already.
+  void quiesce(std::chrono::nanoseconds grace);
 
   /// Cancels what is unfinished, and hangs up. On return every transfer is done. It does not wait
   /// for the network. The destructor does the same.

@@ -18,10 +18,18 @@ Instant clock_now() {
 
 }  // namespace
 
-Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job) {
+// Incarnations are random, and a process's dispatchers each have a stretch of numbers from there.
+std::uint64_t Dispatcher::first_writer(const Node& node) {
+  static std::atomic<std::uint64_t> dispatchers{0};
+  return node.incarnation() + (dispatchers++ << 32U);
+}
+
+Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
+                          const Extras& extras) {
   const std::lock_guard lock(mutex_);
   if (closed_) return fail(Errc::closed, "these transfers, or their node, have been closed");
   if (!thread_.joinable()) {
+    completions_.also_ring(doorbell_);
     try {
       thread_ = values::start_thread([this] { run(); });
     } catch (const std::system_error& error) {
@@ -29,7 +37,17 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job) 
     }
   }
   const std::uint64_t owner = job->pages.owner();
-  Feeder& feeder = feeder_for(peer, owner != 0 ? owner : peer.incarnation);
+  const std::uint64_t process = owner != 0 ? owner : peer.incarnation;
+  Feeder& first = feeder_for(peer, {process, false});
+  if (extras.ticketed) {
+    job->tickets = std::make_unique<Ticketing>(first.writer());
+    const Job* const opening = extras.opening;
+    if (opening != nullptr && opening->tickets && process != 0) {
+      job->tickets->inherit(*opening->tickets);
+    }
+  }
+  const bool goes_round = extras.urgent && first.has_transfers();
+  Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
   const Instant now = clock_now();
   feeder.add(job, now);
   feed_from_caller(feeder, now);
@@ -44,28 +62,81 @@ void Dispatcher::cancel(Job& job) {
   }
 }
 
+void Dispatcher::abandon(Job& job) {
+  const std::lock_guard lock(mutex_);
+  if (Feeder* const feeder = job.feeder) {
+    feeder->abandon(job);
+    feed_from_caller(*feeder, clock_now());
+  }
+}
+
+bool Dispatcher::drive(Job& job, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (has_driver_ || job.feeder == nullptr || shared_.unfinished != 1) return false;
+  has_driver_ = true;
+  job.also_rung = &drivers_doorbell_;
+  completions_.also_ring(drivers_doorbell_);
+  for (const Instant start = clock_now(); job.feeder != nullptr;) {
+    const std::uint32_t seen = drivers_doorbell_.rings();
+    const bool more = handle_completions_for_thread();
+    const Duration left = timeout - (clock_now() - start);
+    if (job.feeder == nullptr || left <= Duration()) break;
+    lock.unlock();
+    if (!more) drivers_doorbell_.wait(seen, left);
+    lock.lock();
+  }
+  has_driver_ = false;
+  job.also_rung = nullptr;
+  completions_.also_ring(doorbell_);
+  // Whatever has rung the other doorbell is in the queue by now.
+  if (!closed_ && handle_completions_for_thread()) doorbell_.ring();
+  return true;
+}
+
+bool Dispatcher::handle_completions_for_thread() {
+  const Instant wake_at = wake_at_;
+  const bool more = handle_completions();
+  if (wake_at_ < wake_at) doorbell_.ring();
+  return more;
+}
+
+void Dispatcher::quiesce(Duration grace) {
+  std::vector<Transfer> barriers;
+  {
+    const std::lock_guard lock(mutex_);
+    barriers.reserve(feeders_.size());
+    const Instant now = clock_now();
+    for (auto& [key, feeder] : feeders_) {
+      if (auto barrier = feeder.quiesce(grace, now)) barriers.emplace_back(std::move(barrier));
+      feed_from_caller(feeder, now);
+    }
+  }
+  for (const Transfer& barrier : barriers) std::ignore = barrier.wait();
+}
+
 void Dispatcher::close() {
   const values::Uncancellable uncancellable;
   const std::lock_guard closing(closing_);
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
-    for (auto& [process, feeder] : feeders_) feeder.close();
+    for (auto& [key, feeder] : feeders_) feeder.close();
     feeders_.clear();
   }
   doorbell_.ring();
   if (thread_.joinable()) thread_.join();
 }
 
-Feeder& Dispatcher::feeder_for(const Address& peer, std::uint64_t process) {
-  for (auto [at, end] = feeders_.equal_range(process); at != end; ++at) {
+Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key) {
+  const std::uint64_t process = key.first;
+  for (auto [at, end] = feeders_.equal_range(key); at != end; ++at) {
     if (at->second.peer() == peer) return at->second;
   }
   Address pinned = peer;
   pinned.incarnation = process;
   return feeders_
       .emplace(
-          std::piecewise_construct, std::tuple(process),
+          std::piecewise_construct, std::forward_as_tuple(key),
           std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process, shared_))
       ->second;
 }

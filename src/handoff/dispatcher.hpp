@@ -11,30 +11,47 @@
 
 namespace stile::handoff {
 
+/// As in TransferOptions.
+struct Extras {
+  bool urgent = false;
+  bool ticketed = false;
+  Job* opening = nullptr;
+};
+
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the
-/// thread does the rest as completions come.
+/// thread does the rest as completions come. But whoever waits for a lone transfer takes the
+/// completions in its place, which saves a wake-up.
 class Dispatcher {
  public:
-  Dispatcher(Node& node, Doorbell* doorbell) : node_(node), shared_{.doorbell = doorbell} {}
+  Dispatcher(Node& node, Doorbell* doorbell)
+      : node_(node), shared_{.doorbell = doorbell, .next_writer = first_writer(node)} {}
 
-  [[nodiscard]] Status submit(const Address& peer, const std::shared_ptr<Job>& job);
+  [[nodiscard]] Status submit(const Address& peer, const std::shared_ptr<Job>& job,
+                              const Extras& extras = {});
   void cancel(Job& job);
+  void abandon(Job& job);
+  /// Waits for the job as Transfer::wait() does. False, at once, unless it is the only one.
+  [[nodiscard]] bool drive(Job& job, Duration timeout);
+  void quiesce(Duration grace);
   void close();
 
  private:
   /// By process, which is 0 for typed addresses. Each process has an endpoint of its own, so that a
-  /// stale handle fails nobody else.
-  using Feeders = std::multimap<std::uint64_t, Feeder>;
+  /// stale handle fails nobody else. And by whether it is a second one, for urgent pulls.
+  using Feeders = std::multimap<std::pair<std::uint64_t, bool>, Feeder>;
 
-  [[nodiscard]] Feeder& feeder_for(const Address& peer, std::uint64_t process);
+  [[nodiscard]] static std::uint64_t first_writer(const Node& node);
+  [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
   [[nodiscard]] bool handle_completions();
+  [[nodiscard]] bool handle_completions_for_thread();
   [[nodiscard]] Feeders handle_timeouts();
 
   Node& node_;
   Doorbell doorbell_;
-  const CompletionQueue completions_{&doorbell_};
+  Doorbell drivers_doorbell_;
+  const CompletionQueue completions_;  // They ring one of those two.
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
 
   std::mutex mutex_;
@@ -42,6 +59,7 @@ class Dispatcher {
   Feeders feeders_;
   Instant wake_at_ = kNever;  // No feeder's deadline is earlier.
   bool closed_ = false;
+  bool has_driver_ = false;
   std::thread thread_;
 };
 

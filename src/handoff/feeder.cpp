@@ -70,6 +70,7 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   added.started_at = used_at_ = now;
   if (silence_counted_to_) added.state = TransferState::retrying;
   jobs_.push_back(added);
+  ++shared_.unfinished;
   advance(added);
 }
 
@@ -78,7 +79,28 @@ void Feeder::cancel(Job& job) noexcept {
   advance(job);
 }
 
+void Feeder::abandon(Job& job) noexcept {
+  job.abandoned = true;
+  // In any other state, the endpoint is giving back what it has already.
+  if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) issue_reset();
+  cancel(job);
+}
+
+std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
+  const auto is_pushing = [](const Job& job) { return job.in_flight > 0 && job.is_push(); };
+  const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
+  std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
+  for_each(jobs_, [this](Job& job) { abandon(job); });
+  if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
+  barrier->in_doubt = true;
+  barrier->deadline = has_been_silent_ ? grace : TransferOptions::kLeastDeadline;
+  if (has_been_silent_ && jobs_.empty()) silence_counted_to_ = now;
+  add(barrier, now);
+  return barrier;
+}
+
 void Feeder::feed(Instant now) noexcept {
+  if (now >= paused_until_) end_pauses(now);
   while (state_ == State::sound) {
     Job* const job = announcer_.next(now);
     const auto send = [&](Tag tag) { return announcer_.send(*job, endpoint_, tag); };
@@ -90,15 +112,11 @@ void Feeder::feed(Instant now) noexcept {
   };
   const std::uint64_t most_used = window_.used() + kMostAtOnce;
   while (may_send() && window_.used() < most_used && !backlog_.empty() && window_.has_room() &&
-         issue_pages(backlog_.next(), now)) {
+         issue_next(backlog_.next(), now)) {
   }
   if (jobs_.empty() || !issued_.empty()) return;
   if (state_ == State::fresh) issue({}, [this](Tag tag) { return endpoint_.ping(tag); });
-  if (state_ == State::broken) {
-    issue({}, [this](Tag tag) {
-      return endpoint_.reset(tag).map([this] { state_ = State::resetting; });
-    });
-  }
+  if (state_ == State::broken) issue_reset();
 }
 
 /// False if the endpoint will take nothing more for now.
@@ -122,7 +140,7 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   } catch (const std::bad_alloc&) {
     if (issued_.size() > before) issued_.pop_back();
     if (issued.job == nullptr) {
-      fail_all(explain(Errc::origin_failed));
+      if (before == 0) fail_all(explain(Errc::origin_failed));
     } else {
       issued.job->error = explain(Errc::origin_failed);
       advance(*issued.job);
@@ -131,18 +149,65 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   }
 }
 
-bool Feeder::issue_pages(Job& job, Instant now) noexcept {
-  return issue({.kind = Kind::pages, .job = &job, .at = now}, [&](Tag tag) {
-    const bool push = job.pages.direction() == Direction::push;
-    const Batch batch = push
-                            ? job.pages.expand(job.fed_bytes, kBatchWeight, process_, shared_.puts)
-                            : job.pages.expand(job.fed_bytes, kBatchWeight, process_, shared_.gets);
-    return (push ? endpoint_.put(shared_.puts, tag) : endpoint_.get(shared_.gets, tag)).map([&] {
-      issued_.back().batch = batch;
-      window_.take(batch.weight);
-      backlog_.handle_fed(job, batch);
+void Feeder::issue_reset() noexcept {
+  issue({}, [this](Tag tag) {
+    return endpoint_.reset(tag).map([this] { state_ = State::resetting; });
+  });
+}
+
+bool Feeder::issue_next(Job& job, Instant now) noexcept {
+  if (!job.tickets || !job.tickets->must_ask() || (!job.is_push() && job.fed_bytes > 0)) {
+    return issue({.kind = Kind::pages, .job = &job, .at = now},
+                 [&](Tag tag) { return send_pages(job, tag); });
+  }
+  if (now < job.tickets->ask_at()) {
+    Backlog::remove(job);
+    paused_.push_back(job);
+    paused_until_ = std::min(paused_until_, job.tickets->ask_at());
+    return true;
+  }
+  return issue({Kind::ticket, &job}, [&](Tag tag) {
+    return job.tickets->ask(endpoint_, tag).map([&] {
+      if (job.is_push()) Backlog::remove(job);
     });
   });
+}
+
+Status Feeder::send_pages(Job& job, Tag tag) {
+  Ticketing* const tickets = job.writes_by_ticket() ? job.tickets.get() : nullptr;
+  const std::uint64_t weight =
+      std::min(kBatchWeight, tickets != nullptr ? tickets->room() : UINT64_MAX);
+  Batch batch;
+  Status accepted;
+  if (job.is_push()) {
+    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
+    const bool is_last = batch.bytes == job.unfed_bytes();
+    accepted = tickets != nullptr
+                   ? tickets->write(endpoint_, shared_.puts, batch.weight, is_last, tag)
+                   : endpoint_.put(shared_.puts, tag);
+  } else {
+    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.gets);
+    accepted = endpoint_.get(shared_.gets, tag);
+  }
+  return accepted.map([&] {
+    issued_.back().batch = batch;
+    window_.take(batch.weight);
+    backlog_.handle_fed(job, batch);
+    if (tickets != nullptr && tickets->awaits_answers()) Backlog::remove(job);
+  });
+}
+
+void Feeder::end_pauses(Instant now) noexcept {
+  paused_until_ = kNever;
+  for (auto next = paused_.begin(); next != paused_.end();) {
+    Job& job = *next++;
+    if (now < job.tickets->ask_at()) {
+      paused_until_ = std::min(paused_until_, job.tickets->ask_at());
+    } else {
+      Backlog::remove(job);
+      backlog_.add(job);
+    }
+  }
 }
 
 void Feeder::handle_completion(const Completion& completion, Instant now) noexcept {
@@ -152,6 +217,12 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   if (issued.job != nullptr) --issued.job->in_flight;
   used_at_ = now;
 
+  if (state_ == State::resetting &&
+      !issued_.empty()) {  // The reset, which is last, has cancelled it.
+    handle_no_answer(issued);
+    if (issued.job != nullptr && issued.job->abandoned) advance(*issued.job);
+    return;
+  }
   const bool refused = issued.kind == Kind::pages && completion.value != 0;
   if (!completion.ok() && !refused && state_ != State::draining) {
     state_ = State::draining;
@@ -181,13 +252,27 @@ void Feeder::handle_answer(const Issued& issued, const Completion& completion,
   if (issued.kind == Kind::notification) {
     announcer_.handle_answer(job, status, now);
     if (job.serial != 0) job.error = explain(Errc::peer_failed, ": it no longer knows which");
-  } else if (completion.ok()) {
-    window_.handle_delay(issued.batch.weight, now - issued.at);
-    if (!job.error || job.error->code() == Errc::cancelled) job.landed_bytes += issued.batch.bytes;
-  } else if (!job.error || job.error->code() == Errc::cancelled) {
-    job.error = explain(status);
+  } else if (issued.kind == Kind::pages) {
+    handle_pages(issued, completion.ok() ? Errc::ok : status, now);
+  } else if (const Errc code = job.tickets->handle_answer(now);
+             code != Errc::ok && job.is_push() && !job.error) {
+    job.error = explain(Errc::access_denied, ": it gives no tickets");
   }
   advance(job);
+}
+
+void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexcept {
+  Job& job = *issued.job;
+  if (status == Errc::ok) window_.handle_delay(issued.batch.weight, now - issued.at);
+  if (job.error && job.error->code() != Errc::cancelled) return;
+  if (job.writes_by_ticket() && job.tickets->is_overtaken()) return;
+  if (status == Errc::ok) {
+    job.landed_bytes += issued.batch.bytes;
+  } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
+    job.error = explain(status);
+  } else if (!job.tickets->handle_refusal(now)) {
+    job.error = explain(status, ": for 30 s it has been copying another writer's bytes there");
+  }
 }
 
 void Feeder::handle_no_answer(const Issued& issued) noexcept {
@@ -195,9 +280,10 @@ void Feeder::handle_no_answer(const Issued& issued) noexcept {
   issued.job->in_doubt = true;
   if (issued.kind == Kind::notification) {
     announcer_.handle_no_answer();
-  } else if (issued.job->pages.direction() == Direction::push) {
+  } else if (issued.job->is_push()) {
     writes_in_doubt_ = true;
   }
+  if (issued.job->tickets) issued.job->tickets->handle_no_answer();
 }
 
 // A ping or a reset has succeeded, and nothing else is issued.
@@ -208,11 +294,15 @@ void Feeder::handle_greeted() noexcept {
   writes_in_doubt_ = false;
   silence_counted_to_.reset();
   for_each(jobs_, [&](Job& job) {
-    job.in_doubt = false;
     job.state = TransferState::moving;
-    if (job.process == 0 || job.process == answered) return;
-    job.error = explain(Errc::peer_restarted);
-    finish(job);
+    if (job.process != 0 && job.process != answered) {
+      job.error = explain(Errc::peer_restarted);
+      return finish(job);
+    }
+    if (!std::exchange(job.in_doubt, false)) return;
+    if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);
+    job.fed_bytes = job.landed_bytes;
+    advance(job);
   });
 }
 
@@ -251,22 +341,31 @@ Instant Feeder::deadline() const {
   if (is_idle()) return used_at_ + (writes_in_doubt_ ? kDoubtKept : kIdleKept);
   if (silence_counted_to_) return *silence_counted_to_ + kTick;
   // With anything issued, a completion comes first, and may be what the endpoint needs for room.
-  return state_ == State::sound && issued_.empty() ? announcer_.deadline() : kNever;
+  const bool may_announce = state_ == State::sound && issued_.empty();
+  return std::min(paused_until_, may_announce ? announcer_.deadline() : kNever);
 }
 
 /// Puts a job where its next step will find it, or ends it.
 void Feeder::advance(Job& job) noexcept {
   if (job.error) Backlog::remove(job);
+  if (job.writes_by_ticket() && job.tickets->awaits_answers()) {
+    Backlog::remove(job);
+    if (job.in_flight > 0) return;
+    job.tickets->handle_all_answered();
+    job.fed_bytes = job.landed_bytes;
+  }
   if (!job.error && job.unfed_bytes() > 0) {
     if (!job.QueueHook::is_linked()) backlog_.add(job);
     return;
   }
   if (job.in_flight > 0) return;
-  if (job.landed_bytes == job.pages.size_bytes() && !job.notification) {
+  if (job.landed_bytes == job.pages.size_bytes() && !job.notification && !job.in_doubt) {
     job.error.reset();  // It was cancelled too late.
   } else if (!job.error) {
-    return announcer_.add(job);
-  } else if ((job.in_doubt || job.serial != 0) && job.error->code() != Errc::peer_failed) {
+    if (job.notification) announcer_.add(job);  // Or else it only waits for a reset.
+    return;
+  } else if ((job.in_doubt || job.serial != 0) && !job.abandoned &&
+             job.error->code() != Errc::peer_failed) {
     // A refusal or a cancellation would say that no more of it arrives.
     job.error = failure_;
   }
@@ -278,11 +377,13 @@ void Feeder::finish(Job& job) noexcept {
   Backlog::remove(job);
   job.MemberHook::unlink();
   if (jobs_.empty()) silence_counted_to_.reset();
+  --shared_.unfinished;
   job.feeder = nullptr;
   job.pages = {};
   job.notification.reset();
   job.state = TransferState::done;
   job.doorbell.ring();
+  if (job.also_rung != nullptr) job.also_rung->ring();
   if (shared_.doorbell != nullptr) shared_.doorbell->ring();
 }
 

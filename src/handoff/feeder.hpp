@@ -20,6 +20,8 @@ namespace stile::handoff {
 ///                             ^                                                   |
 ///                             +----------------the same process-------------------+
 ///
+/// To abandon what is in flight, it goes straight to resetting.
+///
 /// Nothing is sent again before a reset has succeeded. So no old copy of a page can land after the
 /// new one, nor after its transfer has been announced.
 ///
@@ -29,6 +31,8 @@ class Feeder {
   /// What all feeders of one dispatcher use.
   struct Shared {
     Doorbell* doorbell = nullptr;
+    std::uint64_t next_writer = 0;
+    std::size_t unfinished = 0;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
   };
@@ -37,12 +41,19 @@ class Feeder {
   Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared);
 
   [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
+  /// Its number, for tickets. Its own pushes are kept apart by its resets.
+  [[nodiscard]] std::uint64_t writer() const { return writer_; }
+  [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
   /// Whose completion this is.
   [[nodiscard]] static Feeder& of(const Completion& completion);
 
-  // Call feed() after each of these four.
+  // Call feed() after each of these.
   void add(std::shared_ptr<Job> job, Instant now) noexcept;
   void cancel(Job& job) noexcept;
+  void abandon(Job& job) noexcept;
+  /// Abandons every transfer. Gives a job, or null, that is done once none of their pushes can
+  /// land.
+  [[nodiscard]] std::shared_ptr<Job> quiesce(Duration grace, Instant now);
   void handle_completion(const Completion& completion, Instant now) noexcept;
   void handle_timeout(Instant now) noexcept;
 
@@ -58,7 +69,7 @@ class Feeder {
 
  private:
   enum class State : std::uint8_t { fresh, sound, draining, broken, resetting };
-  enum class Kind : std::uint8_t { pages, notification, greeting };
+  enum class Kind : std::uint8_t { pages, notification, ticket, greeting };
 
   struct Issued {
     Kind kind = Kind::greeting;  ///< A greeting is a ping or a reset, and has no job.
@@ -71,9 +82,13 @@ class Feeder {
 
   template <typename Call>
   bool issue(const Issued& issued, const Call& call) noexcept;
-  bool issue_pages(Job& job, Instant now) noexcept;
+  void issue_reset() noexcept;
+  bool issue_next(Job& job, Instant now) noexcept;
+  [[nodiscard]] Status send_pages(Job& job, Tag tag);
+  void end_pauses(Instant now) noexcept;
 
   void handle_answer(const Issued& issued, const Completion& completion, Instant now) noexcept;
+  void handle_pages(const Issued& issued, Errc status, Instant now) noexcept;
   void handle_no_answer(const Issued& issued) noexcept;
   void handle_greeted() noexcept;
   void handle_failure(Instant now) noexcept;
@@ -87,12 +102,15 @@ class Feeder {
   const bool pinned_;
   std::uint64_t process_;  // Unless it is pinned, whoever last answered a greeting.
   Shared& shared_;
+  const std::uint64_t writer_ = shared_.next_writer++;
   State state_ = State::fresh;
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
 
   JobList<MemberHook> jobs_;
   Backlog backlog_;
+  JobList<QueueHook> paused_;  // Before they ask again for a ticket.
+  Instant paused_until_ = kNever;
   Window window_;
   Announcer announcer_;
   std::deque<Issued> issued_;  // Completions come in this order.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "handoff/page_map.hpp"
+#include "handoff/ticketing.hpp"
 #include "stile/transfers.hpp"
 #include "values/time.hpp"
 
@@ -43,11 +44,16 @@ struct Job : MemberHook, QueueHook, SizeHook {
   std::uint64_t fed_bytes = 0;
   std::size_t in_flight = 0;  ///< Batches and calls.
   bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
+  bool abandoned = false;
+  Doorbell* also_rung = nullptr;  ///< When it is done.
+  std::unique_ptr<Ticketing> tickets;
   Instant started_at;
   Duration deadline{};
   Duration silence{};  ///< How much of the deadline is used up.
 
   [[nodiscard]] std::uint64_t unfed_bytes() const { return pages.size_bytes() - fed_bytes; }
+  [[nodiscard]] bool is_push() const { return pages.direction() == Direction::push; }
+  [[nodiscard]] bool writes_by_ticket() const { return tickets && is_push(); }
 };
 
 template <typename Hook>

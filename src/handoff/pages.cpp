@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstring>
 #include <type_traits>
 #include <utility>
@@ -87,6 +88,17 @@ void Pages::append(const Pages& more) {
   if (groups_.size() + count > groups_.capacity()) groups_.reserve(2 * groups_.size() + count);
   for (std::size_t at = 0; at < count; ++at) add(more.groups_[at]);
   note(more.traits_, more.owner_);
+}
+
+void Pages::append_like(const Pages& model, std::span<const std::uint64_t> offsets) {
+  if (model.groups_.empty() || offsets.empty()) return note(model.traits_, model.owner_);
+  Group group = model.groups_.front();
+  const bool fits = model.size_bytes_ == group.slice_bytes && !group.offsets &&
+                    offsets.size() <= UINT64_MAX / group.slice_bytes &&
+                    std::ranges::max(offsets) <= UINT64_MAX - (group.base + group.slice_bytes);
+  group.offsets = std::make_shared<const Offsets>(offsets.begin(), offsets.end());
+  add(std::move(group));
+  note(fits ? model.traits_ : model.traits_ | overflowing, model.owner_);
 }
 
 void Pages::note(unsigned traits, std::uint64_t owner) {

@@ -11,7 +11,8 @@ using handoff::Direction;
 using handoff::PageMap;
 
 Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatcher,
-                       const Address& peer, Result<PageMap> pages, const TransferOptions& options) {
+                       const Address& peer, Result<PageMap> pages, const TransferOptions& options,
+                       handoff::Job* opening) {
   if (dispatcher.inherited()) return Birth::refusal();
   if (!pages) return tl::unexpected(pages.error());
   if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
@@ -23,12 +24,17 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
     return fail(Errc::invalid_argument, fmt::format("a notification has up to {} bytes, not {}",
                                                     kMaxNotificationBytes, options.notify->size()));
   }
+  if (options.urgent && pages->direction() == Direction::push) {
+    return fail(Errc::invalid_argument, "only a pull can be urgent");
+  }
   auto job = std::make_shared<handoff::Job>();
   job->dispatcher = dispatcher.share();
   job->pages = std::move(*pages);
   job->deadline = options.deadline;
   if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
-  return dispatcher->submit(peer, job).map([&] { return Transfer(std::move(job)); });
+  return dispatcher->submit(peer, job, {options.urgent, options.ticketed, opening}).map([&] {
+    return Transfer(std::move(job));
+  });
 }
 
 }  // namespace
@@ -39,7 +45,10 @@ Status Transfer::wait(std::chrono::nanoseconds timeout) const {
   if (job_.inherited()) return Birth::refusal();
   // It rings once, after it is done.
   const std::uint32_t seen = job_->doorbell.rings();
-  if (!done() && timeout.count() > 0) job_->doorbell.wait(seen, timeout);
+  if (!done() && timeout.count() > 0) {
+    const auto dispatcher = job_->dispatcher.lock();
+    if (!dispatcher || !dispatcher->drive(*job_, timeout)) job_->doorbell.wait(seen, timeout);
+  }
   if (!done()) return fail(Errc::try_again);
   return job_->error ? Status(tl::unexpected(*job_->error)) : Status();
 }
@@ -47,6 +56,11 @@ Status Transfer::wait(std::chrono::nanoseconds timeout) const {
 void Transfer::cancel() const {
   if (done()) return;
   if (const auto dispatcher = job_->dispatcher.lock()) dispatcher->cancel(*job_);
+}
+
+void Transfer::abandon() const {
+  if (done()) return;
+  if (const auto dispatcher = job_->dispatcher.lock()) dispatcher->abandon(*job_);
 }
 
 TransferState Transfer::state() const {
@@ -74,14 +88,21 @@ Transfers::~Transfers() {
 
 Result<Transfer> Transfers::push(const Address& peer, Pages from, Pages to,
                                  const TransferOptions& options) {
+  const Transfer* const opening = options.opening;
+  const bool is_ours = opening != nullptr && opening->wait({}) &&
+                       opening->job_->dispatcher.lock() == dispatcher_.share();
   return start(dispatcher_, peer, PageMap::make(Direction::push, std::move(from), std::move(to)),
-               options);
+               options, is_ours ? &*opening->job_ : nullptr);
 }
 
 Result<Transfer> Transfers::pull(const Address& peer, Pages from, Pages to,
                                  const TransferOptions& options) {
   return start(dispatcher_, peer, PageMap::make(Direction::pull, std::move(from), std::move(to)),
-               options);
+               options, nullptr);
+}
+
+void Transfers::quiesce(std::chrono::nanoseconds grace) {
+  if (dispatcher_.usable()) dispatcher_->quiesce(grace);
 }
 
 void Transfers::close() {

@@ -53,8 +53,8 @@ Result<std::vector<LaneConfig>> lanes_on(std::string_view host_port, bool loopba
 }  // namespace
 
 Result<Config> Config::on_host(std::string_view host_port) {
-  return lanes_on(host_port, false).map([](std::vector<LaneConfig> lanes) {
-    return Config{.lanes = std::move(lanes)};
+  return lanes_on(host_port, false).map([](std::vector<LaneConfig> found) {
+    return Config{.lanes = std::move(found)};
   });
 }
 
@@ -74,10 +74,10 @@ Result<Config> Config::from_environment(std::string_view host_port) {
   const bool has_lanes = !std::ranges::equal(config->lanes, Config().lanes, {}, &LaneConfig::listen,
                                              &LaneConfig::listen);
   if (has_lanes || (host.empty() && host_port.empty())) return config;
-  auto lanes = lanes_on(host.empty() ? host_port : host, !config->key && !config->insecure);
-  if (!lanes)
-    return host.empty() ? tl::unexpected(lanes.error()) : blame("STILE_HOST", lanes.error());
-  config->lanes = std::move(*lanes);
+  auto found = lanes_on(host.empty() ? host_port : host, !config->key && !config->insecure);
+  if (!found)
+    return host.empty() ? tl::unexpected(found.error()) : blame("STILE_HOST", found.error());
+  config->lanes = std::move(*found);
   return config;
 }
 

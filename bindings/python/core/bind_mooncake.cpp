@@ -8,24 +8,30 @@
 #include "bindings.hpp"
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
-#include "mooncake/courier.hpp"
+#include "mooncake/request.hpp"
 #include "stile/leased_names.hpp"
 
 namespace stile::python {
 namespace {
 
 using namespace std::chrono_literals;
-using Kind = Transfer::Kind;
+using Kind = Request::Kind;
 
 /// How late Ctrl-C can be.
 constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
-  Engine(Node& node, std::chrono::nanoseconds copy_life)
-      : buffers(node), courier(node, copy_life) {}
+  Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life)
+      : node(its_node), buffers(*its_node), peers(copy_life), transfers(*its_node) {}
 
+  std::weak_ptr<Node> node;
   Buffers buffers;
-  Courier courier;
+  PeerRecords peers;
+  std::vector<SharedRequest> submitted;  ///< All that are running, and some that are done.
+  std::size_t prune_at = 0;
+  /// Its thread never takes the interpreter's lock. So a transfer goes on whatever Python's threads
+  /// do, and any of them may wait for it: even a finalizer, or a signal handler.
+  Transfers transfers;
   std::shared_ptr<LeasedNames> names;  ///< With etcd.
 };
 
@@ -36,55 +42,102 @@ std::shared_ptr<Engine> share_of(const Self& self) {
   return self.share();
 }
 
-bool wait(Transfer& transfer, std::chrono::nanoseconds timeout) {
-  if (transfer.done || timeout <= 0ns) return transfer.done;
-  const Unlocked unlocked;
-  return transfer.wait(timeout);
+Status outcome_of(const Request& request) {
+  return request.transfer ? request.transfer->wait({}) : fail(Errc::try_again);
 }
 
-void cancel(Engine& engine, std::span<const SharedTransfer> transfers) {
-  for (const SharedTransfer& transfer : transfers) engine.courier.cancel(*transfer);
-  for (const SharedTransfer& transfer : transfers) {
-    while (transfer->submitted && !wait(*transfer, kLongestSleep)) {
-    }
+/// False if the time ran out first.
+bool wait(Request& request, std::chrono::nanoseconds timeout) {
+  if (request.transfer && request.is_running() && timeout > 0ns) {
+    const Unlocked unlocked;
+    std::ignore = request.transfer->wait(timeout);
+  }
+  const Status outcome = outcome_of(request);
+  const Errc code = outcome ? Errc::ok : outcome.error().code();
+  if (code == Errc::try_again) return false;
+  if (const std::shared_ptr<PeerRecord> peer = std::exchange(request.peer, nullptr)) {
+    if (request.kind == Kind::question) peer->is_lost = code != Errc::ok;
+    peer->is_lost |= code == Errc::peer_failed || code == Errc::peer_restarted;
+  }
+  request.holders.clear();  // Now, and not between taking its status and returning that.
+  return true;
+}
+
+void cancel(std::span<const SharedRequest> requests) {
+  for (const SharedRequest& request : requests) {
+    if (request->transfer) request->transfer->abandon();
+  }
+  for (const SharedRequest& request : requests) {
+    while (request->is_running()) wait(*request, kLongestSleep);
   }
 }
 
 /// However this ends, they are done: if a signal handler raises, they are cancelled.
-void see_out(Engine& engine, std::span<const SharedTransfer> transfers) {
-  for (const SharedTransfer& transfer : transfers) {
-    while (!transfer->done) {
-      if (PyErr_CheckSignals() != 0) {
-        cancel(engine, transfers);
-        throw py::error_already_set();
-      }
-      wait(*transfer, kLongestSleep);
+void see_out(std::span<const SharedRequest> requests) {
+  for (const SharedRequest& request : requests) {
+    for (auto timeout = 0ms; !wait(*request, timeout); timeout = kLongestSleep) {
+      if (PyErr_CheckSignals() == 0) continue;
+      cancel(requests);
+      throw py::error_already_set();
     }
   }
 }
 
+std::vector<SharedRequest> unfinished(const Engine& engine) {
+  std::vector<SharedRequest> requests;
+  std::ranges::copy_if(engine.submitted, std::back_inserter(requests), [](const auto& each) {
+    return each->kind != Kind::question && each->is_running();
+  });
+  return requests;
+}
+
+/// If it throws, nothing was sent.
+void start(Engine& engine, const SharedRequest& request, const TransferOptions& options) {
+  const std::shared_ptr<Node> node = engine.node.lock();
+  if (!node) throw Failure(Errc::closed, "the engine has stopped");
+  if (engine.submitted.size() >= engine.prune_at) {
+    std::erase_if(engine.submitted, [](const auto& each) { return !each->is_running(); });
+    engine.prune_at = 2 * engine.submitted.size();
+  }
+  engine.submitted.push_back(request);
+  Pages& local = request->local;
+  Pages& remote = request->remote;
+  const Address& peer = request->peer->address;
+  request->transfer =
+      must(request->kind == Kind::write
+               ? engine.transfers.push(peer, std::move(local), std::move(remote), options)
+               : engine.transfers.pull(peer, std::move(remote), std::move(local), options));
+}
+
 /// Nothing can unregister its buffers between the check and the moment when it is listed. Those
 /// from `serial` on were registered while it waited to learn the peer's keys.
-void submit(Engine& engine, const SharedTransfer& transfer, std::uint32_t serial) {
-  const AddressMap& own = engine.buffers.map();
-  transfer->holders = own.holders(transfer->batch.pieces);
-  for (const std::uint64_t start : transfer->holders) {
-    if (!own.has_serial(start, serial, engine.buffers.table().next_serial())) continue;
+void submit(const Self& self, const SharedRequest& request, std::uint32_t serial) {
+  const std::shared_ptr<const Spans> spans = std::exchange(request->spans, nullptr);
+  if (!spans) throw Failure(Errc::invalid_argument, "the transfer has been submitted already");
+  const AddressMap& own = self->buffers.map();
+  request->holders = own.holders(spans->local, spans->sizes_bytes);
+  for (const std::uint64_t at : request->holders) {
+    if (!own.has_serial(at, serial, self->buffers.next_serial())) continue;
     throw Failure(Errc::invalid_argument,
-                  fmt::format("the buffer at {:#x} was registered after the call began", start));
+                  fmt::format("the buffer at {:#x} was registered after the call began", at));
   }
-  engine.courier.submit(transfer);
+  request->local = own.local_pages(spans->local, spans->sizes_bytes);
+  TransferOptions options{.ticketed = request->kind == Kind::write};
+  if (request->opening) options.opening = &*request->opening;
+  if (request->notification) options.notify = std::as_bytes(std::span(*request->notification));
+  start(*self, request, options);
 }
 
-void carry(const Self& self, const SharedTransfer& transfer, std::uint32_t serial) {
-  const std::shared_ptr<Engine> engine = share_of(self);
-  submit(*engine, transfer, serial);
-  see_out(*engine, {&transfer, 1});
+void carry(const Self& self, const SharedRequest& request, std::uint32_t serial) {
+  submit(self, request, serial);
+  see_out({&request, 1});
 }
 
-bool register_all(const Self& self, const OwnedNode& node, const Numbers& addresses,
-                  const Numbers& sizes_bytes) {
-  return self->buffers.add(*node.node(), addresses, sizes_bytes);
+bool register_all(const Self& self, const OwnedNode& node, py::handle addresses,
+                  py::handle sizes_bytes, bool for_peers) {
+  const Numbers starts = numbers_of(addresses);
+  const Numbers sizes = numbers_of(sizes_bytes);
+  return self->buffers.add(*node.node(), starts, sizes, for_peers);
 }
 
 void claim(const Self& self, const Owned<Registry>& registry, OwnedNode& owner,
@@ -116,40 +169,18 @@ bool may_begin(const Self& self, std::string_view name, std::uint64_t standing, 
                                    LeasedNames::Answer(std::as_bytes(std::span(answer))));
 }
 
-/// The first endpoint of a link that is yet to be made.
-struct Contact {
-  std::shared_ptr<Mailbox> mailbox;
-  Endpoint endpoint;
-  std::optional<std::uint64_t> standing{};  ///< If it was found by a name in etcd.
-};
-
-Contact contact_at(const Self& self, const OwnedNode& node, std::string_view peer) {
-  const std::shared_ptr<Mailbox>& mailbox = self->courier.mailbox();
-  return {mailbox, node.node()->connect(must(Address::parse(peer)), mailbox->completions)};
-}
-
-Contact contact_named(const Self& self, OwnedNode& owner, const std::string& name) {
-  const std::shared_ptr<Mailbox> mailbox = self->courier.mailbox();
+/// While it lasts, only the node that has the name answers lookups at its address.
+LeasedNames::Holder find_holder(const Self& self, OwnedNode& owner, const std::string& name) {
   auto call = [&, names = names_of(self), node = owner.lend()](const std::stop_token& stop) {
-    return names->connect(*node, name, mailbox->completions, stop);
+    return names->connect(*node, name, node->completions(), stop);
   };
-  LeasedNames::Holder holder = until_interrupted(std::move(call), owner.closing());
-  return {mailbox, std::move(holder.endpoint), static_cast<std::uint64_t>(holder.standing)};
-}
-
-/// The contact is of no further use.
-std::shared_ptr<Link> add_link(const Self& self, const OwnedNode& node, std::uint64_t table,
-                               Contact& contact) {
-  Endpoint second = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
-  Endpoint third = node.node()->connect_like(contact.endpoint, contact.mailbox->completions);
-  return self->courier.add_link({std::move(contact.endpoint), std::move(second), std::move(third)},
-                                RegionKey{table});
+  return until_interrupted(std::move(call), owner.closing());
 }
 
 void shut_down(Self& self) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = self.close();
-  engine->courier.close();
+  engine->transfers.close();
   engine->buffers.clear();
   const std::shared_ptr<LeasedNames> names = std::exchange(engine->names, nullptr);
   const Unlocked unlocked;
@@ -161,33 +192,26 @@ void shut_down(Self& self) {
 std::optional<std::uint64_t> unregister(const Self& self, const Numbers& addresses) {
   const std::shared_ptr<Engine> engine = share_of(self);
   const std::set<std::uint64_t> starts(addresses.begin(), addresses.end());
-  std::vector<SharedTransfer> users = engine->courier.unfinished();
-  std::erase_if(users, [&](const SharedTransfer& transfer) {
-    return std::ranges::none_of(transfer->holders, [&](auto at) { return starts.contains(at); });
+  std::vector<SharedRequest> users = unfinished(*engine);
+  std::erase_if(users, [&](const SharedRequest& request) {
+    return std::ranges::none_of(request->holders, [&](auto at) { return starts.contains(at); });
   });
   std::optional<std::uint64_t> stranger;
   for (const std::uint64_t start : starts) {
     if (!engine->buffers.remove(start) && !stranger) stranger = start;
   }
-  see_out(*engine, users);
+  see_out(users);
   return stranger;
 }
 
 std::span<std::byte> registered(const Self& self, std::uint64_t address, std::uint64_t size_bytes) {
   const std::span<std::byte> bytes = Memory::at(address, size_bytes).bytes;
-  std::ignore = self->buffers.map().holders(std::array{Put{.from = bytes}});
+  std::ignore = self->buffers.map().holders({address}, {size_bytes});
   return bytes;
 }
 
 py::bytes to_bytes(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
-SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
-  auto transfer = std::make_shared<Transfer>();
-  transfer->link = link;
-  transfer->kind = kind;
-  return transfer;
 }
 
 /// Cancels all transfers, and waits for their peers to confirm that no write can land any more.
@@ -196,43 +220,44 @@ SharedTransfer make_transfer(const std::shared_ptr<Link>& link, Kind kind) {
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
-  const auto end = std::chrono::steady_clock::now() + from_seconds(seconds);
-  cancel(*engine, engine->courier.unfinished());
-  std::vector<SharedTransfer> nothings;  // Like any transfer, each waits for a good reset.
-  for (const std::shared_ptr<Link>& link : engine->courier.links_in_doubt()) {
-    engine->courier.submit(nothings.emplace_back(make_transfer(link, Kind::read)));
-  }
-  for (const SharedTransfer& each : nothings) {
-    while (!each->done && (!each->link->is_lost() || std::chrono::steady_clock::now() < end)) {
-      wait(*each, kLongestSleep);
-    }
-  }
+  const Unlocked unlocked;
+  engine->transfers.quiesce(from_seconds(seconds));
 }
 
 /// A key, an offset and a number of bytes.
 using Part = std::tuple<std::uint64_t, std::uint64_t, std::size_t>;
 
 /// The answer has the parts one after another. With `for_write` it brings a ticket too.
-SharedTransfer ask(const Self& self, const std::shared_ptr<Link>& link,
-                   const std::vector<Part>& parts, bool for_write) {
-  SharedTransfer question = make_transfer(link, Kind::question);
-  question->opening.wanted = for_write;
-  std::size_t answer_bytes = 0;
-  for (const auto& [key, offset, size_bytes] : parts) answer_bytes += size_bytes;
-  question->answer.resize(answer_bytes);
-  std::span<std::byte> rest = question->answer;
+SharedRequest ask(const Self& self, const std::shared_ptr<PeerRecord>& peer,
+                  const std::vector<Part>& parts, bool for_write) {
+  auto question = std::make_shared<Request>(Request{peer, Kind::question});
   for (const auto& [key, offset, size_bytes] : parts) {
-    question->batch.pieces.push_back({rest.first(size_bytes), {RegionKey{key}, offset}});
-    rest = rest.subspan(size_bytes);
+    question->remote.append({RegionKey{key}, offset}, size_bytes);
   }
-  self->courier.submit(question);
+  question->answer.resize(question->remote.size_bytes());
+  question->local.append(question->answer);
+  start(*self, question, {.urgent = true, .ticketed = for_write});
   return question;
 }
 
-const std::vector<std::byte>& answer_or_throw(const Transfer& transfer) {
-  if (!transfer.done) throw Failure(Errc::try_again, "the transfer is still under way");
-  if (transfer.error) throw Failure(*transfer.error);
-  return transfer.answer;
+SharedRequest prepare(const std::shared_ptr<PeerRecord>& peer, const TableCopy& table, bool write,
+                      const std::shared_ptr<Spans>& spans) {
+  return std::make_shared<Request>(
+      Request{.peer = peer,
+              .kind = write ? Kind::write : Kind::read,
+              .spans = spans,
+              .remote = table.buffers().remote_pages(spans->remote, spans->sizes_bytes)});
+}
+
+const std::vector<std::byte>& answer_or_throw(const Request& request) {
+  must(outcome_of(request));
+  return request.answer;
+}
+
+py::object error_of(const Request& request) {
+  const Status outcome = outcome_of(request);
+  if (outcome || outcome.error().code() == Errc::try_again) return py::none();
+  return to_exception(outcome.error());
 }
 
 void bind_peers(py::module_& module) {
@@ -245,38 +270,40 @@ void bind_peers(py::module_& module) {
   module.attr("EDITION_BYTES") = kEditionBytes;
   module.attr("ROW_BYTES") = kRowBytes;
 
-  py::class_<Contact>(module, "Contact")
-      .def("peer", [](const Contact& self) { return self.endpoint.peer().to_string(); })
-      .def_readonly("standing", &Contact::standing);
+  using Holder = LeasedNames::Holder;
+  py::class_<Holder>(module, "NameHolder")
+      .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
+      .def("standing",
+           [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
 
-  py::class_<Link, std::shared_ptr<Link>>(module, "Link")
-      .def("is_lost", &Link::is_lost)
-      .def_property_readonly("ever_registered", [](const std::shared_ptr<Link>& self) {
+  py::class_<PeerRecord, std::shared_ptr<PeerRecord>>(module, "PeerRecord")
+      .def_readonly("is_lost", &PeerRecord::is_lost)
+      .def("found_at",
+           [](PeerRecord& self, std::string_view peer) {
+             self.address.lanes = must(Address::parse(peer)).lanes;
+           })
+      .def("keep_copy", &PeerRecords::keep_copy)
+      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
         return std::shared_ptr<Ranges>(self, &self->ever_registered);
       });
 
-  py::class_<Transfer, SharedTransfer>(module, "Transfer")
-      .def(py::init([](const std::shared_ptr<Link>& link, const TableCopy& table, bool write,
-                       const Numbers& local, const Numbers& remote, const Numbers& sizes_bytes) {
-        SharedTransfer transfer = make_transfer(link, write ? Kind::write : Kind::read);
-        transfer->opening.wanted = write;
-        transfer->batch = table.buffers().translate(local, remote, sizes_bytes);
-        return transfer;
+  py::class_<Spans, std::shared_ptr<Spans>>(module, "Spans")
+      .def(py::init([](py::handle local, py::handle remote, py::handle sizes_bytes) {
+        return std::make_shared<Spans>(Spans::of(local, remote, sizes_bytes));
       }))
+      .def_static("of_pages", [](py::handle local, py::handle remote, py::handle fields) {
+        return std::make_shared<Spans>(Spans::of_pages(local, remote, fields));
+      });
+
+  py::class_<Request, SharedRequest>(module, "Transfer")
+      .def(py::init(&prepare))
       .def("take_ticket",
-           [](Transfer& self, Transfer& question) {
-             if (!question.done || question.link != self.link || !self.opening.wanted) return;
-             self.opening.ticket = std::exchange(question.opening.ticket, std::nullopt);
-           })
-      .def("wait",
-           [](Transfer& self, double seconds) {
-             if (!wait(self, from_seconds(seconds))) return false;
-             self.holders.clear();  // Now, and not between taking its status and returning that.
-             return true;
-           })
-      .def("error",
-           [](const Transfer& self) { return self.done ? to_exception(self.error) : py::none(); })
-      .def("result", [](const Transfer& self) { return to_bytes(answer_or_throw(self)); });
+           [](Request& self, const Request& question) { self.opening = question.transfer; })
+      .def("set_notification",
+           [](Request& self, std::string data) { self.notification = std::move(data); })
+      .def("wait", [](Request& self, double seconds) { return wait(self, from_seconds(seconds)); })
+      .def("error", &error_of)
+      .def("result", [](const Request& self) { return to_bytes(answer_or_throw(self)); });
 
   py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
       .def(py::init(
@@ -286,17 +313,22 @@ void bind_peers(py::module_& module) {
       .def_readwrite("read_at", &TableCopy::read_at)
       .def_property_readonly("rows", &TableCopy::rows)
       .def("set_times",
-           [](TableCopy& self, const Transfer& asked) { self.set_times(answer_or_throw(asked)); })
-      .def("newest_among", &TableCopy::newest_among)
+           [](TableCopy& self, const Request& asked) { self.set_times(answer_or_throw(asked)); })
+      .def("newest_among",
+           [](const TableCopy& self, const Spans& spans) {
+             return self.newest_among(spans.remote, spans.sizes_bytes);
+           })
       .def("add_rows", [](TableCopy& self,
-                          const Transfer& asked) { return self.add_rows(answer_or_throw(asked)); })
+                          const Request& asked) { return self.add_rows(answer_or_throw(asked)); })
       .def("oldest_address", &TableCopy::oldest_address);
 
   py::class_<Ranges, std::shared_ptr<Ranges>>(module, "Ranges")
       .def(py::init([] { return std::make_shared<Ranges>(); }))
       .def("add_table", [](Ranges& self, const TableCopy& table) { self.add(table.buffers()); })
       .def("add_ranges", [](Ranges& self, const Ranges& others) { self.add(others); })
-      .def("first_among", &Ranges::first_among);
+      .def("first_among", [](const Ranges& self, const Spans& spans) {
+        return self.first_among(spans.remote, spans.sizes_bytes);
+      });
 }
 
 }  // namespace
@@ -306,12 +338,12 @@ void bind_mooncake(py::module_& module) {
 
   py::class_<Self>(module, "Engine")
       .def(py::init([](const OwnedNode& node, double copy_life_s) {
-        return Self("engine", *node.node(), from_seconds(copy_life_s));
+        return Self("engine", node.node().share(), from_seconds(copy_life_s));
       }))
       .def("claim", &claim)
       .def("outlast_predecessor", &outlast_predecessor)
       .def("may_begin", &may_begin)
-      .def("next_serial", [](const Self& self) { return self->buffers.table().next_serial(); })
+      .def("next_serial", [](const Self& self) { return self->buffers.next_serial(); })
       .def("register", &register_all)
       .def("unregister", &unregister)
       .def("read_bytes",
@@ -323,33 +355,21 @@ void bind_mooncake(py::module_& module) {
              const std::span<std::byte> into = registered(self, address, data.bytes.size());
              if (!into.empty()) std::memmove(into.data(), data.bytes.data(), into.size());
            })
-      .def("contact_at", &contact_at)
-      .def("contact_named", &contact_named)
-      .def("find_link",
-           [](const Self& self, std::uint64_t table) {
-             return self->courier.find_link(RegionKey{table});
-           })
-      .def("add_link", &add_link)
-      .def("found_at",
-           [](const Self& self, Link& link, std::string_view peer) {
-             self->courier.found_at(link, must(Address::parse(peer)));
-           })
+      .def("find_holder", &find_holder)
+      .def("record_of",
+           [](const Self& self, std::uint64_t process) { return self->peers.of(process); })
       .def("ask", &ask)
-      .def("keep_copy",
-           [](const Self& self, Link& link, std::shared_ptr<TableCopy> copy) {
-             self->courier.keep_copy(link, std::move(copy));
-           })
-      .def("kept_copy", [](const Self& self, Link& link) { return self->courier.kept_copy(link); })
-      .def("submit", [](const Self& self, const SharedTransfer& transfer,
-                        std::uint32_t serial) { submit(*self, transfer, serial); })
+      .def("kept_copy",
+           [](const Self& self, PeerRecord& peer) { return self->peers.kept_copy(peer); })
+      .def("submit", &submit)
       .def("carry", &carry)
       .def("cancel",
-           [](const Self& self, const SharedTransfer& transfer) {
-             if (!self.closed()) cancel(*share_of(self), {&transfer, 1});
+           [](const Self& /*self*/, const SharedRequest& request) {
+             cancel({&request, 1});
            })
       .def("unfinished",
            [](const Self& self) {
-             return self.closed() ? std::vector<SharedTransfer>{} : self->courier.unfinished();
+             return self.closed() ? std::vector<SharedRequest>{} : unfinished(*self);
            })
       .def("end_doubts", &end_doubts)
       .def("close", &shut_down);

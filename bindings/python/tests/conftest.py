@@ -1,13 +1,14 @@
 import os
 import shutil
 import subprocess
+import sys
 import types
 
 import numpy as np
 import pytest
 import stile
 from engines import Far, Near
-from support import MIB, Remote, eventually, private_host
+from support import MIB, Remote, eventually, ip, private_host
 
 
 def pytest_collection_modifyitems(items):
@@ -31,6 +32,24 @@ def pair(request):
             at=region.handle.at,
             peer=origin.connect(target.address),
         )
+
+
+@pytest.fixture
+def isolated(request):
+    """False outside the namespace, once the test has been run inside it."""
+    if os.environ.get("STILE_TEST_ISOLATED"):
+        ip("link set lo up")
+        return True
+    unshare = ["unshare", "-nmu" if os.geteuid() == 0 else "-rnmu"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("this needs root, or user namespaces")
+    test = f"{request.path}::{request.node.name}"
+    subprocess.run(
+        [*unshare, sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", test],
+        env={**os.environ, "STILE_TEST_ISOLATED": "1", "STILE_TEST_SHARD": "1/1"},
+        check=True,
+    )
+    return False
 
 
 @pytest.fixture

@@ -1,38 +1,12 @@
 """The Mooncake engine when a peer's card changes, in a network namespace of its own."""
 
 import os
-import subprocess
-import sys
-from pathlib import Path
 
-import pytest
 import stile
 from engines import PAGE, Near
-from support import eventually
+from support import eventually, ip
 
 LANES = 'insecure = true\n[[lane]]\nlisten = "%{0}:0"\n[[lane]]\nlisten = "%{0}:0"\n'
-
-
-def ip(command):
-    subprocess.run(["ip", *command.split()], check=True)
-
-
-@pytest.fixture
-def isolated(request):
-    """False outside the namespace, once the test has been run inside it."""
-    if os.environ.get("STILE_TEST_ISOLATED"):
-        ip("link set lo up")
-        return True
-    unshare = ["unshare", "-n" if os.geteuid() == 0 else "-rn"]
-    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
-        pytest.skip("this needs root, or user namespaces")
-    test = f"{Path(__file__)}::{request.node.name}"
-    subprocess.run(
-        [*unshare, sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", test],
-        env={**os.environ, "STILE_TEST_ISOLATED": "1"},
-        check=True,
-    )
-    return False
 
 
 def test_a_peer_that_is_renumbered_is_reached_at_its_new_address(isolated, request, tmp_path):

@@ -4,12 +4,13 @@ import contextlib
 import signal
 import socket
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import numpy as np
 import pytest
-from engines import PAGE, SIZE, Far, HoldingRelay, Near
+from engines import PAGE, SIZE, Far, HoldingRelay, Near, Relay
 from stile import Direction, Fault
 from stile.mooncake import _running
 from support import MIB, PATIENCE_S, eventually, noise, private_host
@@ -199,27 +200,63 @@ def test_a_long_write_ends_while_others_keep_writing_its_last_page(near, far):
             each.result()
 
 
-def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_byte(near, far):
-    other, size = Near(), 16 * MIB
-    assert near.write(far.register(), SIZE - PAGE) == other.write(far, SIZE - PAGE) == 0
-    cuts = np.unique([0, size, *np.random.default_rng(1).integers(MIB, size, 300)])
-    ranges = near.base + cuts[:-1], far.base + cuts[:-1], np.diff(cuts)
-    near.node.inject(Fault.STALL, direction=Direction.SENT, after_bytes=30_000)
-    batch_id = near.engine.batch_transfer_async_write(far.name, *ranges)
-    other.pool[:PAGE] = 2
-    before = other.node.snapshot().counters["operations"]
-    assert other.write(far, SIZE - PAGE) == 0
-    for_one_write = other.node.snapshot().counters["operations"] - before
-    for _ in range(3):
-        eventually(lambda: far.read(0, PAGE) == near.read(0, PAGE))
-        assert other.write(far) == 0
-        near.node.inject(Fault.KILL, seconds=0)  # It begins again, and is refused.
-    eventually(lambda: far.read(0, PAGE) == near.read(0, PAGE))
-    before = other.node.snapshot().counters["operations"]
-    assert other.write(far, SIZE - PAGE) == 0  # It need not ask twice for a ticket.
-    assert other.node.snapshot().counters["operations"] - before == for_one_write
-    near.node.clear_faults()
-    assert near.status(batch_id) == 0
+class Valve(Relay):
+    """While it is shut, it passes bulk only as it is told to."""
+
+    def __init__(self, host):
+        self.is_shut, self._turns = False, threading.Semaphore(0)
+        super().__init__(f"{host}:0")
+        self._server = host, self._sockets[0].getsockname()[1]
+        self.lane = f"{host}:{self._server[1]}"
+
+    def drip_until(self, condition):
+        def drip():
+            self._turns.acquire(blocking=False)
+            return condition() or self._turns.release()
+
+        eventually(drip)
+
+    def open(self):
+        self.is_shut = False
+        self._turns.release(len(self._sockets))
+
+    def _carry(self, data, sink):
+        if self.is_shut and len(data) > PAGE:
+            self._turns.acquire()
+        sink.sendall(data)
+
+
+def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_byte(
+    near, tmp_path, monkeypatch
+):
+    other, size, settings = Near(), 16 * MIB, tmp_path / "stile.toml"
+    other.pool[:] = 2
+
+    def operations_for_a_write_elsewhere():
+        before = other.node.snapshot().counters["operations"]
+        assert other.write(direct, SIZE - PAGE) == 0
+        return other.node.snapshot().counters["operations"] - before
+
+    with Valve(private_host()) as valve:
+        settings.write_text(f'[[lane]]\nlisten = "{valve.lane}"\nadvertise = "{valve.address}"\n')
+        monkeypatch.setenv("STILE_CONFIG", str(settings))
+        far = Near()
+        far.name, far.pool[:] = valve.address, 2
+        direct = types.SimpleNamespace(name=valve.lane, base=far.base)
+        assert near.write(far, SIZE - PAGE) == other.write(direct, SIZE - PAGE) == 0
+        cuts = np.unique([0, size, *np.random.default_rng(1).integers(MIB, size, 300)])
+        ranges = near.base + cuts[:-1], far.base + cuts[:-1], np.diff(cuts)
+        valve.is_shut = True
+        batch_id = near.engine.batch_transfer_async_write(far.name, *ranges)
+        for_one_write = operations_for_a_write_elsewhere()
+        valve.drip_until(lambda: (far.pool[:size:PAGE] != 2).any())
+        for _ in range(3):
+            assert other.write(direct, 0, size) == 0
+            valve.drip_until(lambda: (far.pool[:size:PAGE] != 2).any())  # Under a new ticket.
+        assert operations_for_a_write_elsewhere() == for_one_write  # It need not ask twice.
+        assert near.engine.transfer_check_status(batch_id) == 0
+        valve.open()
+        assert near.status(batch_id) == 0
     assert far.read(0, size) == near.read(0, size)
 
 

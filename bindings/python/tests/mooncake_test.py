@@ -141,8 +141,7 @@ def test_a_pointer_to_what_is_not_writable_host_memory_is_refused(near, caplog):
     assert ctypes.CDLL(None).mprotect(last, ctypes.c_size_t(mmap.PAGESIZE), 0) == 0
     assert near.engine.register_memory(start, 2 * mmap.PAGESIZE + 1) == -1
     assert near.engine.register_memory(start, 2 * mmap.PAGESIZE) == 0
-    assert near.engine.register_memory(near.base, PAGE, location="cuda:0") == -1
-    assert "host memory only, not memory on cuda:0" in caplog.text
+    assert near.engine.register_memory(addresses[0], PAGE, location="cuda:0") == -1
 
 
 def test_a_batch_with_one_address_outside_registered_memory_writes_nothing(near, far, caplog):
@@ -439,7 +438,7 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
             table = process.read_table(process.ask_edition())
             ranges = [near.base], [far.base + SIZE - 2 * PAGE], [1]
-            stale = stile._core.Transfer(process.link, table, True, *ranges)
+            stale = stile._core.Transfer(process.record, table, True, stile._core.Spans(*ranges))
             far.unregister(SIZE - 2 * PAGE)
             assert near.write(far, SIZE - 2 * PAGE) == -1
             running.core.carry(stale, running.core.next_serial())  # As if it had gone meanwhile.
@@ -893,10 +892,10 @@ def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
         near = Near()
         running = near.engine._running()
         assert near.write(far.register()) == 0
-        link = running.peer(far.name)._process.link
-        eventually(lambda: time.sleep(0.05) or running.core.kept_copy(link) is None)
+        record = running.peer(far.name)._process.record
+        eventually(lambda: time.sleep(0.05) or running.core.kept_copy(record) is None)
         assert near.write(far) == 0
-        del link
+        del record
         for _ in range(10):
             passing = Worker()
             assert near.engine.send_probe(passing.name) == 0

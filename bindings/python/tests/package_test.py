@@ -38,8 +38,11 @@ def test_no_modules_import_each_other():
             if isinstance(line, ast.ImportFrom) and line.level == 1:
                 yield from [line.module] if line.module else (each.name for each in line.names)
 
-    imports = {file.stem: set(siblings_imported_by(file)) for file in BINDING.glob("stile/*.py")}
-    order = list(graphlib.TopologicalSorter(imports).static_order())  # It raises at a circle.
+    order = []
+    for package in BINDING.glob("stile/**/"):
+        imports = {file.stem: set(siblings_imported_by(file)) for file in package.glob("*.py")}
+        order += graphlib.TopologicalSorter(imports).static_order()  # It raises at a circle.
+    assert order.index("_batches") < order.index("engine")
     assert order.index("_endpoint") < order.index("_node")
 
 
@@ -74,6 +77,11 @@ def test_the_benchmark_runs_and_checks_its_blocks():
 def test_the_benchmark_of_transfers_runs_and_checks_its_pages():
     options = "--seconds", "0", "--rounds", "1"
     assert "pull" in run(sys.executable, ROOT / "bench/python_transfers.py", *options)
+
+
+def test_the_benchmark_of_mooncake_senders_runs_and_checks_its_slices():
+    options = "--slices", "1000", "--calls", "1"
+    assert "wrong=0" in run(sys.executable, ROOT / "bench/python_mooncake.py", *options)
 
 
 def test_pip_installs_the_source_archive_without_downloading_anything(tmp_path):

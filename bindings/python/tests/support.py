@@ -135,3 +135,7 @@ def _serve(pipe, kind, arguments):
     while True:
         method, arguments = pipe.recv()
         pipe.send(getattr(instance, method)(*arguments))
+
+
+def ip(command):
+    subprocess.run(["ip", *command.split()], check=True)

@@ -41,7 +41,10 @@ Result<PortName> parse_listen(std::string_view text) {
   }
   const std::size_t slash = host.find('/');
   const auto address = SocketAddress::parse(fmt::format("{}:{}", host.substr(0, slash), *tcp_port));
-  if (!address) return bad_name(text, "expected a subnet, as in 10.0.1.0/24 or [fd00:1::]/64");
+  const bool lacks_brackets = host.find(':') != std::string_view::npos && !host.starts_with('[');
+  if (!address || lacks_brackets) {
+    return bad_name(text, "expected a subnet, as in 10.0.1.0/24 or [fd00:1::]/64");
+  }
   if (slash == std::string_view::npos) {
     name.address = *address;
     return name;

@@ -13,6 +13,10 @@ namespace {
 /// Fewer ranges are not worth a new generation.
 constexpr std::size_t kFewRanges = 4096;
 
+bool never(std::uint64_t /*ticket*/) {
+  return false;
+}
+
 }  // namespace
 
 CallResult Ledger::handle(const Caller& /*caller*/, std::span<const std::byte> request) noexcept {
@@ -42,7 +46,7 @@ std::optional<std::uint64_t> Ledger::open(std::uint64_t writer, bool exclusive, 
   };
   while (!open_.empty() &&
          (open_.size() >= kMaxTickets || std::apply(has_lapsed, *open_.begin()))) {
-    open_.erase(open_.begin());
+    close(open_.begin(), std::next(open_.begin()));
   }
 
   const bool begins_run = writer != newest_.writer;
@@ -59,7 +63,7 @@ std::optional<std::uint64_t> Ledger::open(std::uint64_t writer, bool exclusive, 
 
 void Ledger::close(std::uint64_t ticket) {
   const std::lock_guard lock(mutex_);
-  open_.erase(ticket);
+  close(open_.lower_bound(ticket), open_.upper_bound(ticket));
   forget_unless_contested();
 }
 
@@ -70,25 +74,53 @@ void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {
   if (found == open_.end()) return;
   found->second.used_at = now;
   copy.author_ = {found->first, found->second.writer};
+  copy.oldest_live_ = young_ ? oldest_live() : run_start_;
+  copy.has_chores_ =
+      young_ && (young_->size >= kFewRanges || !young_->writers.contains(found->first));
+  copy.is_open_.store(true, std::memory_order_relaxed);
   copies_.push_back(copy);
 }
 
 bool Ledger::admit(Copy& copy, AddressRange range) {
   // Nobody can have overtaken what this copy still holds.
   if (!copy.ranges_.empty() && copy.ranges_.back() == range) return true;
+  if (range.begin == range.end) return copy.is_open_;
+  if (!copy.has_chores_ && admit_if_uncontested(copy, range)) return true;
+
   const std::lock_guard lock(mutex_);
-  if (young_) age();
-  if (!open_.contains(copy.author_.ticket)) return false;
-  if (range.begin == range.end) return true;
   if (young_) {
-    const auto bars = [&](const Author& other) {
-      return is_in_the_way(other, copy.author_, range);
-    };
-    if (young_->any_author_of(range, bars) || (old_ && old_->any_author_of(range, bars))) {
-      return false;
-    }
-    young_->record(range, copy.author_);
+    young_->size += std::exchange(copy.uncounted_, 0);
+    age();
   }
+  if (!copy.is_open_) return false;
+  if (young_) {
+    if (!young_->ranges.can_hold(copy.author_.ticket)) return false;
+    young_->introduce(copy.author_);
+  }
+  copy.has_chores_ = copy.is_stopped_ = false;
+  if (admit_if_uncontested(copy, range)) return true;
+
+  stop_copies();
+  if (is_barred(*young_, copy.author_, range) || (old_ && is_barred(*old_, copy.author_, range))) {
+    return false;
+  }
+  std::ignore = young_->ranges.record_unless(range, copy.author_.ticket, never, young_->size);
+  copy.ranges_.push_back(range);
+  return true;
+}
+
+/// False says only that a closer look is needed.
+bool Ledger::admit_if_uncontested(Copy& copy, AddressRange range) {
+  const std::lock_guard lock(copy.mutex_);
+  if (copy.is_stopped_ || !copy.is_open_ || copy.uncounted_ >= kFewRanges) return false;
+  const std::uint64_t own = copy.author_.ticket;
+  const auto is_newer = [&](std::uint64_t other) { return other > own; };
+  const auto may_matter = [&](std::uint64_t other) {
+    return other != own && other >= copy.oldest_live_;
+  };
+  if (old_ && old_->ranges.any_ticket_in(range, is_newer)) return false;
+  if (young_ && !young_->ranges.record_unless(range, own, may_matter, copy.uncounted_))
+    return false;
   copy.ranges_.push_back(range);
   return true;
 }
@@ -96,49 +128,87 @@ bool Ledger::admit(Copy& copy, AddressRange range) {
 void Ledger::end(Copy& copy) {
   const std::lock_guard lock(mutex_);
   if (!copy.is_linked()) return;
+  if (young_) young_->size += copy.uncounted_;
   copies_.erase(copies_.iterator_to(copy));
   forget_unless_contested();
 }
 
 std::size_t Ledger::remembered_ranges() const {
   const std::lock_guard lock(mutex_);
-  return (young_ ? young_->size() : 0) + (old_ ? old_->size() : 0);
+  return (young_ ? young_->size : 0) + (old_ ? old_->size : 0);
 }
 
-bool Ledger::is_in_the_way(const Author& other, const Author& own, AddressRange range) const {
-  if (other.writer == own.writer) return false;
-  if (other.ticket > own.ticket) return true;
-  return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
-    return copy.author_.writer == other.writer &&
-           std::ranges::any_of(copy.ranges_,
-                               [&](AddressRange each) { return each.overlaps(range); });
+void Ledger::Generation::introduce(const Author& author) {
+  if (writers.try_emplace(author.ticket, author.writer).second) ++size;
+  newest_ticket = std::max(newest_ticket, author.ticket);
+}
+
+/// Every copy must have been stopped.
+bool Ledger::is_barred(Generation& generation, const Author& own, AddressRange range) {
+  return generation.ranges.any_ticket_in(range, [&](std::uint64_t ticket) {
+    const std::uint64_t writer = generation.writers.at(ticket);
+    if (writer == own.writer) return false;
+    if (ticket > own.ticket) return true;
+    return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
+      return copy.author_.writer == writer &&
+             std::ranges::any_of(copy.ranges_,
+                                 [&](AddressRange each) { return each.overlaps(range); });
+    });
   });
+}
+
+void Ledger::close(OpenTickets::iterator first, OpenTickets::iterator last) {
+  if (first == last) return;
+  const std::uint64_t end = last != open_.end() ? last->first : UINT64_MAX;
+  for (Copy& copy : copies_) {
+    if (first->first <= copy.author_.ticket && copy.author_.ticket < end) copy.is_open_ = false;
+  }
+  open_.erase(first, last);
+}
+
+/// On return none admits any more until it has had the ledger's lock.
+void Ledger::stop_copies() {
+  for (Copy& copy : copies_) {
+    if (copy.is_stopped_) continue;
+    const std::lock_guard lock(copy.mutex_);
+    copy.is_stopped_ = true;
+  }
+}
+
+std::uint64_t Ledger::oldest_live() const {
+  std::uint64_t oldest = open_.empty() ? newest_.ticket + 1 : open_.begin()->first;
+  for (const Copy& copy : copies_) oldest = std::min(oldest, copy.author_.ticket);
+  return oldest;
 }
 
 // The young generation always has every copy that is under way.
 void Ledger::begin_generation() {
-  auto next = std::make_unique<WrittenRanges>();
+  stop_copies();
+  auto next = std::make_unique<Generation>(oldest_live());
   for (const Copy& copy : copies_) {
-    for (const AddressRange range : copy.ranges_) next->record(range, copy.author_);
+    if (copy.ranges_.empty()) continue;
+    next->introduce(copy.author_);
+    for (const AddressRange range : copy.ranges_) {
+      std::ignore = next->ranges.record_unless(range, copy.author_.ticket, never, next->size);
+    }
   }
   old_ = std::exchange(young_, std::move(next));
 }
 
 // A range may be forgotten once no older ticket than its own is open.
 void Ledger::age() {
-  if (young_->size() < kFewRanges) return;
-  const auto unaffected = open_.lower_bound(old_ ? old_->newest_ticket() : 0);
-  if (unaffected != open_.begin() && young_->size() < kMaxRanges) return;
-  open_.erase(open_.begin(), unaffected);
+  const bool is_full = young_->size >= kMaxRanges || !young_->ranges.can_hold(newest_.ticket);
+  if (young_->size < kFewRanges && !is_full) return;
+  const auto unaffected = open_.lower_bound(old_ ? old_->newest_ticket : 0);
+  if (unaffected != open_.begin() && !is_full) return;
+  close(open_.begin(), unaffected);
   begin_generation();
 }
 
 void Ledger::forget_unless_contested() {
-  const auto is_earlier = [&](const Copy& copy) { return copy.author_.ticket < run_start_; };
-  if (!young_ || (!open_.empty() && open_.begin()->first < run_start_) ||
-      std::any_of(copies_.begin(), copies_.end(), is_earlier)) {
-    return;
-  }
+  if (!young_ || oldest_live() < run_start_) return;
+  stop_copies();
+  for (Copy& copy : copies_) copy.uncounted_ = 0;
   young_.reset();
   old_.reset();
 }

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 
 #include "node/mutex.hpp"
 #include "node/tickets/written_ranges.hpp"
@@ -27,7 +28,16 @@ struct TicketCall {
   std::array<std::uint8_t, 7> unused{};
 };
 
+struct Author {
+  std::uint64_t ticket = 0;
+  std::uint64_t writer = 0;
+};
+
 /// Any thread may use it. To close a ticket is always safe: a living writer takes another.
+///
+/// Bytes that no live ticket has written are admitted under their copy's own lock, and their
+/// granule's. So whoever changes the generations, or reads other copies' ranges, holds the ledger's
+/// lock and stops every copy.
 class Ledger final : public CallHandler {
  public:
   /// An exclusive ticket that goes unused for so long holds nobody back.
@@ -42,7 +52,15 @@ class Ledger final : public CallHandler {
   class Copy : public boost::intrusive::list_base_hook<> {
     friend class Ledger;
     Author author_;
+    std::uint64_t oldest_live_ = 0;  // No ticket below it was open or copying as this began.
+    bool has_chores_ = false;        // Its first admission must take the ledger's lock.
+    std::atomic<bool> is_open_{false};
+
+    // These change under the ledger's lock, or under `mutex_` while it is not stopped.
+    SpinLock mutex_;
+    bool is_stopped_ = false;
     boost::container::small_vector<AddressRange, 8> ranges_;
+    std::size_t uncounted_ = 0;  // What it has added to the young generation.
   };
 
   CallResult handle(const Caller& caller, std::span<const std::byte> request) noexcept override;
@@ -65,22 +83,36 @@ class Ledger final : public CallHandler {
     Instant used_at;
   };
 
-  [[nodiscard]] bool is_in_the_way(const Author& other, const Author& own,
-                                   AddressRange range) const;
+  struct Generation {
+    explicit Generation(std::uint64_t first_ticket) : ranges(first_ticket) {}
+    void introduce(const Author& author);
+
+    WrittenRanges ranges;
+    std::unordered_map<std::uint64_t, std::uint64_t> writers;  ///< By ticket.
+    std::uint64_t newest_ticket = 0;
+    std::size_t size = 0;  ///< It bounds the memory.
+  };
+  using OpenTickets = std::map<std::uint64_t, Open>;
+
+  [[nodiscard]] bool admit_if_uncontested(Copy& copy, AddressRange range);
+  [[nodiscard]] bool is_barred(Generation& generation, const Author& own, AddressRange range);
+  void close(OpenTickets::iterator first, OpenTickets::iterator last);
+  void stop_copies();
+  [[nodiscard]] std::uint64_t oldest_live() const;
   void begin_generation();
   void age();
   void forget_unless_contested();
 
   mutable Mutex mutex_;
-  std::map<std::uint64_t, Open> open_;
+  OpenTickets open_;
   boost::intrusive::list<Copy> copies_;
   Author newest_;
   std::uint64_t exclusive_ = 0;
   std::uint64_t run_start_ = 0;  // Every ticket from this one on is of one writer.
   // Both are null unless an earlier ticket than that is open or copying: a lone writer pays
   // nothing.
-  std::unique_ptr<WrittenRanges> young_;
-  std::unique_ptr<WrittenRanges> old_;
+  std::unique_ptr<Generation> young_;
+  std::unique_ptr<Generation> old_;
 };
 
 }  // namespace stile::node

@@ -26,6 +26,12 @@ class TicketedView final : public GatedView {
   Errc admit(ByteRange /*request*/, ByteRange piece) override {
     const auto begin =
         reinterpret_cast<std::uintptr_t>(memory.data()) + (piece.offset - first_offset);
+    // A lock waits for the stores before it. This way they miss the cache while the ledger does.
+    for (std::size_t at = 0; at < std::min(piece.size_bytes + kLineBytes - 1, kPrefetchedBytes);
+         at += kLineBytes) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): a prefetch takes any address.
+      __builtin_prefetch(reinterpret_cast<const void*>(begin + at), 1);
+    }
     const bool admitted = region().ledger()->admit(copy_, {begin, begin + piece.size_bytes});
     return admitted ? Errc::ok : Errc::access_denied;
   }
@@ -36,6 +42,9 @@ class TicketedView final : public GatedView {
   }
 
  private:
+  static constexpr std::uint64_t kLineBytes = 64;
+  static constexpr std::uint64_t kPrefetchedBytes = 512;
+
   explicit TicketedView(std::shared_ptr<Registration> region) : GatedView(std::move(region)) {}
 
   Ledger::Copy copy_;

@@ -43,14 +43,23 @@ Result<Ticket> Ticket::from(const CallResult& answer) {
   return fail(Errc::not_found);
 }
 
-Status Ticket::write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const {
+std::vector<Put> Ticket::marked(std::span<const Put> puts) const {
   std::vector<Put> ticketed(puts.begin(), puts.end());
   for (Put& put : ticketed) {
     put.to.key = RegionKey{protocol::raw(put.to.key) ^ static_cast<std::uint32_t>(number_)};
   }
+  return ticketed;
+}
+
+Status Ticket::write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const {
+  return endpoint.put(marked(puts), tag);
+}
+
+Status Ticket::write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const {
   const node::TicketCall close{number_, Verb::close};
   return endpoint.put_then_call(
-      ticketed, {.service = Service::tickets, .request = std::as_bytes(std::span(&close, 1))}, tag);
+      marked(puts), {.service = Service::tickets, .request = std::as_bytes(std::span(&close, 1))},
+      tag);
 }
 
 }  // namespace stile

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/range/iterator_range_core.hpp>
+#include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <memory_resource>
-#include <unordered_map>
-#include <vector>
+#include <mutex>
+#include <span>
+
+#include "node/mutex.hpp"
+#include "node/tickets/spin_lock.hpp"
 
 namespace stile::node {
 
@@ -22,65 +25,99 @@ struct AddressRange {
   friend bool operator==(AddressRange, AddressRange) = default;
 };
 
-struct Author {
-  std::uint64_t ticket = 0;
-  std::uint64_t writer = 0;
-};
-
-/// A short sorted array for each granule of addresses. It only grows, and is freed all at once.
+/// A short sorted array for each granule of addresses. Each has a lock of its own, and is found
+/// with none, so threads that write different pages share no cache line that changes.
+///
+/// It only grows, and is freed all at once.
 class WrittenRanges {
  public:
-  /// If it overlaps a newer ticket's bytes, more of the range may count as that ticket's.
-  /// If it throws, a part may have been recorded, and nothing is lost.
-  void record(AddressRange range, Author author);
+  /// It is told of no ticket below `first_ticket`.
+  explicit WrittenRanges(std::uint64_t first_ticket) : first_ticket_(first_ticket) {}
 
-  /// Asks of each author of some bytes of the range, until the answer is yes.
+  [[nodiscard]] bool can_hold(std::uint64_t ticket) const {
+    return ticket - first_ticket_ <= UINT32_MAX;
+  }
+
+  /// Records the range a granule at a time, until `bars` says yes of a ticket that has written
+  /// there. If it overlaps a newer ticket's bytes, more of it may count as that ticket's.
+  /// If it throws, a part may have been recorded, and nothing is lost.
+  ///
+  /// `size` grows in step with the memory taken. To write the same ranges again takes none.
   template <typename Test>
-  [[nodiscard]] bool any_author_of(AddressRange range, const Test& test) const {
+  [[nodiscard]] bool record_unless(AddressRange range, std::uint64_t ticket, const Test& bars,
+                                   std::size_t& size) {
     while (range.begin < range.end) {
-      const auto [granule, part] = take_part(range);
-      const auto found = granules_.find(granule);
-      if (found == granules_.end()) continue;
-      for (const Entry& entry : overlapping(found->second, part)) {
-        if (test(authors_[entry.author])) return true;
-      }
+      Granule& granule = find_or_add(range.begin, size);
+      Entry part = take_part(range);
+      part.ticket = static_cast<std::uint32_t>(ticket - first_ticket_);
+      const std::lock_guard lock(granule.mutex);
+      const std::span<Entry> covered = granule.overlapping(part);
+      if (any_ticket_of(covered, bars)) return false;
+      size += replace(granule, covered, part);
+    }
+    return true;
+  }
+
+  /// Asks of each ticket that has written some of the range, until the answer is yes.
+  template <typename Test>
+  [[nodiscard]] bool any_ticket_in(AddressRange range, const Test& test) {
+    while (range.begin < range.end) {
+      Granule* const granule = find(range.begin);
+      const Entry part = take_part(range);
+      if (granule == nullptr) continue;
+      const std::lock_guard lock(granule->mutex);
+      if (any_ticket_of(granule->overlapping(part), test)) return true;
     }
     return false;
   }
 
-  /// Its entries and authors, which bound its memory. To write the same ranges again adds none.
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] std::uint64_t newest_ticket() const { return newest_ticket_; }
-
  private:
-  static constexpr std::uintptr_t kGranuleBytes = 32 << 10;
+  static constexpr std::uintptr_t kGranuleBytes = 8 << 10;
+  static constexpr std::uintptr_t kLeafBytes = 1 << 20;
+  static constexpr std::size_t kBuckets = 8191;
 
   struct Entry {
-    std::uint16_t begin = 0;  ///< Within its granule.
-    std::uint16_t end = 0;
-    std::uint32_t author = 0;
+    std::uint16_t begin;  ///< Within its granule.
+    std::uint16_t end;
+    std::uint32_t ticket;  ///< From the first.
   };
-  using Entries = std::pmr::vector<Entry>;
-  using Granules = std::pmr::unordered_map<std::uintptr_t, Entries>;
+
+  struct Granule {
+    [[nodiscard]] std::span<Entry> entries() { return {capacity == 1 ? &only : many, count}; }
+    [[nodiscard]] std::span<Entry> overlapping(Entry part);
+
+    SpinLock mutex;
+    std::uint16_t count = 0;
+    std::uint16_t capacity = 1;
+    union {
+      Entry only{};
+      Entry* many;
+    };
+  };
+
+  struct Leaf {
+    std::uintptr_t number = 0;
+    Leaf* next = nullptr;
+    alignas(64) std::array<Granule, kLeafBytes / kGranuleBytes> granules{};
+  };
 
   /// Takes what lies in one granule off the front of the range.
-  static std::pair<std::uintptr_t, Entry> take_part(AddressRange& range);
+  static Entry take_part(AddressRange& range);
+  [[nodiscard]] Granule* find(std::uintptr_t address) const;
+  [[nodiscard]] Granule& find_or_add(std::uintptr_t address, std::size_t& size);
+  /// Says how many more entries there are.
+  std::size_t replace(Granule& granule, std::span<const Entry> covered, Entry part);
 
-  template <typename SomeEntries>
-  static boost::iterator_range<std::ranges::iterator_t<SomeEntries>> overlapping(
-      SomeEntries& entries, Entry part) {
-    const auto first = std::ranges::upper_bound(entries, part.begin, {}, &Entry::end);
-    const auto is_beyond = [&](const Entry& entry) { return entry.begin >= part.end; };
-    return {first, std::find_if(first, entries.end(), is_beyond)};
+  template <typename Test>
+  [[nodiscard]] bool any_ticket_of(std::span<const Entry> entries, const Test& test) const {
+    return std::ranges::any_of(entries,
+                               [&](Entry each) { return test(first_ticket_ + each.ticket); });
   }
 
+  const std::uint64_t first_ticket_;
+  std::array<std::atomic<Leaf*>, kBuckets> buckets_{};
+  Mutex mutex_;  // For the arena, and to add a leaf.
   std::pmr::monotonic_buffer_resource arena_;
-  // It is never destroyed, which would visit every granule.
-  Granules& granules_ = *std::pmr::polymorphic_allocator<>(&arena_).new_object<Granules>();
-  std::pmr::deque<Author> authors_{&arena_};
-  std::pmr::unordered_map<std::uint64_t, std::uint32_t> author_by_ticket_{&arena_};
-  std::size_t size_ = 0;
-  std::uint64_t newest_ticket_ = 0;
 };
 
 }  // namespace stile::node

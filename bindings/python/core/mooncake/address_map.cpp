@@ -34,21 +34,20 @@ bool AddressMap::walk(std::uint64_t address, std::uint64_t size_bytes, const Vis
     const std::uint64_t offset = address + done - start;
     if (offset >= buffer.size_bytes) return false;
     const std::uint64_t step = std::min(size_bytes - done, buffer.size_bytes - offset);
-    visit(RemoteAddress{buffer.key, offset}, done, step);
+    visit(buffer, offset, done, step);
     done += step;
   }
   return true;
 }
 
-std::set<std::uint64_t> AddressMap::holders(std::span<const Put> pieces) const {
+std::set<std::uint64_t> AddressMap::holders(const Numbers& addresses,
+                                            const Numbers& sizes_bytes) const {
   std::set<std::uint64_t> starts;
-  for (const Put& piece : pieces) {
-    const auto address = reinterpret_cast<std::uintptr_t>(piece.from.data());
-    const auto note = [&](RemoteAddress inside, std::uint64_t done, std::uint64_t /*step*/) {
-      starts.insert(address + done - inside.offset);
-    };
-    if (!walk(address, piece.from.size(), note)) {
-      throw unregistered(Errc::invalid_argument, "local", address, piece.from.size());
+  for (std::size_t at = 0; at < addresses.size(); ++at) {
+    const auto note = [&](const Buffer& /*buffer*/, std::uint64_t offset, std::uint64_t done,
+                          std::uint64_t /*step*/) { starts.insert(addresses[at] + done - offset); };
+    if (!walk(addresses[at], sizes_bytes.at(at), note)) {
+      throw unregistered(Errc::invalid_argument, "local", addresses[at], sizes_bytes[at]);
     }
   }
   return starts;
@@ -59,29 +58,59 @@ void AddressMap::visit(const Numbers& addresses, const Numbers& sizes_bytes,
   require_equal_lengths(addresses, addresses, sizes_bytes);
   for (std::size_t at = 0; at < addresses.size(); ++at) {
     walk(addresses[at], sizes_bytes[at],
-         [&](RemoteAddress inside, std::uint64_t done, std::uint64_t /*step*/) {
-           each(buffers_.at(addresses[at] + done - inside.offset));
-         });
+         [&](const Buffer& buffer, auto... /*where*/) { each(buffer); });
   }
 }
 
-Batch AddressMap::translate(const Numbers& local, const Numbers& remote,
-                            const Numbers& sizes_bytes) const {
-  require_equal_lengths(local, remote, sizes_bytes);
-  Batch batch;
-  batch.pieces.reserve(local.size());
-  for (std::size_t at = 0; at < local.size(); ++at) {
-    const auto add = [&](RemoteAddress inside, std::uint64_t done, std::uint64_t step) {
-      batch.pieces.push_back({Memory::at(local[at] + done, step).bytes, inside});
+Pages AddressMap::local_pages(const Numbers& addresses, const Numbers& sizes_bytes) const {
+  return pages(true, addresses, sizes_bytes);
+}
+
+Pages AddressMap::remote_pages(const Numbers& addresses, const Numbers& sizes_bytes) const {
+  return pages(false, addresses, sizes_bytes);
+}
+
+// Most of a batch is runs of equal pages of one buffer, which take an eighth of the memory as such.
+Pages AddressMap::pages(bool is_local, const Numbers& addresses, const Numbers& sizes_bytes) const {
+  constexpr std::size_t kShortestRun = 8;
+  struct Run {
+    std::uint64_t start = 0;
+    RegionKey key{};
+    std::uint64_t page_bytes = 0;
+
+    bool operator==(const Run&) const = default;
+  };
+  Pages all;
+  Run run;
+  Numbers offsets;
+  const auto append_to = [&](Pages& list, std::uint64_t offset) {
+    is_local ? list.append(Memory::at(run.start + offset, run.page_bytes).bytes)
+             : list.append({run.key, offset}, run.page_bytes);
+  };
+  const auto end_run = [&] {
+    if (Pages model; offsets.size() >= kShortestRun) {
+      append_to(model, 0);
+      all.append_like(model, offsets);
+    } else {
+      for (const std::uint64_t offset : offsets) append_to(all, offset);
+    }
+    offsets.clear();
+  };
+  for (std::size_t at = 0; at < addresses.size(); ++at) {
+    const auto add = [&](const Buffer& buffer, std::uint64_t offset, std::uint64_t done,
+                         std::uint64_t step) {
+      if (const Run next{addresses[at] + done - offset, buffer.key, step}; next != run) {
+        end_run();
+        run = next;
+      }
+      offsets.push_back(offset);
     };
-    if (sizes_bytes[at] > UINT64_MAX - local[at]) {
-      throw unregistered(Errc::invalid_argument, "local", local[at], sizes_bytes[at]);
-    }
-    if (!walk(remote[at], sizes_bytes[at], add)) {
-      throw unregistered(Errc::not_found, "remote", remote[at], sizes_bytes[at]);
-    }
+    if (walk(addresses[at], sizes_bytes.at(at), add)) continue;
+    throw unregistered(is_local ? Errc::invalid_argument : Errc::not_found,
+                       is_local ? "local" : "remote", addresses[at], sizes_bytes[at]);
   }
-  return batch;
+  end_run();
+  return all;
 }
 
 }  // namespace stile::python

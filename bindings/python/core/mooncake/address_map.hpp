@@ -8,6 +8,7 @@
 #include <set>
 
 #include "batch.hpp"
+#include "stile/pages.hpp"
 
 namespace stile::python {
 
@@ -27,8 +28,9 @@ class AddressMap {
   [[nodiscard]] const std::map<std::uint64_t, Buffer>& all() const { return buffers_; }
   [[nodiscard]] bool overlaps(std::uint64_t address, std::uint64_t size_bytes) const;
 
-  /// Where the buffers start that the pieces' local bytes lie in. Throws if one lies in none.
-  [[nodiscard]] std::set<std::uint64_t> holders(std::span<const Put> pieces) const;
+  /// Where the buffers start that these ranges lie in. Throws if a byte lies in none.
+  [[nodiscard]] std::set<std::uint64_t> holders(const Numbers& addresses,
+                                                const Numbers& sizes_bytes) const;
 
   /// Whether the buffer that starts there has a serial number from `first` up to `end`.
   [[nodiscard]] bool has_serial(std::uint64_t start, std::uint32_t first, std::uint32_t end) const {
@@ -38,16 +40,18 @@ class AddressMap {
   void visit(const Numbers& addresses, const Numbers& sizes_bytes,
              const std::function<void(const Buffer&)>& each) const;
 
-  /// Pairs local addresses, which the caller answers for, with those of this map. A range that
-  /// runs on into the next buffer is cut there. Throws not_found if one byte lies in none.
-  [[nodiscard]] Batch translate(const Numbers& local, const Numbers& remote,
-                                const Numbers& sizes_bytes) const;
+  /// A range that runs on into the next buffer is cut there. They throw if one byte lies in none:
+  /// not_found for a peer's map.
+  [[nodiscard]] Pages local_pages(const Numbers& addresses, const Numbers& sizes_bytes) const;
+  [[nodiscard]] Pages remote_pages(const Numbers& addresses, const Numbers& sizes_bytes) const;
 
  private:
-  /// Calls `visit(remote address, bytes visited before, bytes)` for each buffer that the range
-  /// crosses. False if it comes to a gap.
+  /// Calls `visit(buffer, offset in it, bytes visited before, bytes)` for each buffer that the
+  /// range crosses. False if it comes to a gap.
   template <typename Visit>
   bool walk(std::uint64_t address, std::uint64_t size_bytes, const Visit& visit) const;
+  [[nodiscard]] Pages pages(bool is_local, const Numbers& addresses,
+                            const Numbers& sizes_bytes) const;
 
   std::map<std::uint64_t, Buffer> buffers_;
 };

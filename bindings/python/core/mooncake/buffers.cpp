@@ -21,7 +21,8 @@ Region open(Node& node, const Tickets& tickets, std::uint64_t address, std::uint
 
 Buffers::Buffers(Node& node) : tickets_(must(Tickets::serve(node))), table_(node) {}
 
-bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes) {
+bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes,
+                  bool for_peers) {
   if (addresses.size() != sizes_bytes.size()) {
     throw Failure(Errc::invalid_argument, fmt::format("there are {} addresses and {} sizes",
                                                       addresses.size(), sizes_bytes.size()));
@@ -34,7 +35,7 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
     const std::uint64_t size_bytes = sizes_bytes[at];
     Region region = open(node, tickets_, address, size_bytes);
     if (map_.overlaps(address, size_bytes) || map.overlaps(address, size_bytes)) return false;
-    const auto serial = static_cast<std::uint32_t>(table_.next_serial() + at);
+    const auto serial = static_cast<std::uint32_t>(serial_ + at);
     map.insert(address, {size_bytes, region.handle().key, serial});
     registrations.emplace(address, Registration{std::move(region)});
   }
@@ -42,8 +43,13 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
 
   for (const std::uint64_t address : addresses) {
     Registration& registration = registrations.at(address);
-    registration.row = table_.add(address, registration.region.handle());
+    if (for_peers) {
+      registration.row = table_.add(address, registration.region.handle());
+    } else {
+      registration.region.revoke();  // It has served to check the memory.
+    }
   }
+  serial_ += static_cast<std::uint32_t>(addresses.size());
   map_.merge(map);
   registrations_.merge(registrations);
   return true;
@@ -52,7 +58,7 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
 bool Buffers::remove(std::uint64_t address) noexcept {
   const auto found = registrations_.find(address);
   if (found == registrations_.end()) return false;
-  table_.remove(found->second.row);
+  if (const auto row = found->second.row) table_.remove(*row);
   map_.erase(address);
   registrations_.erase(found);  // Which revokes it.
   return true;

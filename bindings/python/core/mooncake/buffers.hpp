@@ -16,25 +16,29 @@ class Buffers {
  public:
   explicit Buffers(Node& node);
 
-  /// All of them, or none. False if one overlaps another buffer.
-  [[nodiscard]] bool add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes);
+  /// All of them, or none. False if one overlaps another buffer. Unless they are `for_peers`,
+  /// only this engine's own transfers can use them.
+  [[nodiscard]] bool add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes,
+                         bool for_peers);
   /// On return no peer touches it. False if no buffer starts there.
   bool remove(std::uint64_t address) noexcept;
   void clear() noexcept;
 
   [[nodiscard]] const AddressMap& map() const { return map_; }
-  [[nodiscard]] Table& table() { return table_; }
+  /// That of the next buffer to be added.
+  [[nodiscard]] std::uint32_t next_serial() const { return serial_; }
 
  private:
   struct Registration {
     Region region;
-    std::uint32_t row = 0;
+    std::optional<std::uint32_t> row{};
   };
 
   Tickets tickets_;  // First, so that whoever has seen the table can have one.
   Table table_;
   AddressMap map_;
   std::map<std::uint64_t, Registration> registrations_;
+  std::uint32_t serial_ = 0;
 };
 
 }  // namespace stile::python

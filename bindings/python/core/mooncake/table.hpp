@@ -42,8 +42,6 @@ class Table {
   /// Says which row it has taken.
   [[nodiscard]] std::uint32_t add(std::uint64_t address, const RegionHandle& handle) noexcept;
   void remove(std::uint32_t row) noexcept;
-  /// That of the next row to be added.
-  [[nodiscard]] std::uint32_t next_serial() const { return serial_; }
 
  private:
   struct Unmap {

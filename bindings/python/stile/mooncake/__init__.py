@@ -1,5 +1,21 @@
-"""The calls of `mooncake.engine.TransferEngine`, on host memory. See docs/mooncake.md."""
+"""The calls of `mooncake.engine.TransferEngine`. See docs/mooncake.md."""
 
-from .engine import TransferEngine, TransferOpcode
+from .engine import (
+    CompletionNotificationFallback,
+    ScatterTransferCompletionStatus,
+    ScatterTransferTicket,
+    TransferEngine,
+    TransferNotify,
+    TransferOpcode,
+    TransferStatus,
+)
 
-__all__ = ["TransferEngine", "TransferOpcode"]
+__all__ = [
+    "CompletionNotificationFallback",
+    "ScatterTransferCompletionStatus",
+    "ScatterTransferTicket",
+    "TransferEngine",
+    "TransferNotify",
+    "TransferOpcode",
+    "TransferStatus",
+]

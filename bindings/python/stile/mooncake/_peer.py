@@ -51,7 +51,7 @@ class Peer:
         if process is not known:
             forbidden += process.inherited + ((known.ever_registered,) if known else ())
         for ranges in forbidden:
-            if (address := ranges.first_among(request.remote, request.sizes)) is not None:
+            if (address := ranges.first_among(request.spans)) is not None:
                 raise PeerRestarted(
                     f"peer {self._name} has restarted, and address {address:#x} may be meant for "
                     "the process that has gone; give up on what was sent to that one, and then "
@@ -67,7 +67,7 @@ class Peer:
         return copy
 
     def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
-        if known is None or known.link.is_lost():
+        if known is None or known.record.is_lost:
             process = self._reach(known)
         elif not _waiting.block((asked := known.ask_edition(request.write)).transfer.wait, _SLOW_S):
             process = self._reach(known, asked, only_known=known.had(request))
@@ -144,7 +144,7 @@ class Peer:
             last = self._process
             if last is not None and last.found_at > found_at:
                 return last
-            self._engine.found_at(found.link, found.address.text)
+            found.record.found_at(found.address.text)
             if last is not None and last.table == found.table:
                 return last
             process = Process(self._engine, found, found_at)

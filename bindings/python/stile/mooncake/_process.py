@@ -18,9 +18,7 @@ _NANOSECOND = 1e-9
 
 class Request(NamedTuple):
     write: bool
-    local: list[int]
-    remote: list[int]
-    sizes: list[int]
+    spans: _core.Spans
     began_at: float  # By _clock.now().
 
 
@@ -37,14 +35,14 @@ class Answer(NamedTuple):
 
 
 class Process:
-    """One that has had a name. Its link carries the transfers: see core/mooncake/link.hpp."""
+    """One that has had a name."""
 
     def __init__(self, engine: _core.Engine, found: Found, found_at: float):
-        self.link = found.link
+        self.record = found.record
         self.table = found.table
         self.standing = found.standing
         self.found_at = found_at
-        self.ever_registered = found.link.ever_registered
+        self.ever_registered = found.record.ever_registered
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
         self._engine = engine
@@ -58,7 +56,7 @@ class Process:
             parts.append((self.standing, 0, _core.STANDING_BYTES))
         parts.append((_core.CLOCK_KEY, 0, _core.TIME_BYTES))
         asked_at = _clock.now()
-        return Question(self._engine.ask(self.link, parts, for_write), asked_at)
+        return Question(self._engine.ask(self.record, parts, for_write), asked_at)
 
     def hear(self, question: Question) -> Answer:
         """Waits for the answer, and learns from it what it can of the peer's clock."""
@@ -70,7 +68,7 @@ class Process:
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""
-        return self.ever_registered.first_among(request.remote, request.sizes) is not None
+        return self.ever_registered.first_among(request.spans) is not None
 
     def read_table(self, question: Question) -> _core.TableCopy:
         """It has every buffer that was registered throughout the call."""
@@ -84,19 +82,19 @@ class Process:
             size_bytes = copy.rows * _core.TIME_BYTES
             copy.set_times(self._read(self._times.key, 0, size_bytes))
         self.ever_registered.add_table(copy)
-        self._engine.keep_copy(self.link, copy)
+        self.record.keep_copy(copy)
         return copy
 
     def bind(self, question: Question, request: Request) -> _core.Transfer:
         """Raises NotFound unless every remote byte is registered, and was when the call began."""
         edition, transfer = self.hear(question).edition, None
-        copy = self._engine.kept_copy(self.link)
+        copy = self._engine.kept_copy(self.record)
         if copy is not None and copy.edition == edition:
             with contextlib.suppress(NotFound):
-                transfer = _core.Transfer(self.link, copy, *request[:4])
+                transfer = _core.Transfer(self.record, copy, request.write, request.spans)
         if copy is None or transfer is None:
             copy = self.read_table(question)
-            transfer = _core.Transfer(self.link, copy, *request[:4])
+            transfer = _core.Transfer(self.record, copy, request.write, request.spans)
         if copy.read_at > request.began_at and not self._is_old_enough(copy, request):
             raise NotFound("that memory was registered after the call began, or may have been")
         transfer.take_ticket(question.transfer)
@@ -109,7 +107,7 @@ class Process:
         get there. It might as well have been registered just before, with the clocks set otherwise.
         """
         assert self._clock is not None  # An answer has been heard.
-        made_at = copy.newest_among(request.remote, request.sizes) * _NANOSECOND
+        made_at = copy.newest_among(request.spans) * _NANOSECOND
         least, most = (bound.at(request.began_at) for bound in self._clock)
         for _ in range(_MORE_READINGS):
             if least < made_at <= most:
@@ -118,7 +116,7 @@ class Process:
         return made_at <= min(most, least + _MOST_DOUBT_S)
 
     def _read(self, key: int, offset: int, size_bytes: int) -> _core.Transfer:
-        return _finished(self._engine.ask(self.link, [(key, offset, size_bytes)], False))
+        return _finished(self._engine.ask(self.record, [(key, offset, size_bytes)], False))
 
 
 def _finished(transfer: _core.Transfer) -> _core.Transfer:

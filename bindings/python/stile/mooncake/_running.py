@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-import logging
 import operator
 import os
 import time
@@ -14,10 +13,9 @@ from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
 from . import _setup
 from ._peer import Peer
 from ._places import Places
+from ._setup import log
 
-log = logging.getLogger("stile.mooncake")
-
-# A copy of a peer's table is dropped when it has gone unused for once or twice as long as this.
+# A copy of a peer's table that has gone unused for so long is dropped by a later call.
 _COPY_LIFE_S = 20
 # The rest of what is known of a name is small, and guards against restarts and late bytes. It is
 # forgotten only when there are so many names, and this one has gone unused for so long.
@@ -47,7 +45,7 @@ class Running(_work.Work):
     def __init__(self, local_hostname: str, metadata_server: str):
         etcd = _setup.open_etcd(metadata_server)
         self._in_etcd = etcd is not None
-        self.node: Node = _setup.start_node(local_hostname)
+        self.node: Node = _setup.start_node(local_hostname, etcd)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
@@ -94,11 +92,9 @@ class Running(_work.Work):
         peer.used_at = now
         return peer
 
-    def register(self, addresses: Sequence[int], sizes: Sequence[int]) -> None:
+    def register(self, addresses: Sequence[int], sizes: Sequence[int], for_peers: bool) -> None:
         """All of them, or none."""
-        addresses, sizes = list(map(operator.index, addresses)), list(map(operator.index, sizes))
-        check_numbers(addresses, sizes)
-        if not self.core.register(self.node._core, addresses, sizes):
+        if not self.core.register(self.node._core, addresses, sizes, for_peers):
             raise Overlap("the memory overlaps another buffer")
 
     def unregister(self, addresses: Sequence[int]) -> None:
@@ -121,7 +117,7 @@ class Running(_work.Work):
         address = memory.address
         self._allocated[address] = memory, size_bytes  # First, so that it stays while registered.
         try:
-            if not self.core.register(self.node._core, [address], [size_bytes]):
+            if not self.core.register(self.node._core, [address], [size_bytes], True):
                 raise Overlap(f"the memory at {address:#x} was freed while registered")
         except InvalidArgument:
             del self._allocated[address]

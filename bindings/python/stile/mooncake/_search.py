@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
 from .. import Address, Node, NotFound, RegionHandle, _core, _work
+from . import _names
 
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
@@ -22,27 +23,24 @@ class Found(NamedTuple):
     address: Address
     table: RegionHandle
     times: RegionHandle
-    link: _core.Link
+    record: _core.PeerRecord
     standing: int | None  # See stile/leased_names.hpp.
 
 
 def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
-    """With etcd, only a node that has claimed the name is asked, or is ever reached by the link.
+    """With etcd, only a node that has claimed the name is asked.
 
     Another may have come by its ports: by all if it has died, or by the first while it lives.
     """
-    if in_etcd:
-        contact = engine.contact_named(node._core, name)
-    else:
-        contact = engine.contact_at(node._core, node.resolve(name).text)
-    address = Address(contact.peer())
+    holder = engine.find_holder(node._core, name) if in_etcd else None
+    address = Address(holder.peer()) if holder else _names.locate(node, name)
     published = node.published(address)
     if not published.keys() >= {_core.TABLE_NAME, _core.TIMES_NAME}:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table = RegionHandle.parse(published[_core.TABLE_NAME])
     times = RegionHandle.parse(published[_core.TIMES_NAME])
-    link = engine.find_link(table.key) or engine.add_link(node._core, table.key, contact)
-    return Found(address, table, times, link, contact.standing)
+    standing = holder.standing() if holder else None
+    return Found(address, table, times, engine.record_of(table.owner), standing)
 
 
 def pauses() -> Iterator[float]:

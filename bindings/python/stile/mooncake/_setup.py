@@ -1,16 +1,19 @@
-"""From the arguments of `initialize()`, and STILE_CONFIG, to a node and a registry."""
+"""From the arguments of `initialize()`, and the environment, to a node and a registry."""
 
-import dataclasses
+import errno
+import logging
 import os
 import tomllib
 from pathlib import Path
 from typing import NamedTuple
 
-from .. import Config, InvalidArgument, Node, Registry, SystemFailure
+from .. import Config, InvalidArgument, Node, Registry, SystemFailure, _core
+from . import _names
+
+log = logging.getLogger("stile.mooncake")
 
 _NO_METADATA_SERVER = "P2PHANDSHAKE"
-# Mooncake's callers know of no full queue. A place in it costs nothing until it is used.
-_QUEUE_DEPTH = 1 << 32
+_ETCD_PORT = 2379
 # Transfers ride out an outage of etcd that is shorter, and `initialize` waits for longer.
 _NAME_LEASE_S = 10
 _SHORTEST_NAME_LEASE_S, _LONGEST_NAME_LEASE_S = 3, 24 * 3600
@@ -21,39 +24,86 @@ _ENTRY_LEASE_S = 10
 class Etcd(NamedTuple):
     registry: Registry
     lease_s: int
+    is_remote: bool
 
 
-def start_node(local_hostname: str) -> Node:
-    """Listens on the port in `local_hostname` if there is one and it is free, else on any."""
-    file = os.environ.get("STILE_CONFIG")
-    config = dataclasses.replace(Config.load(file) if file else Config(), queue_depth=_QUEUE_DEPTH)
+def start_node(local_hostname: str, etcd: Etcd | None) -> Node:
+    """Listens on that host if it can, and otherwise, as Mooncake always does, on every address."""
+    host, port = _names.split(local_hostname)
+    config = Config.from_environment()
     if config.lanes != Config().lanes:
-        return Node(config)
-
-    def on(host_port: str) -> Node:
-        try:
-            return Node(dataclasses.replace(config, lanes=Config.on_host(host_port).lanes))
-        except InvalidArgument as error:
-            raise InvalidArgument(f"{error} (STILE_CONFIG names the file of settings)") from None
-
-    host, port = _split(local_hostname)
+        return _start(config)
+    if not host or (host == "localhost" and etcd and etcd.is_remote):
+        host = _everywhere()
     try:
-        return on(f"{host}:{port or 0}")
+        _core.resolve_socket(f"{host}:0")
+    except InvalidArgument as error:
+        node = _start_everywhere(config, port, error)
+    else:
+        try:
+            node = _start_on(host, port)
+        except SystemFailure as error:
+            if os.strerror(errno.EADDRNOTAVAIL) not in str(error):
+                raise
+            node = _start_everywhere(config, port, error)
+    first_lane = node.address.lanes[0]
+    if _names.is_loopback(_names.split(first_lane)[0]) and not _means_loopback(host):
+        line = "%s is served on loopback alone, at %s: other machines need a cluster key and a card"
+        log.warning(line, local_hostname, first_lane)
+    return node
+
+
+def _start(config: Config) -> Node:
+    try:
+        return Node(config)
+    except InvalidArgument as error:
+        raise InvalidArgument(f"{error} (set STILE_KEY_FILE, or STILE_CONFIG)") from None
+
+
+def _start_on(host: str, port: int | None) -> Node:
+    """On that port if it is free, else on any."""
+    try:
+        return _start(Config.from_environment(f"{host}:{port or 0}"))
     except SystemFailure:
-        return on(f"{host}:0")
+        return _start(Config.from_environment(f"{host}:0"))
+
+
+def _start_everywhere(config: Config, port: int | None, error: Exception) -> Node:
+    if config.insecure:  # A mistyped host must not open the memory to every network.
+        raise error
+    node = _start_on(_everywhere(), port)
+    log.warning("%s; listening at %s instead", str(error), node.address.lanes[0])
+    return node
+
+
+def _everywhere() -> str:
+    def has_card(wildcard: str) -> bool:
+        return not _names.is_loopback(_names.split(Config.on_host(wildcard).lanes[0].advertise)[0])
+
+    return next(filter(has_card, ("0.0.0.0", "[::]")), "0.0.0.0")
+
+
+def _means_loopback(host: str) -> bool:
+    return host == "localhost" or _names.is_loopback(host)
 
 
 def open_etcd(metadata_server: str) -> Etcd | None:
     if metadata_server == _NO_METADATA_SERVER:
         return None
-    scheme, _, members = metadata_server.rpartition("://")
-    if scheme not in ("", "etcd"):
+    if "://" in metadata_server and not metadata_server.startswith("etcd://"):
         raise InvalidArgument(
             f"the metadata server must be {_NO_METADATA_SERVER} or etcd://HOST:PORT, "
             f"not {metadata_server}"
         )
-    endpoints, lease_s = members.replace(";", ",").split(","), _name_lease_s()
-    return Etcd(Registry(endpoints, lease_s=max(lease_s, _ENTRY_LEASE_S)), lease_s)
+    members = metadata_server.replace("etcd://", "").replace(";", ",").split(",")
+    parts = [member.strip().rpartition("://") for member in members if member.strip()]
+    sockets = [_names.split(socket.rstrip("/"), needs_port=True) for *_, socket in parts]
+    endpoints = [
+        f"{scheme}{mark}{host}:{port or _ETCD_PORT}"
+        for (scheme, mark, _), (host, port) in zip(parts, sockets, strict=True)
+    ]
+    lease_s, is_remote = _name_lease_s(), not all(_means_loopback(host) for host, _ in sockets)
+    return Etcd(Registry(endpoints, lease_s=max(lease_s, _ENTRY_LEASE_S)), lease_s, is_remote)
 
 
 def _name_lease_s() -> int:
@@ -70,12 +120,3 @@ def _name_lease_s() -> int:
             f"{_LONGEST_NAME_LEASE_S}"
         )
     return lease_s
-
-
-def _split(name: str) -> tuple[str, str]:
-    if name.count(":") > 1 and not name.startswith("["):
-        return f"[{name}]", ""
-    if ":" not in name or name.endswith("]"):
-        return name, ""
-    host, _, port = name.rpartition(":")
-    return host, port

@@ -1,0 +1,90 @@
+"""The values that Mooncake's calls take and give."""
+
+from __future__ import annotations
+
+import enum
+from dataclasses import dataclass
+
+from .. import _core, _waiting
+from ._setup import log
+
+_LENGTH_BYTES = 4
+
+
+class TransferOpcode(enum.IntEnum):
+    """Which way a transfer goes."""
+
+    Read = 0
+    Write = 1
+
+
+class TransferStatus(enum.IntEnum):
+    """Mooncake's statuses for the rows of `drain_completions()`."""
+
+    WAITING = 0
+    PENDING = 1
+    INVALID = 2
+    CANCELED = 3
+    COMPLETED = 4
+    TIMEOUT = 5
+    FAILED = 6
+
+
+class CompletionNotificationFallback(Exception):  # noqa: N818
+    """Nothing was submitted. Submit it without completion notification, and poll."""
+
+
+@dataclass
+class TransferNotify:
+    """What a transfer tells its peer once all of it has arrived."""
+
+    name: str = ""
+    msg: str = ""
+
+
+def pack(notify: TransferNotify) -> bytes:
+    name = notify.name.encode()
+    return len(name).to_bytes(_LENGTH_BYTES) + name + notify.msg.encode()
+
+
+def unpack(data: bytes) -> TransferNotify:
+    end = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES])
+    name, msg = (part.decode(errors="replace") for part in (data[_LENGTH_BYTES:end], data[end:]))
+    return TransferNotify(name, msg)
+
+
+class ScatterTransferCompletionStatus(enum.IntEnum):
+    """Unless it is unknown, the transfer's local memory is the caller's again."""
+
+    COMPLETED = 0
+    FAILED_DRAINED = -1
+    COMPLETION_UNKNOWN = -2
+
+
+class ScatterTransferTicket:
+    """A scatter transfer. It keeps its engine from being dropped."""
+
+    def __init__(self, engine: object, transfer: _core.Transfer | bool):
+        self._engine = engine
+        self._transfer = transfer  # Or whether it has succeeded.
+
+    @property
+    def status(self) -> ScatterTransferCompletionStatus:
+        """How it has ended, if it has."""
+        return self.drain(0)
+
+    @property
+    def drained(self) -> bool:
+        """Whether it has ended."""
+        return self.status != ScatterTransferCompletionStatus.COMPLETION_UNKNOWN
+
+    def drain(self, timeout_ms: int) -> ScatterTransferCompletionStatus:
+        """Waits so long for it to end, and gives its status."""
+        statuses, transfer = ScatterTransferCompletionStatus, self._transfer
+        if not isinstance(transfer, bool):
+            if not _waiting.block(transfer.wait, timeout_ms / 1000):
+                return statuses.COMPLETION_UNKNOWN
+            if error := transfer.error():
+                log.error("a scatter transfer failed: %s", str(error))
+            self._transfer = transfer = error is None
+        return statuses.COMPLETED if transfer else statuses.FAILED_DRAINED

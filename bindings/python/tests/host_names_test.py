@@ -1,0 +1,99 @@
+"""Host names, wildcards and IPv6 as clusters have them, in namespaces of the test's own."""
+
+import socket
+import subprocess
+
+import pytest
+import stile
+from engines import PAGE, Near
+from stile.mooncake import TransferEngine, _names
+from support import ip
+
+
+@pytest.mark.parametrize(
+    "name, as_own, as_peer",
+    [
+        ("decode", ("decode", None), None),
+        ("decode:x", ("decode", None), None),
+        ("10.0.0.1:7000", ("10.0.0.1", 7000), None),
+        ("fd00::2", ("[fd00::2]", None), None),
+        ("[FD00:0::2]", ("[fd00::2]", None), None),
+        ("[fd00::2]:70", ("[fd00::2]", 70), None),
+        ("fd00::2:42469", ("[fd00::2]", 42469), None),
+        ("fd00::2%eth0:42469", ("[fd00::2]", 42469), None),
+        ("fd00::2:7000", ("[fd00::2:7000]", None), ("[fd00::2]", 7000)),
+        (":::15000", ("[::]", 15000), None),
+    ],
+)
+def test_a_name_is_split_as_its_writer_meant(name, as_own, as_peer):
+    assert _names.split(name) == as_own
+    assert _names.split(name, needs_port=True) == (as_peer or as_own)
+
+
+def test_the_environment_gives_a_node_its_key_and_its_host(tmp_path, monkeypatch):
+    def first_lane(*host):
+        return stile.Config.from_environment(*host).lanes[0].listen
+
+    assert stile.Config.from_environment() == stile.Config()
+    assert first_lane("127.0.0.7:70") == "127.0.0.7:70"
+    assert first_lane("0.0.0.0") == "127.0.0.1:0"
+    (key := stile.ClusterKey.generate()).save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    assert (stile.Config.from_environment().key, first_lane("0.0.0.0")) == (key, "0.0.0.0:0")
+    monkeypatch.setenv("STILE_HOST", "127.0.0.8")
+    assert first_lane("127.0.0.7:70") == "127.0.0.8:0"
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "stile.toml"))
+    with pytest.raises(stile.Error, match="STILE_CONFIG"):
+        first_lane()
+    (tmp_path / "stile.toml").write_text('[[lane]]\nlisten = "127.0.0.9:0"')
+    assert first_lane("127.0.0.7:70") == "127.0.0.9:0"
+
+
+def hosts_of(node):
+    return {_names.split(lane.lstrip("+"))[0] for lane in node.address.lanes}
+
+
+def assert_that_it_is_reached(near, peer, host):
+    peer.name, peer.pool[:PAGE] = f"{host}:{peer.engine.get_rpc_port()}", 0
+    assert near.write(peer) == 0
+    assert peer.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monkeypatch, caplog):
+    if not isolated:
+        return
+    files = {"hosts": "127.0.1.1 decode both\nfd00::2 both\n", "nsswitch.conf": "hosts: files\n"}
+    for file, text in files.items():
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    socket.sethostname("decode")
+    ip("link add fabric type veth peer name usual")
+    for card, address in (("fabric", "10.8.0.2/24"), ("usual", "10.9.0.2/24")):
+        ip(f"link set {card} up")
+        ip(f"addr add {address} dev {card}")
+    ip("addr add fd00::2/64 dev fabric nodad")
+    ip("route add default dev usual")
+
+    for name in ("decode", "0.0.0.0"):  # With no key.
+        caplog.clear()
+        keyless = Near(name)
+        assert all(map(_names.is_loopback, hosts_of(keyless.node)))
+        assert "loopback" in caplog.text
+
+    (key := stile.ClusterKey.generate()).save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    for name, host in (("decode", "10.9.0.2"), ("::", "[fd00::2]"), ("both", "[fd00::2]")):
+        with stile.Node(stile.Config.on_host(name, key=key)) as node:
+            assert hosts_of(node) == {host}
+    near = Near("10.8.0.2")
+    for name in ("decode", "0.0.0.0", "", "no-such-host:12345", "10.7.0.1"):
+        peer = Near(name)
+        for host in ("10.9.0.2", "10.8.0.2", "decode", "0.0.0.0"):
+            assert_that_it_is_reached(near, peer, host)
+    by_fabric = _names.locate(near.node, f"10.8.0.2:{peer.engine.get_rpc_port()}")
+    assert by_fabric.text.count("10.8.0.2") == 4
+    assert_that_it_is_reached(Near("fd00::2"), Near("fd00::2:12346"), "fd00::2")
+
+    (tmp_path / "open.toml").write_text("insecure = true")
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "open.toml"))
+    assert TransferEngine().initialize("10.7.0.1", "P2PHANDSHAKE", "tcp", "") == -1
