@@ -9,6 +9,7 @@
 #include <list>
 #include <new>
 
+#include "registry/advice.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
@@ -144,9 +145,8 @@ class Request {
       return fail(Errc::system,
                   detail_.front() != '\0' ? detail_.data() : curl_easy_strerror(*code));
     }
-    long http_status = 0;
-    curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status);
-    auto reply = interpret(http_status, reply_);
+    curl_easy_getinfo(session, CURLINFO_RESPONSE_CODE, &http_status_);
+    auto reply = interpret(http_status_, reply_);
     if (reply && date_ > 0) {
       JsonValue& date = reply->children.emplace_back();
       date.kind = JsonValue::Kind::natural;
@@ -158,12 +158,16 @@ class Request {
 
   /// Once it has ended.
   std::unique_ptr<HttpClient> take_client() { return std::move(client_); }
+  [[nodiscard]] std::string_view advice(const RegistryConfig& config) const {
+    return advice_for(http_status_, reply_, !config.cert_file.empty());
+  }
   [[nodiscard]] std::size_t turn() const { return turn_; }
   [[nodiscard]] Clock::duration age() const { return Clock::now() - asked_at_; }
 
  private:
   std::size_t turn_;
   Clock::time_point asked_at_ = Clock::now();
+  long http_status_ = 0;
   std::string reply_;
   std::time_t date_ = 0;
   std::array<char, CURL_ERROR_SIZE> detail_{};
@@ -230,8 +234,8 @@ Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
         keep_session(std::move(spare));
         return std::move(*reply);
       }
-      failures += fmt::format("{}{}: {}", failures.empty() ? "" : "; ", url_in(each->turn()),
-                              reply->error().message());
+      failures += fmt::format("{}{}: {}{}", failures.empty() ? "" : "; ", url_in(each->turn()),
+                              reply->error().message(), each->advice(config_));
       // It may have kept the last descriptors from the others, and would do so again.
       if (each->turn() == 0 && turn > 0) preferred_ = (first + 1) % urls_.size();
       if (each->turn() == turn && untried > 1) next_at = Clock::now();
