@@ -4,11 +4,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <array>
+#include <cstring>
 #include <optional>
 
 #include "values/file.hpp"
@@ -39,6 +42,46 @@ std::optional<Label> read_label(const File& file) {
   if (::pread(file.get(), &label, sizeof label, 0) != sizeof label) return std::nullopt;
   if (label.magic != kMagic || label.size_bytes > kMaxSizeBytes) return std::nullopt;
   return label;
+}
+
+/// Zero unless it is on hugetlbfs.
+std::uint64_t huge_page_bytes(const File& file) {
+  struct statfs system {};
+  return ::fstatfs(file.get(), &system) == 0 && system.f_type == HUGETLBFS_MAGIC ? system.f_bsize
+                                                                                 : 0;
+}
+
+std::uint64_t file_bytes_for(const File& file, std::uint64_t size_bytes) {
+  const std::uint64_t unit = std::max<std::uint64_t>(huge_page_bytes(file), 1);
+  return (kHeaderBytes + size_bytes + unit - 1) / unit * unit;
+}
+
+// A file of huge pages can be written only through a mapping.
+bool write_label(const File& file, const Label& label) {
+  const std::uint64_t page_bytes = huge_page_bytes(file);
+  if (page_bytes == 0)
+    return ::pwrite(file.get(), &label, sizeof label, 0) == sizeof label &&
+           ::fdatasync(file.get()) == 0;
+  const values::ForkHeldOff hold;  // A child's copy of the mapping would keep the lock.
+  void* page = ::mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (page == MAP_FAILED) return false;
+  // Over a cgroup's limit on huge pages this fails, where a store would be a signal.
+  const int error_number = ::posix_fallocate(file.get(), 0, static_cast<off_t>(page_bytes));
+  if (error_number == 0) std::memcpy(page, &label, sizeof label);
+  ::munmap(page, page_bytes);
+  errno = error_number;
+  return error_number == 0;
+}
+
+tl::unexpected<Error> cannot_fill(std::string_view action, const File& file,
+                                  const std::filesystem::path& path, int error_number) {
+  auto error = cannot(action, path, error_number);
+  if (huge_page_bytes(file) == 0 || (error_number != ENOMEM && error_number != ENOSPC))
+    return error;
+  return fail(
+      error.value().code(),
+      fmt::format("{}; too few huge pages are free for the region and its header of {} bytes",
+                  error.value().message(), kHeaderBytes));
 }
 
 bool take_lock(const File& file) {
@@ -113,6 +156,7 @@ struct SharedRegion::Mapping {
   File lock;  ///< Only the creator has it, and not even its children.
   std::filesystem::path path;
   std::span<std::byte> bytes{};
+  std::span<std::byte> memory{};
 
   ~Mapping() {
     if (!bytes.empty()) ::munmap(bytes.data(), bytes.size());
@@ -125,10 +169,7 @@ struct SharedRegion::Mapping {
   // a successor finds nothing, or a file that it knows.
   Status make(const Label& label) {
     constexpr mode_t kMode = S_IRUSR | S_IWUSR;
-    const auto lock_and_label = [&] {
-      return take_lock(lock) && ::pwrite(lock.get(), &label, sizeof label, 0) == sizeof label &&
-             ::fdatasync(lock.get()) == 0;
-    };
+    const auto lock_and_label = [&] { return take_lock(lock) && write_label(lock, label); };
     const std::filesystem::path directory = directory_of(path);
     lock = File::closed_on_fork(
         [&] { return ::open(directory.c_str(), kOpenFlags | O_TMPFILE, kMode); });
@@ -141,14 +182,15 @@ struct SharedRegion::Mapping {
     lock = File::closed_on_fork(
         [&] { return ::open(path.c_str(), kOpenFlags | O_CREAT | O_EXCL, kMode); });
     if (!lock) return cannot("create", path);
-    return lock_and_label() ? Status{} : cannot("write", path);
+    return lock_and_label() ? Status{} : cannot_fill("write", lock, path, errno);
   }
 
   Status map(std::uint64_t size_bytes) {
-    const std::size_t length = kHeaderBytes + size_bytes;
+    const std::size_t length = file_bytes_for(file, size_bytes);
     void* start = ::mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
     if (start == MAP_FAILED) return cannot("map", path);
     bytes = {static_cast<std::byte*>(start), length};
+    memory = bytes.subspan(kHeaderBytes, size_bytes);
     return {};
   }
 };
@@ -161,22 +203,24 @@ Result<SharedRegion> SharedRegion::create(const std::filesystem::path& path,
                 fmt::format("a shared region must have 1 to {} bytes", kMaxSizeBytes));
   }
   values::plug_standard_descriptors();
+  auto mapping = std::make_unique<Mapping>();
   const auto cannot_reserve = [&](int error_number) {
-    return cannot(fmt::format("reserve {} bytes for", size_bytes), path, error_number);
+    return cannot_fill(fmt::format("reserve {} bytes for", size_bytes), mapping->lock, path,
+                       error_number);
   };
   if (is_over_the_limit(sizeof(Label))) return cannot_reserve(EFBIG);
   if (auto removed = remove_leftover(path); !removed) return tl::unexpected(removed.error());
 
-  auto mapping = std::make_unique<Mapping>();
   std::error_code error;
   mapping->path = std::filesystem::absolute(path, error);  // The program may change directory.
   if (error) return cannot("create", path, error.value());
   if (auto made = mapping->make({.size_bytes = size_bytes}); !made) {
     return tl::unexpected(made.error());
   }
-  if (is_over_the_limit(kHeaderBytes + size_bytes)) return cannot_reserve(EFBIG);
-  const auto length = static_cast<off_t>(kHeaderBytes + size_bytes);
-  if (const int error_number = ::posix_fallocate(mapping->lock.get(), 0, length)) {
+  const std::uint64_t length = file_bytes_for(mapping->lock, size_bytes);
+  if (is_over_the_limit(length)) return cannot_reserve(EFBIG);
+  if (const int error_number =
+          ::posix_fallocate(mapping->lock.get(), 0, static_cast<off_t>(length))) {
     return cannot_reserve(error_number);
   }
   // A mapping would keep the lock of the descriptor that it came from, and the kernel may
@@ -199,7 +243,8 @@ Result<SharedRegion> SharedRegion::open(const std::filesystem::path& path) {
   if (::fstat(mapping->file.get(), &status) != 0) return cannot("open", path);
 
   const auto label = read_label(mapping->file);
-  if (!label || static_cast<std::uint64_t>(status.st_size) != kHeaderBytes + label->size_bytes) {
+  if (!label || static_cast<std::uint64_t>(status.st_size) !=
+                    file_bytes_for(mapping->file, label->size_bytes)) {
     return refuse(Errc::invalid_argument, path, "is not a Stile region, or is still being made");
   }
   if (auto mapped = mapping->map(label->size_bytes); !mapped) {
@@ -214,7 +259,7 @@ SharedRegion& SharedRegion::operator=(SharedRegion&&) noexcept = default;
 SharedRegion::~SharedRegion() = default;
 
 std::span<std::byte> SharedRegion::memory() const {
-  return mapping_->bytes.subspan(kHeaderBytes);
+  return mapping_->memory;
 }
 
 Doorbell& SharedRegion::doorbell() const {

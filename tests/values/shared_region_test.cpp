@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -38,6 +40,27 @@ TEST_F(SharedRegions, StartAsZerosThatOnlyTheirUserCanOpen) {
   EXPECT_EQ(std::ranges::count(region.memory(), std::byte{0}), 10'000);
   EXPECT_EQ(std::filesystem::status(path).permissions(),
             std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
+// Which of the two is checked depends on the machine's pool, which a test must not change.
+TEST_F(SharedRegions, WorkOnHugePagesOrSayThatThereAreTooFew) {
+  const std::filesystem::path pages = directory / "pages";
+  std::filesystem::create_directory(pages);
+  if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      ::mount("none", pages.c_str(), "hugetlbfs", 0, nullptr) != 0) {
+    GTEST_SKIP() << "needs root, and hugetlbfs";
+  }
+  if (const auto region = SharedRegion::create(pages / "region", 10'000)) {
+    const auto opened = SharedRegion::open(pages / "region").value();
+    add_and_ring(*region);
+    EXPECT_EQ(opened.memory().size(), 10'000U);
+    EXPECT_EQ(opened.counter(0).value(), 1U);
+    EXPECT_FALSE(opened.abandoned());
+  } else {
+    EXPECT_THAT(region, FailsWith(Errc::system, "too few huge pages"));
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(pages));
+  EXPECT_EQ(::umount(pages.c_str()), 0);
 }
 
 TEST_F(SharedRegions, KeepTheirHeaderOutOfTheMemory) {
