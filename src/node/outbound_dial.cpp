@@ -89,7 +89,7 @@ bool OutboundConnection::dial() {
   dialled_ = sought.dialled;
   if (path.lane < own->ports.size()) {
     const ports::Port& port = own->ports[path.lane];
-    departure = ports::depart(port, own->host, dialled_);
+    departure = ports::depart(port, own->ports, own->host, dialled_);
     if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
   }
   if (is_cut_off()) return false;
@@ -152,8 +152,9 @@ void OutboundConnection::knock_at_fallbacks() {
       const ports::Partner partner = origin.partner(lane);
       if (!fallbacks[at] || to.is_loopback() || !partner) continue;
       const bool has_port = *partner < own->ports.size();
-      doors.emplace_back(
-          has_port ? ports::depart(own->ports[*partner], own->host, to) : ports::Departure(), to);
+      doors.emplace_back(has_port ? ports::depart(own->ports[*partner], own->ports, own->host, to)
+                                  : ports::Departure(),
+                         to);
     }
   }
   for (const auto& [departure, to] : doors)
@@ -166,7 +167,7 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
   for (std::size_t lane = 0; lane < own.ports.size(); ++lane) {
     const ports::Port& other = own.ports[lane];
     if (!in_use[lane] || other.fallback != port.fallback) continue;
-    if (!ports::depart(other, own.host, dialled_).on_trial) return true;
+    if (!ports::depart(other, own.ports, own.host, dialled_).on_trial) return true;
   }
   return false;
 }

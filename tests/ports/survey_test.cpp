@@ -36,7 +36,7 @@ class Survey : public testing::Test {
   }
 
   [[nodiscard]] std::string device_toward(unsigned lane, const std::string& peer) const {
-    return depart(ports.at(lane), host, SocketAddress::parse(peer + ":1").value()).device;
+    return depart(ports.at(lane), ports, host, SocketAddress::parse(peer + ":1").value()).device;
   }
 
   Host host;
@@ -137,12 +137,28 @@ TEST_F(Survey, WhereAnyCardAnswersArpDialsAreBoundOnTrialButForTheKernelsOwnChoi
   add_card("eth1", "10.0.0.2/24").answers_for_others = true;
   const SocketAddress peer = SocketAddress::parse("10.0.0.9:1").value();
   look({"%eth0:1", "%eth1:1"});
-  EXPECT_EQ(depart(ports[0], host, peer), Departure{ports[0].address});
-  EXPECT_EQ(depart(ports[1], host, peer), (Departure{ports[1].address, "eth1", true}));
+  EXPECT_EQ(depart(ports[0], ports, host, peer), Departure{ports[0].address});
+  EXPECT_EQ(depart(ports[1], ports, host, peer), (Departure{ports[1].address, "eth1", true}));
 
   host.interfaces[1].strict_reverse_path = true;
   look({"%eth0:1", "%eth1:1"});
-  EXPECT_EQ(depart(ports[1], host, peer), Departure{ports[1].address});
+  EXPECT_EQ(depart(ports[1], ports, host, peer), Departure{ports[1].address});
+}
+
+TEST_F(Survey, ANetworkThatNoLaneNamesIsDialledFromItsOwnAddress) {
+  add_card("eth0", "192.168.0.1/24");
+  add_card("eth1", "10.0.0.1/24");
+  const auto source_toward = [&](const char* peer) {
+    return depart(ports[0], ports, host, SocketAddress::parse(peer).value()).from;
+  };
+  look({"%eth0:1"});
+  EXPECT_EQ(source_toward("10.0.0.2:1"), std::nullopt);
+  EXPECT_EQ(source_toward("192.168.0.2:1"), ports[0].address);
+  EXPECT_EQ(source_toward("10.9.0.2:1"), ports[0].address);
+
+  ports.clear();
+  look({"%eth0:1", "%eth1:1"});
+  EXPECT_EQ(source_toward("10.0.0.2:1"), ports[0].address);
 }
 
 TEST_F(Survey, ADialIsNotBoundToACardThatLacksTheBestRoute) {

@@ -201,6 +201,17 @@ void warn_of_one_card(Port& port, std::span<const Port> all) {
                              fmt::join(lanes, ", "), port.interface);
 }
 
+bool is_beside_no_port(std::span<const Port> ports, const Host& host, const SocketAddress& to) {
+  const auto holds = [&](const std::optional<Subnet>& subnet) {
+    return subnet && subnet->holds(to);
+  };
+  return std::ranges::none_of(ports, holds, &Port::subnet) &&
+         std::ranges::any_of(host.interfaces, [&](const Interface& card) {
+           return card.is_card && card.enabled && card.carrier &&
+                  std::ranges::any_of(card.addresses, holds);
+         });
+}
+
 }  // namespace
 
 std::vector<Port> survey(std::span<const PortName> names, const Host& host,
@@ -241,11 +252,12 @@ bool crosses(const Port& port, const Host& host, const SocketAddress& peer) {
   return can_reach(port, peer) && !peer.is_loopback() && !host.has(peer);
 }
 
-Departure depart(const Port& port, const Host& host, const SocketAddress& to) {
+Departure depart(const Port& port, std::span<const Port> all, const Host& host,
+                 const SocketAddress& to) {
   if (port.address && port.address->is_loopback() && can_reach(port, to)) return {port.address};
   // Within this machine the kernel uses `to` for both ends. An answer could not come to
   // one card's address from a socket that is bound to another.
-  if (!crosses(port, host, to)) return {};
+  if (!crosses(port, host, to) || is_beside_no_port(all, host, to)) return {};
   if (port.binding == Binding::never) return {port.address};
 
   unsigned best_bits = 0;

@@ -62,6 +62,9 @@ struct Departure {
 /// Whether a connection between the port and `peer` cannot work while the port is down.
 [[nodiscard]] bool crosses(const Port& port, const Host& host, const SocketAddress& peer);
 
-[[nodiscard]] Departure depart(const Port& port, const Host& host, const SocketAddress& to);
+/// `all` are the node's ports. A network that the machine is on, and none of them, is dialled as
+/// any other program would: a peer there may have no way back to the port's address.
+[[nodiscard]] Departure depart(const Port& port, std::span<const Port> all, const Host& host,
+                               const SocketAddress& to);
 
 }  // namespace stile::ports
