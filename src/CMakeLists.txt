@@ -36,7 +36,7 @@ endif()
 stile_layer(memory stile_values Threads::Threads ${CMAKE_DL_LIBS})
 stile_layer(node stile_protocol stile_lanes Boost::headers Threads::Threads)
 stile_layer(handoff stile_node)
-stile_layer(control stile_node)
+stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus)
 

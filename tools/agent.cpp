@@ -16,6 +16,7 @@
 #include "agent_log.hpp"
 #include "announce_file.hpp"
 #include "stile/control.hpp"
+#include "stile/inbox_server.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
 #include "stile/node.hpp"
@@ -79,6 +80,12 @@ Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::
   return MetricsServer::start(node, listen);
 }
 
+Result<std::optional<InboxServer>> serve_inbox(const AgentSettings& settings, Node& node) {
+  if (settings.inbox.empty()) return std::nullopt;
+  const InboxOptions& options = settings.inbox_options;
+  return InboxServer::start(node, settings.inbox, options.slots, options.block_bytes);
+}
+
 std::string announcement(const Node& node, const Region& region,
                          const std::optional<MetricsServer>& metrics) {
   std::string text = fmt::format("address={}\nhandle={}\n", node.address().to_string(),
@@ -112,6 +119,7 @@ Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& f
                settings.region_file.native(), settings.name);
   spdlog::info("listening on {}", node.address().to_string());
   spdlog::info("control socket {}", settings.control_socket.native());
+  if (!settings.inbox.empty()) spdlog::info("inbox socket {}", settings.inbox.native());
   if (settings.node.insecure && !settings.node.key) {
     spdlog::warn("no cluster key: whoever can reach these ports can use the region");
   }
@@ -159,6 +167,8 @@ Status run_until(const sigset_t& signals, const AgentSettings& settings) {
   const auto control = ControlServer::start(*node, settings.control_socket,
                                             [](auto request) { spdlog::warn("{}", request); });
   if (!control) return tl::unexpected(control.error());
+  const auto inbox = serve_inbox(settings, *node);
+  if (!inbox) return tl::unexpected(inbox.error());
   // Last, so that whoever finds the name finds the region too.
   const auto claim = claim_name(settings, *node);
   if (!claim && claim.error().code() == Errc::cancelled) {

@@ -15,7 +15,7 @@
 namespace stile::tools {
 namespace {
 
-Result<std::uint64_t> parse_size(std::string_view text) {
+Result<std::uint64_t> parse_size(std::string_view text, std::string_view of = "region") {
   const std::map<std::string_view, unsigned> shifts = {
       {"", 0}, {"KiB", 10}, {"MiB", 20}, {"GiB", 30}, {"TiB", 40}};
   std::uint64_t count = 0;
@@ -24,9 +24,9 @@ Result<std::uint64_t> parse_size(std::string_view text) {
   if (error != std::errc{} || shift == shifts.end() || count == 0 ||
       count > std::numeric_limits<std::uint64_t>::max() >> shift->second) {
     return fail(Errc::invalid_argument,
-                fmt::format("bad region size \"{}\": expected bytes, KiB, MiB, GiB or TiB, as in "
+                fmt::format("bad {} size \"{}\": expected bytes, KiB, MiB, GiB or TiB, as in "
                             "256MiB",
-                            text));
+                            of, text));
   }
   return count << shift->second;
 }
@@ -55,6 +55,12 @@ Result<std::optional<LogLevel>> parse_log_level(std::string_view text) {
               fmt::format("bad log level \"{}\": expected debug, info, warning or off", text));
 }
 
+Status set_slots(std::string_view text, InboxOptions& inbox) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), inbox.slots);
+  if (error == std::errc{} && end == text.end()) return inbox.validate();
+  return fail(Errc::invalid_argument, fmt::format("bad number of slots \"{}\"", text));
+}
+
 /// A relative path is taken from `directory`.
 Status apply(const AgentSetting& setting, const std::filesystem::path& directory,
              AgentSettings& settings) {
@@ -62,6 +68,13 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   if (value.empty()) return fail(Errc::invalid_argument, fmt::format("{} needs a value", key));
   if (key == "region_size") {
     return parse_size(value).map([&](std::uint64_t bytes) { settings.region_bytes = bytes; });
+  }
+  if (key == "inbox_slots") return set_slots(value, settings.inbox_options);
+  if (key == "inbox_block_size") {
+    return parse_size(value, "block").and_then([&](std::uint64_t bytes) {
+      settings.inbox_options.block_bytes = bytes;
+      return settings.inbox_options.validate();
+    });
   }
   if (key == "rights") {
     return parse_rights(value).map([&](Rights rights) { settings.rights = rights; });
@@ -80,13 +93,15 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
     settings.region_file = directory / value;
   } else if (key == "control_socket") {
     settings.control_socket = directory / value;
+  } else if (key == "inbox") {
+    settings.inbox = directory / value;
   } else if (key == "announce_file") {
     settings.announce_file = directory / value;
   } else {
     return fail(Errc::invalid_argument,
                 fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
                             "rights, name, node_name, etcd, etcd_*, control_socket, announce_file, "
-                            "metrics and log_level",
+                            "inbox, inbox_slots, inbox_block_size, metrics and log_level",
                             key));
   }
   return {};
@@ -94,7 +109,9 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
 
 Status apply(std::string key, const toml::node& value, const std::filesystem::path& directory,
              AgentSettings& settings) {
-  if ((key == "region_size" || key == "etcd_lease_s" || key == "metrics") && value.is_integer()) {
+  if ((key == "region_size" || key == "etcd_lease_s" || key == "metrics" ||
+       key.starts_with("inbox_")) &&
+      value.is_integer()) {
     return apply({key, std::to_string(value.as_integer()->get())}, directory, settings);
   }
   if (!value.is_string()) {

@@ -9,6 +9,7 @@
 
 #include "stile/config.hpp"
 #include "stile/error.hpp"
+#include "stile/inbox.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/region.hpp"
 #include "stile/registry.hpp"
@@ -27,7 +28,9 @@ struct AgentSettings {
   std::string name = "region";
   std::filesystem::path control_socket = default_control_socket();
   std::filesystem::path announce_file;  ///< Empty: none.
-  std::string node_name;                ///< Empty: the agent does not register.
+  std::filesystem::path inbox;          ///< Its socket. Empty: none.
+  InboxOptions inbox_options;
+  std::string node_name;  ///< Empty: the agent does not register.
   RegistryConfig etcd;
   std::string metrics;                                 ///< Where to serve them. Empty: nowhere.
   std::optional<LogLevel> log_level = LogLevel::info;  ///< Empty: no log.

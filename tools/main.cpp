@@ -98,6 +98,10 @@ void add_region_flags(CLI::App& command, AgentFlags& flags) {
       fmt::format("{}MiB", defaults.region_bytes >> 20U));
   add("rights", "LETTERS", "What peers may do: r get, w put, a atomics", "rwa");
   add("name", "NAME", "What peers look the handle up by", defaults.name);
+  add("inbox", "SOCKET", "Serve an inbox, to which local programs attach there", "");
+  add("inbox_slots", "N", "How many blocks it holds", std::to_string(defaults.inbox_options.slots));
+  add("inbox_block_size", "SIZE", "The most that one may have",
+      fmt::format("{}MiB", defaults.inbox_options.block_bytes >> 20U));
   add("control_socket", "FILE", "For stile status, top and fault", defaults.control_socket);
   add("announce_file", "FILE", "Gets the address and handle once the agent is ready", "");
   add("node_name", "NAME", "What to register as in etcd", "");

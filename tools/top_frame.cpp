@@ -120,6 +120,26 @@ class Frame {
                         : fmt::format("  notifications {}", sample_.notifications))};
   }
 
+  /// A line for each of these layers that is in use.
+  [[nodiscard]] Lines handoffs() const {
+    Lines lines;
+    const auto add = [&](std::string_view title, const TransferCounts& work) {
+      if (!work.any()) return;
+      lines.push_back(fmt::format("{:<9}  moving {}  held {}  retrying {}  ok/s {}  failed/s {}",
+                                  title, work.moving, work.held, work.retrying,
+                                  rate(work.succeeded), rate(work.failed)));
+    };
+    add("transfers", sample_.transfers);
+    add("outboxes", sample_.outbox_blocks);
+    if (const InboxStatus& inbox = sample_.inbox; inbox.slots > 0) {
+      lines.push_back(fmt::format(
+          "inbox      slots {}  claimed {}  ready {}  taken {}  waiters {}  blocks/s {}",
+          inbox.slots, inbox.claimed, inbox.ready, inbox.taken, inbox.held_senders,
+          rate(inbox.arrived_blocks)));
+    }
+    return lines;
+  }
+
   [[nodiscard]] Lines port_troubles() const {
     Lines lines;
     for (std::size_t lane = 0; lane < sample_.ports.size(); ++lane) {
@@ -222,6 +242,7 @@ Lines draw_frame(const Sample& grown, std::chrono::duration<double> elapsed, Scr
     lines.emplace_back();
     lines.insert(lines.end(), table.begin(), table.end());
   };
+  if (const Lines handoffs = frame.handoffs(); !handoffs.empty()) append(handoffs);
   if (const Lines troubles = frame.port_troubles(); !troubles.empty()) append(troubles);
   if (const Lines lanes = frame.lanes();
       lines.size() + lanes.size() + 3 + kFewestPeerRows <= size.rows) {

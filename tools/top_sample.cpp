@@ -69,9 +69,14 @@ Result<Sample> parse_sample(std::string_view status) {
     sample.address = *address;
     sample.notifications = json.at("notifications");
     sample.started_at_ns = json.at("started_at_ns");
-    for (const CounterField& field : kCounterFields) {
-      sample.counters.*field.member = json.at("counters").at(std::string(field.name));
-    }
+    const auto read = [&](const char* key, auto& numbers, const auto& fields) {
+      for (const auto& [field, member] : fields)
+        numbers.*member = json.at(key).at(std::string(field));
+    };
+    read("counters", sample.counters, kCounterFields);
+    read("transfers", sample.transfers, kTransferFields);
+    read("outbox_blocks", sample.outbox_blocks, kTransferFields);
+    read("inbox", sample.inbox, kInboxFields);
     json.at("fence_waits").at("counts").get_to(sample.fence_waits.counts);
     for (const Json& lane : json.at("lanes")) {
       sample.lanes.push_back({lane.at("sent_bytes"), lane.at("received_bytes")});
@@ -90,6 +95,12 @@ Sample growth(const Sample& before, Sample now) {
   for (const CounterField& field : kCounterFields) {
     now.counters.*field.member -= before.counters.*field.member;
   }
+  for (const auto work : {&Sample::transfers, &Sample::outbox_blocks}) {
+    (now.*work).succeeded -= (before.*work).succeeded;
+    (now.*work).failed -= (before.*work).failed;
+  }
+  // It may be another inbox by now.
+  now.inbox.arrived_blocks -= std::min(now.inbox.arrived_blocks, before.inbox.arrived_blocks);
   for (std::size_t at = 0; at < now.fence_waits.counts.size(); ++at) {
     now.fence_waits.counts[at] -= before.fence_waits.counts[at];
   }

@@ -42,6 +42,9 @@ struct Sample {
   std::chrono::steady_clock::time_point at;
   Counters counters;
   std::uint64_t notifications = 0;
+  TransferCounts transfers;
+  TransferCounts outbox_blocks;
+  InboxStatus inbox;
   WaitHistogram fence_waits;
   std::vector<LaneTotals> lanes;
   std::vector<PeerSample> peers;

@@ -67,7 +67,9 @@ Workload workload_from(const Arguments& arguments) {
   workload.check = arguments.check == "full" ? Check::full : Check::stamps;
   workload.checked = workload.fence || !arguments.check.empty();
 
-  const bool peer = arguments.via != "stile" && arguments.via != "sockets";
+  const bool peer =
+      arguments.via != "stile" && arguments.via != "sockets" && arguments.via != "inbox";
+  require(arguments.via != "inbox" || workload.op == Op::handoff, "--via inbox needs --op handoff");
   require(workload.op != Op::handoff || workload.depth <= kMaxHandoffDepth,
           "--depth is at most 1024 for handoffs");
   require(workload.fence || arguments.via == "stile", "--no-fence needs --via stile");
@@ -105,6 +107,7 @@ Driver load_peer_driver(const std::string& via, const char* symbol) {
 
 Driver choose_driver(const std::string& via, Op op) {
   if (via == "stile") return stile_driver();
+  if (via == "inbox") return inbox_driver();
   if (via == "sockets") {
     return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
   }
@@ -132,7 +135,7 @@ void add_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::IsMember({"handoff", "small", "fetch-add"}));
   command
       .add_option("--via", arguments.via, "The transport; provider is Stile by way of libfabric")
-      ->check(CLI::IsMember({"stile", "sockets", "ucx", "libfabric", "provider"}));
+      ->check(CLI::IsMember({"stile", "inbox", "sockets", "ucx", "libfabric", "provider"}));
   command.add_option("--depth", workload.depth, "Operations outstanding")
       ->check(CLI::Range(std::size_t{1}, kMaxDepth));
   command

@@ -7,12 +7,17 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
 #include "bench/pair/workload.hpp"
 #include "bench/relay/relay.hpp"
 #include "bench/socket.hpp"
+
+namespace stile {
+class Node;
+}
 
 namespace stile::bench::pair {
 
@@ -58,6 +63,12 @@ class Receiver {
 
   /// Sleeps or spins until the ring's counter differs from `seen`, or for kPatience.
   virtual void await_change(std::uint64_t seen) = 0;
+
+  /// For a transport that chooses where its blocks land. `end` is what the counter shows.
+  [[nodiscard]] virtual std::optional<std::uint64_t> count_wrong(std::uint64_t /*first*/,
+                                                                 std::uint64_t /*end*/) {
+    return std::nullopt;
+  }
 };
 
 struct Driver {
@@ -76,6 +87,10 @@ constexpr Driver driver_of() {
 }
 
 [[nodiscard]] Driver stile_driver();
+[[nodiscard]] Driver inbox_driver();
+// What those two share.
+[[nodiscard]] Config config_for(const Workload& workload);
+[[nodiscard]] std::map<std::string, std::uint64_t> totals_of(const Node& node);
 /// Plain sockets, for Op::handoff and for the other two.
 [[nodiscard]] Driver striped_sockets_driver();
 [[nodiscard]] Driver batched_sockets_driver();

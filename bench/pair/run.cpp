@@ -52,7 +52,8 @@ void receive_and_check(const Workload& workload, const Driver& driver, const Soc
     if (workload.pull) {
       ring.fill(progress.checked + ring.slots(), counter + ring.slots());
     } else if (workload.checked) {
-      progress.wrong_blocks += ring.count_wrong(progress.checked, counter);
+      const auto own = receiver->count_wrong(progress.checked, counter);
+      progress.wrong_blocks += own ? *own : ring.count_wrong(progress.checked, counter);
     }
     progress.checked = counter;
     return true;
@@ -68,6 +69,7 @@ void receive_and_check(const Workload& workload, const Driver& driver, const Soc
   } while (catch_up() || !sender.await_readable({}));
 
   (void)sender.receive_value<bool>();
+  receiver->await_change(progress.checked);  // An inbox's counter moves only here.
   catch_up();
   progress.final = 1;
   sender.send_value(progress);

@@ -32,14 +32,6 @@ void until_accepted(Call call) {
   }
 }
 
-Config config_for(const Workload& workload) {
-  Config config = workload.settings;
-  config.io_threads = workload.threads;
-  if (workload.busy_poll) config.busy_poll = kBusyPoll;
-  if (workload.round_trip.count() > 0) relay::advertise_relay(config);
-  return config;
-}
-
 class StileSender final : public Sender {
  public:
   explicit StileSender(const Side& side)
@@ -100,14 +92,7 @@ class StileSender final : public Sender {
   std::size_t batch() const override { return workload_.op == Op::handoff ? 1 : kSmallBatch; }
   unsigned threads() const override { return node_.snapshot().io_threads_started; }
 
-  std::map<std::string, std::uint64_t> totals() const override {
-    const Counters counters = node_.snapshot().counters;
-    return {{"payload_bytes", counters.payload_bytes},
-            {"reissued_bytes", counters.reissued_bytes},
-            {"streams_opened", counters.streams_opened},
-            {"fences", counters.fences},
-            {"control_frames", counters.control_frames}};
-  }
+  std::map<std::string, std::uint64_t> totals() const override { return totals_of(node_); }
 
  private:
   [[nodiscard]] RemoteAddress counter() const { return region_.at(ring_.counter_offset()); }
@@ -210,6 +195,23 @@ class StileReceiver final : public Receiver {
 };
 
 }  // namespace
+
+Config config_for(const Workload& workload) {
+  Config config = workload.settings;
+  config.io_threads = workload.threads;
+  if (workload.busy_poll) config.busy_poll = kBusyPoll;
+  if (workload.round_trip.count() > 0) relay::advertise_relay(config);
+  return config;
+}
+
+std::map<std::string, std::uint64_t> totals_of(const Node& node) {
+  const Counters counters = node.snapshot().counters;
+  return {{"payload_bytes", counters.payload_bytes},
+          {"reissued_bytes", counters.reissued_bytes},
+          {"streams_opened", counters.streams_opened},
+          {"fences", counters.fences},
+          {"control_frames", counters.control_frames}};
+}
 
 Driver stile_driver() {
   return driver_of<StileSender, StileReceiver>();

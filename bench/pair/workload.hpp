@@ -105,6 +105,10 @@ class Ring {
   // Both act on the blocks from `first` up to, but not including, `end`.
   void fill(std::uint64_t first, std::uint64_t end) const;
   [[nodiscard]] std::uint64_t count_wrong(std::uint64_t first, std::uint64_t end) const;
+  /// Whether those bytes, wherever they lie, are that block of a handoff.
+  [[nodiscard]] bool holds(std::span<const std::byte> bytes, std::uint64_t block) const {
+    return bytes.size() == block_bytes_ && pattern_.matches(bytes, word_of(block));
+  }
 
  private:
   // Pattern would cost a one-word block more than sending it does.

@@ -334,8 +334,21 @@ void add_replay_command(CLI::App& app) {
           "--no-fence", [arguments] { arguments->options.fence = false; },
           "The negative control: leave the fences out, to see torn blocks reported")
       ->excludes("--release");
+  command
+      .add_option_function<std::string>(
+          "--via",
+          [arguments](const std::string& via) { arguments->options.via_inbox = via == "inbox"; },
+          "stile: puts and counters (the default); inbox: an Outbox for each pair")
+      ->check(CLI::IsMember({"stile", "inbox"}));
   add_machine_flags(command, arguments->machines, arguments->settings);
-  command.callback([arguments] { run_replay(*arguments); });
+  command.callback([arguments] {
+    const Options& options = arguments->options;
+    if (options.via_inbox && (options.shared_counter || options.release || options.blocking_flush ||
+                              !options.fence || arguments->machines.plain_sockets)) {
+      throw CLI::ValidationError("--via inbox has no counters, fences or plain sockets to choose");
+    }
+    run_replay(*arguments);
+  });
 }
 
 void add_merge_command(CLI::App& app) {

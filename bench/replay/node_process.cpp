@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "bench/or_throw.hpp"
+#include "bench/replay/inbox_receiver.hpp"
+#include "bench/replay/outbox_sender.hpp"
 #include "bench/replay/plain_sockets.hpp"
 #include "bench/replay/receiver.hpp"
 #include "bench/replay/sender.hpp"
@@ -31,6 +33,7 @@ Node start_node(const Config& config, bool restarted) {
   }
 }
 
+template <typename SenderType, typename ReceiverType>
 class NodeProcess {
  public:
   explicit NodeProcess(const Station& station)
@@ -182,8 +185,8 @@ class NodeProcess {
 
   const Station& station_;
   Signals& signals_;
-  Sender sender_;
-  Receiver receiver_;
+  SenderType sender_;
+  ReceiverType receiver_;
   std::optional<StartLine> start_line_;
   Time set_up_cpu_{};
   Counters set_up_counters_;
@@ -202,8 +205,9 @@ void run_node_process(const Plan& plan, const Placement& placement, Ledger& ledg
     if (placement.plain_sockets) run_over_plain_sockets(role);
     Node node = start_node(placement.config_of(life.node), life.restarted);
     const Station station{role, node};
-    NodeProcess self(station);
-    role.or_give_up([&] { self.run(); });
+    const auto run = [&](auto&& self) { role.or_give_up([&] { self.run(); }); };
+    plan.options.via_inbox ? run(NodeProcess<OutboxSender, InboxReceiver>(station))
+                           : run(NodeProcess<Sender, Receiver>(station));
   });
   _exit(1);
 }

@@ -96,7 +96,7 @@ std::uint64_t digest_of(const Workload& workload, const Options& options) {
   const auto absorb = [&](auto... values) {
     ((digest = derive_seed(digest, static_cast<std::uint64_t>(values))), ...);
   };
-  absorb(options.ring_mib, options.shared_counter, options.check, options.fence);
+  absorb(options.ring_mib, options.shared_counter, options.check, options.fence, options.via_inbox);
   for (const Train& t : workload.trains) {
     absorb(t.due.count(), t.src, t.dst, t.blocks, t.block_bytes, t.piece_bytes);
   }

@@ -18,7 +18,8 @@ struct Options {
   bool fence = true;  ///< False only in the negative control.
   /// For comparison: at each fence a sender waits until all its endpoints have flushed.
   bool blocking_flush = false;
-  bool release = false;  ///< The adds are releases, in place of the fence before them.
+  bool release = false;    ///< The adds are releases, in place of the fence before them.
+  bool via_inbox = false;  ///< Outboxes and an inbox take the place of rings and counters.
   /// What a node's links carry each way, if they are shaped. The deadline allows for it.
   double node_mbit = 0;
 };

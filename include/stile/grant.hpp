@@ -1,6 +1,7 @@
 // A key to some pages of a region, for as long as one request lasts.
 #pragma once
 
+#include <chrono>
 #include <memory>
 
 #include "stile/process_local.hpp"
@@ -32,6 +33,10 @@ class Grant {
   /// A revoke() that never sleeps: no new copy begins. It gives true if none is under way either,
   /// and only then may the pages be reused. Otherwise call it again later.
   [[nodiscard]] bool try_revoke();
+
+  /// When a peer last wrote or read further on under this key than any had before, or else the
+  /// clock's epoch. It tells a peer that is slow from one that has gone, or only repeats itself.
+  [[nodiscard]] std::chrono::steady_clock::time_point advanced_at() const;
 
  private:
   detail::ProcessLocal<node::GrantedRanges> ranges_;

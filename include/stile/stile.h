@@ -21,6 +21,7 @@
 #include "stile/c/endpoint.h"
 #include "stile/c/fault.h"
 #include "stile/c/grant.h"
+#include "stile/c/inbox.h"
 #include "stile/c/lane_watch.h"
 #include "stile/c/metrics.h"
 #include "stile/c/node.h"

@@ -113,10 +113,11 @@ bool read_field(std::string_view key, const JsonValue& value, Fault& fault) {
 }  // namespace
 
 JsonText encode_status(const Address& address, const Snapshot& snapshot) {
-  JsonText counters = JsonText::object();
-  for (const CounterField& field : kCounterFields) {
-    counters.add(field.name, snapshot.counters.*field.member);
-  }
+  const auto encode = [](const auto& numbers, const auto& fields) {
+    JsonText json = JsonText::object();
+    for (const auto& [field, member] : fields) json.add(field, numbers.*member);
+    return json;
+  };
   JsonText errors = JsonText::object();
   for (std::size_t code = 0; code < kErrorCodes; ++code) {
     const std::uint64_t count = snapshot.endpoint_errors[code];
@@ -132,7 +133,10 @@ JsonText encode_status(const Address& address, const Snapshot& snapshot) {
                            {"io_threads_started", snapshot.io_threads_started},
                            {"regions", snapshot.regions},
                            {"notifications", snapshot.notifications},
-                           {"counters", counters},
+                           {"transfers", encode(snapshot.transfers, kTransferFields)},
+                           {"outbox_blocks", encode(snapshot.outbox_blocks, kTransferFields)},
+                           {"inbox", encode(snapshot.inbox, kInboxFields)},
+                           {"counters", encode(snapshot.counters, kCounterFields)},
                            {"endpoints", JsonText::array(snapshot.endpoints, encode_endpoint)},
                            {"origins", JsonText::array(snapshot.origins, encode_origin)},
                            {"lanes", JsonText::array(snapshot.lanes, encode_totals)},

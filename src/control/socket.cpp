@@ -47,14 +47,6 @@ std::string default_socket_name() {
   return fmt::format("stile-{}.control", ::geteuid());
 }
 
-/// The file's mode should have kept other clients out, but a mode can be changed.
-bool is_our_user_or_root(const File& connection) {
-  ucred credentials{};
-  socklen_t size = sizeof credentials;
-  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
-         (credentials.uid == ::geteuid() || credentials.uid == kRoot);
-}
-
 bool is_at(const std::filesystem::path& path, ino_t file) {
   struct stat status {};
   return ::lstat(path.c_str(), &status) == 0 && status.st_ino == file;
@@ -110,8 +102,34 @@ Status remove_leftover(const std::filesystem::path& path, const sockaddr_un& add
   return {};
 }
 
-/// After a call that failed. False, with errno set, if that was for good or the time is up.
-/// The deadline is ours to keep: the kernel's would begin again after every signal.
+Result<std::string> receive_line(const File& socket, const std::filesystem::path& path) {
+  std::string line;
+  for (auto deadline = Clock::now() + kPatience; !line.ends_with('\n');) {
+    std::array<char, 16384> buffer{};
+    const ssize_t count = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
+    if (count < 0 && may_try_again(socket, POLLIN, deadline)) continue;
+    if (count <= 0) return cannot("hear from", path, count == 0 ? ECONNRESET : errno);
+    if (line.size() > kMaxReplyBytes) return cannot("hear from", path, EMSGSIZE);
+    line.append(buffer.data(), count);
+    deadline = Clock::now() + kPatience;
+  }
+  line.pop_back();
+  return line;
+}
+
+std::size_t find_end_of_line(std::string_view received) {
+  return received.find('\n');
+}
+
+}  // namespace
+
+bool is_our_user_or_root(const File& connection) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+         (credentials.uid == ::geteuid() || credentials.uid == kRoot);
+}
+
 bool may_try_again(const File& socket, short events, Clock::time_point deadline) {
   if (errno != EAGAIN) return false;
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
@@ -149,27 +167,6 @@ Result<File> dial_and_send(const std::filesystem::path& path, std::string_view l
   }
   return socket;
 }
-
-Result<std::string> receive_line(const File& socket, const std::filesystem::path& path) {
-  std::string line;
-  for (auto deadline = Clock::now() + kPatience; !line.ends_with('\n');) {
-    std::array<char, 16384> buffer{};
-    const ssize_t count = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
-    if (count < 0 && may_try_again(socket, POLLIN, deadline)) continue;
-    if (count <= 0) return cannot("hear from", path, count == 0 ? ECONNRESET : errno);
-    if (line.size() > kMaxReplyBytes) return cannot("hear from", path, EMSGSIZE);
-    line.append(buffer.data(), count);
-    deadline = Clock::now() + kPatience;
-  }
-  line.pop_back();
-  return line;
-}
-
-std::size_t find_end_of_line(std::string_view received) {
-  return received.find('\n');
-}
-
-}  // namespace
 
 Result<std::string> ask(const std::filesystem::path& socket, std::string_view request,
                         std::string_view if_unanswered) {

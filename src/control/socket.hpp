@@ -22,6 +22,18 @@ inline constexpr std::size_t kMaxRequestBytes = 4096;
 inline constexpr std::size_t kMaxClients = 16;
 inline constexpr std::chrono::seconds kPatience{5};
 
+/// A socket file's mode should have kept other clients out, but a mode can be changed.
+[[nodiscard]] bool is_our_user_or_root(const values::File& connection);
+
+/// After a call that failed. False, with errno set, if that was for good or the time is up.
+/// The deadline is ours to keep: the kernel's would begin again after every signal.
+[[nodiscard]] bool may_try_again(const values::File& socket, short events,
+                                 std::chrono::steady_clock::time_point deadline);
+
+/// The connection does not block.
+[[nodiscard]] Result<values::File> dial_and_send(const std::filesystem::path& path,
+                                                 std::string_view line);
+
 /// Sends `request` and returns the reply, both without their newline. If the request has gone and
 /// no reply comes, `if_unanswered` ends the error's message.
 [[nodiscard]] Result<std::string> ask(const std::filesystem::path& socket, std::string_view request,
@@ -39,9 +51,11 @@ class Listener {
   Listener& operator=(const Listener&) = delete;
   ~Listener();
 
- private:
+  /// For a caller that serves the socket itself.
   [[nodiscard]] Status listen();
+  [[nodiscard]] int socket() const { return socket_.get(); }
 
+ private:
   const std::filesystem::path path_;
   values::File socket_;
   std::optional<ino_t> bound_;  // The file, once there is one.

@@ -49,6 +49,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   const bool goes_round = extras.urgent && first.has_transfers();
   Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
   const Instant now = clock_now();
+  job->state.count_in(tally_->transfers);
   feeder.add(job, now);
   feed_from_caller(feeder, now);
   return {};

@@ -49,6 +49,7 @@ class Dispatcher {
   [[nodiscard]] Feeders handle_timeouts();
 
   Node& node_;
+  const std::shared_ptr<node::Tally> tally_ = node::Tally::of(node_);
   Doorbell doorbell_;
   Doorbell drivers_doorbell_;
   const CompletionQueue completions_;  // They ring one of those two.

@@ -381,7 +381,7 @@ void Feeder::finish(Job& job) noexcept {
   job.feeder = nullptr;
   job.pages = {};
   job.notification.reset();
-  job.state = TransferState::done;
+  job.state.end(!job.error);
   job.doorbell.ring();
   if (job.also_rung != nullptr) job.also_rung->ring();
   if (shared_.doorbell != nullptr) shared_.doorbell->ring();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "handoff/page_map.hpp"
+#include "handoff/tallied_state.hpp"
 #include "handoff/ticketing.hpp"
 #include "stile/transfers.hpp"
 #include "values/time.hpp"
@@ -28,7 +29,7 @@ using SizeHook = boost::intrusive::set_base_hook<AutoUnlink>;
 struct Job : MemberHook, QueueHook, SizeHook {
   // For any thread.
   std::weak_ptr<Dispatcher> dispatcher;
-  std::atomic<TransferState> state{TransferState::moving};
+  TalliedState state;
   std::atomic<std::uint64_t> landed_bytes{0};
   Doorbell doorbell;
 

@@ -8,6 +8,7 @@
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/port_keeper.hpp"
+#include "node/tally.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"
 #include "stile/node.hpp"
@@ -19,6 +20,8 @@ class Agent {
  public:
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
 
+  [[nodiscard]] static const Agent& of(const Node& node) { return *node.agent_; }
+
   Agent() = default;
   Agent(const Agent&) = delete;
   Agent& operator=(const Agent&) = delete;
@@ -27,6 +30,7 @@ class Agent {
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   const std::shared_ptr<Directory> directory = std::make_shared<Directory>(context->regions);
   const CompletionQueue completions;
+  const std::shared_ptr<Tally> tally = std::make_shared<Tally>();
   const Notifications notifications{context->notifications};
   const values::MemoryMap memory_map;
   /// The registry's, after a claim that etcd did not answer. It ends with the node.

@@ -181,6 +181,7 @@ Snapshot Node::snapshot() const {
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);
+  agent_->tally->describe(snapshot);
   return snapshot;
 }
 

@@ -131,6 +131,36 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
         std::chrono::duration<double>(snapshot.started_at.time_since_epoch()).count());
 }
 
+void add_work(Families& all, std::string_view name, const TransferCounts& counts, const char* help,
+              const char* ended_help) {
+  if (!counts.any()) return;
+  auto& states = family(all, MetricType::Gauge, name, help);
+  add(states, counts.moving, {{"state", "moving"}});
+  add(states, counts.held, {{"state", "held"}});
+  add(states, counts.retrying, {{"state", "retrying"}});
+  auto& ended = family(all, MetricType::Counter, fmt::format("{}_done", name), ended_help);
+  add(ended, counts.succeeded, {{"outcome", "ok"}});
+  add(ended, counts.failed, {{"outcome", "failed"}});
+}
+
+void add_inbox(Families& all, const InboxStatus& inbox) {
+  if (inbox.slots == 0) return;
+  auto& slots = family(all, MetricType::Gauge, "inbox_slots", "The inbox's slots, by their use.");
+  add(slots, inbox.slots - inbox.claimed - inbox.ready - inbox.taken, {{"state", "free"}});
+  add(slots, inbox.claimed, {{"state", "claimed"}});
+  add(slots, inbox.ready, {{"state", "ready"}});
+  add(slots, inbox.taken, {{"state", "taken"}});
+  add(family(all, MetricType::Gauge, "inbox_held_senders", "Outboxes that wait for a slot here."),
+      inbox.held_senders);
+  const auto counter = [&](std::string_view name, const char* help, std::uint64_t value) {
+    add(family(all, MetricType::Counter, name, help), value);
+  };
+  counter("inbox_blocks", "Blocks that have arrived in the inbox.", inbox.arrived_blocks);
+  counter("inbox_bytes", "Bytes of blocks that have arrived in the inbox.", inbox.arrived_bytes);
+  counter("inbox_revoked_slots", "Slots taken back from senders that were idle or silent.",
+          inbox.revoked_slots);
+}
+
 Labels lane_labels(const Ports& ports, std::size_t lane, const Labels& more = {}) {
   const bool fallback = lane >= ports.size() || ports[lane].fallback;
   Labels labels = {{"lane", std::to_string(lane)}, {"kind", fallback ? "fallback" : "fabric"}};
@@ -267,6 +297,11 @@ Families metric_families(const Snapshot& snapshot) {
   add_counters(all, snapshot);
   add_fence_waits(all, snapshot.fence_waits);
   add_gauges(all, snapshot);
+  add_work(all, "transfers", snapshot.transfers, "Transfers started here that are not done.",
+           "Transfers started here that have an outcome.");
+  add_work(all, "outbox_blocks", snapshot.outbox_blocks, "Blocks sent from here that are not done.",
+           "Blocks sent from here that have an outcome.");
+  add_inbox(all, snapshot.inbox);
   add_lane_states(all, snapshot);
   add_lane_estimates(all, snapshot);
   add_ports(all, snapshot.ports);

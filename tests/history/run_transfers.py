@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs transfers, notifications and grants under real faults, keeps the history, and judges it."""
+"""Runs transfers, notifications, grants and inboxes under real faults, and judges the history."""
 
 import argparse
 import os

@@ -43,10 +43,12 @@ py::dict describe(const PortSnapshot& port) {
 }
 
 py::dict describe(const Snapshot& snapshot) {
-  py::dict counters;
-  for (const auto& [field, member] : kCounterFields) {
-    counters[to_text(field)] = snapshot.counters.*member;
-  }
+  const auto by_name = [](const auto& numbers, const auto& fields) {
+    py::dict named;
+    for (const auto& [field, member] : fields) named[to_text(field)] = numbers.*member;
+    return named;
+  };
+  const py::dict counters = by_name(snapshot.counters, kCounterFields);
   py::list endpoints;
   for (const auto& endpoint : snapshot.endpoints) endpoints.append(describe(endpoint));
   py::list origins;
@@ -56,7 +58,10 @@ py::dict describe(const Snapshot& snapshot) {
   return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
                   "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads,
                   "io_threads_started"_a = snapshot.io_threads_started, "ports"_a = ports,
-                  "notifications"_a = snapshot.notifications);
+                  "notifications"_a = snapshot.notifications,
+                  "transfers"_a = by_name(snapshot.transfers, kTransferFields),
+                  "outbox_blocks"_a = by_name(snapshot.outbox_blocks, kTransferFields),
+                  "inbox"_a = by_name(snapshot.inbox, kInboxFields));
 }
 
 void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std::string>& peer,

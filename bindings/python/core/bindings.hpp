@@ -27,6 +27,8 @@ void bind_notifications(py::module_& module);
 void bind_regions(py::module_& module);
 void bind_grants(py::module_& module);
 void bind_transfers(py::module_& module);
+void bind_inbox(py::module_& module);
+void bind_outbox(py::module_& module);
 void bind_services(py::module_& module);
 void bind_mooncake(py::module_& module);
 

@@ -150,6 +150,8 @@ PYBIND11_MODULE(_core, module) {
   bind_grants(module);
   bind_regions(module);
   bind_transfers(module);
+  bind_inbox(module);
+  bind_outbox(module);
   bind_services(module);
   bind_mooncake(module);
   list_no_instances(module);

@@ -38,14 +38,23 @@ from ._errors import (
     TryAgain,
 )
 from ._grant import Grant
+from ._inbox import Block, Inbox
 from ._memory import memory_at
 from ._node import Direction, Fault, Node
 from ._notifications import Notification, Notifications
+from ._outbox import Delivery, Outbox
 from ._pages import PagePool, Pages
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
 from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer
-from ._snapshot import EndpointSnapshot, LaneSnapshot, OriginSnapshot, PortSnapshot, Snapshot
+from ._snapshot import (
+    EndpointSnapshot,
+    InboxStatus,
+    LaneSnapshot,
+    OriginSnapshot,
+    PortSnapshot,
+    Snapshot,
+)
 from ._transfer import Transfer, TransferState
 from ._values import Address, RegionHandle, RemoteAddress, Rights
 
@@ -57,6 +66,7 @@ __all__ = [
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Notification", "Notifications",
     "Transfer", "TransferState", "PagePool", "Pages",
+    "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",

@@ -20,3 +20,10 @@ class Parent(Closing):
         if self._core.closed():
             dependent.close()
             raise Closed("the node has been closed")
+
+
+def expect_node(node: Parent) -> Parent:
+    """Returns `node`, or says what it should have been."""
+    if not isinstance(node, Parent):
+        raise TypeError(f"expected Node, not {type(node).__name__}")
+    return node

@@ -70,6 +70,21 @@ class PortSnapshot:
 
 
 @dataclass(frozen=True, slots=True)
+class InboxStatus:
+    """A slot is free, `claimed` by a sender, `ready` to be received, or `taken` until released."""
+
+    slots: int
+    block_bytes: int
+    claimed: int
+    ready: int
+    taken: int
+    held_senders: int
+    arrived_blocks: int
+    arrived_bytes: int
+    revoked_slots: int
+
+
+@dataclass(frozen=True, slots=True)
 class Snapshot:
     """A whole node. `counters` holds totals that only grow, such as "reissued_bytes"."""
 
@@ -81,6 +96,9 @@ class Snapshot:
     io_threads_started: int
     ports: tuple[PortSnapshot, ...]
     notifications: int
+    transfers: Mapping[str, int]
+    outbox_blocks: Mapping[str, int]
+    inbox: InboxStatus
 
 
 def from_core(fields: dict[str, Any]) -> Snapshot:
@@ -90,4 +108,5 @@ def from_core(fields: dict[str, Any]) -> Snapshot:
     fields["endpoints"] = tuple(EndpointSnapshot(**endpoint) for endpoint in fields["endpoints"])
     fields["origins"] = tuple(OriginSnapshot(**origin) for origin in fields["origins"])
     fields["ports"] = tuple(PortSnapshot(**port) for port in fields["ports"])
+    fields["inbox"] = InboxStatus(**fields["inbox"])
     return Snapshot(**fields)

@@ -58,7 +58,9 @@ class DroppableWork(Work):
 
     _noun: str
 
-    def __init__(self, node: object, peer: Address, core: _core.Endpoint | _core.PageTransfer):
+    def __init__(
+        self, node: object, peer: Address, core: _core.Endpoint | _core.PageTransfer | _core.Outbox
+    ):
         self.core = core
         self.dropped = False
         self.peer = peer

@@ -7,6 +7,10 @@
 
 namespace stile {
 
+bool Region::is_revoked() const {
+  return registration_.inherited() || registration_->is_revoked();
+}
+
 Result<Grant> Region::grant(std::span<const ByteRange> ranges, std::optional<Rights> rights) const {
   const values::Uncancellable uncancellable;
   if (registration_.inherited()) return Birth::refusal();
@@ -58,6 +62,10 @@ void Grant::revoke() {
 
 bool Grant::try_revoke() {
   return !ranges_.usable() || ranges_->try_revoke();
+}
+
+std::chrono::steady_clock::time_point Grant::advanced_at() const {
+  return ranges_->advanced_at();
 }
 
 }  // namespace stile

@@ -25,7 +25,12 @@ bool GrantedRanges::pin() {
   return false;
 }
 
-Errc GrantedRanges::admit(ByteRange request, ByteRange /*piece*/) {
+Errc GrantedRanges::admit(ByteRange request, ByteRange piece) {
+  if (const std::uint64_t end = piece.offset + piece.size_bytes;
+      end > reached_.load(std::memory_order_relaxed)) {
+    reached_.store(end, std::memory_order_relaxed);
+    advanced_at_.store(Instant::clock::now(), std::memory_order_relaxed);
+  }
   return ranges_.contains(request) ? Errc::ok : Errc::out_of_bounds;
 }
 

@@ -7,6 +7,7 @@
 #include "node/grants/range_set.hpp"
 #include "node/pins.hpp"
 #include "node/region_table.hpp"
+#include "values/time.hpp"
 
 namespace stile::node {
 
@@ -22,6 +23,7 @@ class GrantedRanges final : public GatedView {
   [[nodiscard]] bool pin();
   void leave() override { pins_.unpin(); }
   [[nodiscard]] Errc admit(ByteRange request, ByteRange piece) override;
+  [[nodiscard]] Instant advanced_at() const { return advanced_at_.load(std::memory_order_relaxed); }
 
   /// Refuses new pins. True if no old one is left.
   [[nodiscard]] bool try_revoke();
@@ -33,6 +35,8 @@ class GrantedRanges final : public GatedView {
   RangeSet ranges_;  // Read only under a pin.
   Pins pins_;
   std::atomic<bool> drained_{false};
+  std::atomic<std::uint64_t> reached_{0};
+  std::atomic<Instant> advanced_at_{Instant()};
 };
 
 }  // namespace stile::node

@@ -15,7 +15,7 @@ from pathlib import Path
 import stile
 from python_check.gaps import gaps
 
-from . import files
+from . import blocks, files
 from .owner import Owner
 from .sender import Stream, Transfers, note
 
@@ -29,6 +29,7 @@ class Client:
         self.replaced, self.serials = set(), itertools.count((life << 22) + 1)
         self.offers = collections.defaultdict(collections.deque)
         self._owner = Owner(self)
+        self._arrivals, self._blocks = blocks.Arrivals(self), {}
         self._rings = files.rings(scratch, life)
         self._mail = files.Reader(scratch / f"mail-{life}")
         self._transfers, self._streams, self._senders = {}, {}, []
@@ -50,8 +51,10 @@ class Client:
                 self._read(letter)
             while self._deaf_until < time.monotonic() and (taken := self.node.notifications.poll()):
                 self._take(taken)
+            if self._deaf_until < time.monotonic():
+                self._arrivals.step()
             self._owner.step([] if self._winding_down else self._senders)
-            work = [*self._transfers.values(), *self._streams.values()]
+            work = [*self._transfers.values(), *self._streams.values(), *self._blocks.values()]
             for each in work:
                 each.step(self._winding_down)
             if self._winding_down and not self._idle and not any(each.running for each in work):
@@ -59,6 +62,7 @@ class Client:
                 self.record("idle")
             time.sleep(0.002)
         self._owner.finish()
+        self._arrivals.finish()
         for stream in self._streams.values():
             stream.look()
         self.node.close()
@@ -74,12 +78,16 @@ class Client:
             case "meet":
                 self._transfers[life] = Transfers(self, life, letter["address"])
                 self._streams[life] = Stream(self, life, letter["address"], letter["handle"])
+                for limit in blocks.DEADLINES_S:
+                    self._blocks[life, limit] = blocks.Blocks(self, life, letter["address"], limit)
                 self._senders.append(life)
             case "replaced":
                 self.replaced.add(life)
             case "gone":  # Only its grants end. Work for it goes on, and must fail.
                 self._senders.remove(life)
                 self._owner.forget(life)
+                for limit in blocks.DEADLINES_S:
+                    self._blocks[life, limit].is_gone = True
             case "offer":
                 self.offers[life].append(letter)
             case "begun":

@@ -115,7 +115,8 @@ class Cluster:
         """Every pair of living processes must work again, with no step but a stream's reset."""
         since, numbers = time.monotonic(), {life.number for life in self._current.values()}
         for life in self._current.values():
-            awaited = set(itertools.product(("end", "notified"), numbers - {life.number}))
+            kinds = "end", "notified", "delivered"
+            awaited = set(itertools.product(kinds, numbers - {life.number}))
             for each in self._news(life, awaited):
                 if each["at"] > since and each.get("code") == "ok":
                     awaited.discard((each["kind"], each["target"]))

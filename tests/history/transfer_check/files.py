@@ -13,6 +13,7 @@ PAGE_WORDS = PAGE_BYTES // 8
 GUARD_PAGE = 0  # Never granted.
 SLICES = {"offset_bytes": 512, "size_bytes": 512, "stride_bytes": 2048, "count": 8}
 MOST_LIVES, RING_SLOTS, SLOT_WORDS = 256, 64, 1024
+BLOCK_WORDS = 48 << 10  # Of an inbox's slot.
 
 # The lowest byte of a word is its mark. Each attempt at a request writes its number there.
 BLANK, SOURCE, SCRIBBLE, PAINT, FOREIGN = 0, 253, 254, 255, -1

@@ -1,8 +1,9 @@
 """Falsifies one record of a real history at a time. Each rule must object to its forgeries."""
 
+from collections.abc import Iterator
 from types import SimpleNamespace
 
-from . import rules
+from . import block_rules, rules
 from .files import BLANK, FOREIGN, PAINT, SCRIBBLE
 from .history import History
 
@@ -79,10 +80,34 @@ def _of_the_rest(history: History):
     yield rules.every_failure_has_its_own_cause, *_changed(sent, code="peer_restarted")
 
 
+def _of_blocks(history: History) -> Iterator[tuple]:
+    """Of the first that reached a process which is never killed, before any fault."""
+    good = (each for each in history.of["delivered"] if (each.code, each.target) == ("ok", 0))
+    recalled = {each.block for each in history.of["recalled"]}
+    end = min((each for each in good if each.block not in recalled), key=lambda each: each.at)
+    arrived, released = (
+        next(each for each in history.of[kind] if each.block == end.block)
+        for kind in ("arrived", "released")
+    )
+    whole = block_rules.a_block_is_whole_until_its_release_and_names_its_sender
+    yield whole, *_changed(released, whole=False)
+    for lie in ({"whole": False}, {"life": 1}, {"address": ""}, {"size_bytes": 3}, {"block": 0}):
+        yield whole, *_changed(arrived, **lie)
+    yield block_rules.no_block_is_repeated_or_out_of_order, arrived, [arrived] * 2
+    yield block_rules.a_blocks_outcome_is_true, arrived, []
+    for code in block_rules.NEVER_ARRIVES:
+        yield block_rules.a_blocks_outcome_is_true, *_changed(end, code=code)
+    for code in (*block_rules.NEVER_ARRIVES, "peer_restarted"):
+        yield block_rules.every_block_ends_and_fails_only_for_a_cause, *_changed(end, code=code)
+    survivors = next(each for each in history.of["delivered"] if each.life in history.survivors)
+    yield block_rules.every_block_ends_and_fails_only_for_a_cause, survivors, []
+    yield block_rules.no_block_fails_within_its_deadline, *_changed(end, code="peer_failed")
+
+
 def missed(history: History) -> list[str]:
     """A forgery is caught if its rule objects more than it did. Every rule must have one."""
     before = {rule: len(list(rule(history))) for rule in rules.UNTIMED + rules.TIMED}
-    forgeries = [*_of_transfers(history), *_of_the_rest(history)]
+    forgeries = [*_of_transfers(history), *_of_the_rest(history), *_of_blocks(history)]
     found = [f"{rule.__name__} has no forgery" for rule in set(before) - {f[0] for f in forgeries}]
     for rule, record, forged in forgeries:
         at = next(at for at, each in enumerate(history.records) if each is record)

@@ -2,6 +2,7 @@
 
 import collections
 
+from . import block_rules
 from .files import BLANK, PAINT, SCRIBBLE, SOURCE
 from .history import History
 
@@ -212,8 +213,9 @@ UNTIMED = (
     nothing_lands_after_a_reset,
     every_failure_has_its_own_cause,
     all_work_ends_and_no_living_peer_is_locked_out,
+    *block_rules.UNTIMED,
 )
-TIMED = (no_peer_is_failed_while_it_answers, every_transfer_ends_in_time)
+TIMED = (no_peer_is_failed_while_it_answers, every_transfer_ends_in_time, *block_rules.TIMED)
 
 
 def exercised(history: History) -> dict[str, int]:
@@ -235,4 +237,5 @@ def exercised(history: History) -> dict[str, int]:
             for each in history.of["reset"]
         ],
     }
+    cases |= block_rules.cases(history)
     return {case: sum(found) for case, found in cases.items()}

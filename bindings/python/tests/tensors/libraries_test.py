@@ -138,3 +138,17 @@ def test_a_function_may_put_a_tensor_over_shared_memory_and_return(pair, monkeyp
     sent.wait()
     following.close()
     assert set(pair.memory[:MIB].tobytes()) == set(b"a")
+
+
+def test_a_tensor_over_a_released_block_keeps_its_bytes() -> None:
+    with stile.Node() as node:
+        inbox, outbox = stile.Inbox(node, 1, 8), stile.Outbox(node, node.address)
+        for value in 1, 2:
+            outbox.send(torch.full((8,), value, dtype=torch.uint8))
+        with inbox.receive(10) as block:
+            tensor = torch.frombuffer(block.data, dtype=torch.uint8)
+        with pytest.raises(stile.Timeout, match="kept by arrays or views"):
+            inbox.receive(0.1)
+        assert tensor.tolist() == [1] * 8
+        del tensor
+        assert inbox.receive(10).data[0] == 2

@@ -1,0 +1,173 @@
+#include <deque>
+
+#include "bindings.hpp"
+#include "memory.hpp"
+#include "stile/outbox.hpp"
+
+namespace stile::python {
+namespace {
+
+/// The failures of one outbox that no caller has been told of.
+struct Losses {
+  std::size_t count = 0;
+  Error first{Errc::ok};
+  bool is_orphaned = false;  ///< One of them has no Delivery left to tell of it.
+};
+
+/// One block. The caller makes it, so that nothing is left to allocate once it has been sent.
+struct Sent {
+  ~Sent() {
+    if (among) among->is_orphaned = true;
+  }
+
+  [[nodiscard]] const Delivery& get() const {
+    if (!delivery) throw Failure(delivery.error());
+    return *delivery;
+  }
+  [[nodiscard]] bool is_done() const { return !delivery || delivery->done(); }
+
+  /// False if it is still on its way.
+  bool wait(double seconds) {
+    if (seconds > 0 && !is_done()) {
+      const Unlocked unlocked;
+      std::ignore = get().wait(from_seconds(seconds));
+    }
+    if (!is_done()) return false;
+    const Memory released = std::exchange(memory, {});
+    return true;
+  }
+
+  void hear() {
+    is_heard = true;
+    if (among) --std::exchange(among, nullptr)->count;
+  }
+
+  Result<Delivery> delivery = fail(Errc::invalid_argument);
+  Memory memory;
+  bool is_heard = false;
+  std::shared_ptr<Losses> among;
+};
+
+class OwnedOutbox {
+ public:
+  using Complaint = std::tuple<std::size_t, std::string_view, py::str>;
+
+  OwnedOutbox(const OwnedNode& node, std::string_view peer, double deadline_s)
+      : bell_(node.bell()),
+        outbox_(must(Outbox::open(*node.node(), must(Address::parse(peer)),
+                                  {from_deadline(deadline_s), &bell_->doorbell()}))) {}
+
+  void send(const std::shared_ptr<Sent>& sent, const Memory& memory, std::uint64_t id) {
+    unreaped_.push_back(sent);
+    sent->delivery = must(outbox_.send(memory.bytes, id));
+    sent->memory = memory;
+    reap();
+  }
+
+  [[nodiscard]] std::uint64_t sent() const { return reaped_ + unreaped_.size(); }
+
+  /// False if some of the first `count` blocks are still held after that long.
+  bool wait(std::uint64_t count, double seconds) {
+    if (reaped_ < count && count <= sent()) {
+      std::shared_ptr<Sent> last = unreaped_[count - reaped_ - 1];
+      if (last->is_done()) last = unreaped_.front();  // It may have failed out of turn.
+      last->wait(seconds);
+    }
+    reap();
+    return reaped_ >= count;
+  }
+
+  /// Lets go of the oldest blocks' memory, which can run any Python code. True if there is more.
+  bool reap() {
+    constexpr int kMostAtOnce = 1024;  // Then other threads get a turn.
+    for (int left = kMostAtOnce; left > 0 && !unreaped_.empty(); --left) {
+      if (!unreaped_.front()->is_done()) return false;
+      const std::shared_ptr<Sent> sent = std::move(unreaped_.front());
+      unreaped_.pop_front();
+      ++reaped_;
+      const Status outcome = sent->is_heard || !sent->delivery ? Status() : sent->get().wait({});
+      if (!outcome) {
+        if (losses_->count++ == 0) losses_->first = outcome.error();
+        sent->among = losses_;
+      }
+      sent->wait(0);
+    }
+    return !unreaped_.empty();
+  }
+
+  /// Of the blocks that are done.
+  void raise_loss() {
+    const Losses losses = take_losses();
+    if (const std::optional<Error> earlier = std::exchange(logged_, {})) throw Failure(*earlier);
+    if (losses.count > 0) throw Failure(losses.first);
+  }
+
+  [[nodiscard]] std::optional<Complaint> loss_to_log() {
+    const Losses losses = take_losses();
+    if (losses.count == 0) return std::nullopt;
+    if (!logged_) logged_ = losses.first;
+    return Complaint{losses.count, name(losses.first.code()), to_text(losses.first.message())};
+  }
+
+  [[nodiscard]] bool has_orphaned_loss() const { return losses_->is_orphaned; }
+  [[nodiscard]] bool is_settled() const { return unreaped_.empty() && losses_->count == 0; }
+  [[nodiscard]] int state() const { return static_cast<int>(outbox_.state()); }
+  [[nodiscard]] std::size_t pending() const { return outbox_.pending(); }
+
+  void close() {
+    const Unlocked unlocked;
+    outbox_.close();
+  }
+
+ private:
+  static std::chrono::nanoseconds from_deadline(double seconds) {
+    constexpr double kCenturyS = 3.2e9;
+    return from_seconds(seconds > 0 ? std::min(seconds, kCenturyS) : 0);
+  }
+
+  /// In a forked child they are the parent's.
+  [[nodiscard]] Losses take_losses() {
+    if (losses_->count == 0 || bell_.inherited()) return {};
+    return *std::exchange(losses_, std::make_shared<Losses>());
+  }
+
+  Owned<Bell> bell_;
+  std::deque<std::shared_ptr<Sent>> unreaped_;
+  std::uint64_t reaped_ = 0;
+  std::shared_ptr<Losses> losses_ = std::make_shared<Losses>();
+  std::optional<Error> logged_;  // A line in the log does not make the next flush a success.
+  Outbox outbox_;                // Last, so that it is closed before any memory is let go.
+};
+
+}  // namespace
+
+void bind_outbox(py::module_& module) {
+  py::class_<Sent, std::shared_ptr<Sent>>(module, "Delivery")
+      .def(py::init<>())
+      .def("is_done", &Sent::is_done)
+      .def("wait", &Sent::wait)
+      .def("raise_error",
+           [](Sent& self) {
+             self.hear();
+             must(self.get().wait({}));
+           })
+      .def("cancel", [](Sent& self) {
+        self.hear();  // Whoever cancels has given it up.
+        self.get().cancel();
+      });
+  py::class_<OwnedOutbox>(module, "Outbox")
+      .def(py::init<const OwnedNode&, std::string_view, double>())
+      .def("send", &OwnedOutbox::send)
+      .def("reap", &OwnedOutbox::reap)
+      .def("sent", &OwnedOutbox::sent)
+      .def("wait", &OwnedOutbox::wait)
+      .def("raise_loss", &OwnedOutbox::raise_loss)
+      .def("loss_to_log", &OwnedOutbox::loss_to_log)
+      .def("has_orphaned_loss", &OwnedOutbox::has_orphaned_loss)
+      .def("is_settled", &OwnedOutbox::is_settled)
+      .def("state", &OwnedOutbox::state)
+      .def("pending", &OwnedOutbox::pending)
+      .def("close", &OwnedOutbox::close);
+}
+
+}  // namespace stile::python

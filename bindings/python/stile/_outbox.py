@@ -1,0 +1,157 @@
+"""One ordered stream of blocks, to one peer's Inbox."""
+
+from __future__ import annotations
+
+import functools
+import operator
+from collections.abc import Generator
+from typing import Any
+
+from . import _core, _waiting
+from ._closing import Closing, Owner
+from ._errors import InvalidArgument, Timeout
+from ._memory import Buffer, borrow
+from ._parent import Parent, expect_node
+from ._transfer import TransferState
+from ._values import Address, to_address
+from ._work import DroppableWork
+
+
+class _OutboxWork(DroppableWork):
+    """The part of an Outbox that can outlive it."""
+
+    _noun = "block"
+    node: Parent
+    core: _core.Outbox
+
+    def wait(self, seconds: float) -> bool:
+        return self.core.wait(self.core.sent(), seconds)
+
+    def finish(self) -> None:
+        self.finishes_within(None)
+
+    def finishes_within(self, timeout: float | None) -> bool:
+        return _waiting.block(functools.partial(self.has_sent, self.core.sent()), timeout)
+
+    def has_sent(self, count: int, seconds: float = 0) -> bool:
+        while self.core.reap():
+            pass
+        return self.core.wait(count, seconds)
+
+    def abandon(self) -> None:
+        self.core.close()
+        self.finish()
+        if self.dropped or self.core.has_orphaned_loss():
+            self.report()
+
+
+class Delivery(Owner):
+    """What `Outbox.send()` returns. Call `wait()`, or await it, or ignore it."""
+
+    __slots__ = ("_core", "_outbox")
+
+    def __init__(self, outbox: Outbox):
+        self._core = _core.Delivery()
+        self._outbox = outbox
+
+    def done(self) -> bool:
+        """Whether the block has arrived or failed. Its buffer is then yours again."""
+        return self._core.wait(0)
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Sleeps until the block is in the inbox.
+
+        Raises its error, or Timeout after `timeout` seconds. Neither a timeout, nor Ctrl-C, nor
+        cancelling a task that awaits it, stops the block.
+        """
+        if not _waiting.block(self._core.wait, timeout):
+            raise self._outbox._timeout(timeout)
+        self._core.raise_error()
+
+    def cancel(self) -> None:
+        """If the block still awaits a slot, it is done at once. Otherwise it may yet arrive."""
+        self._core.cancel()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        bell = self._outbox._work.node._bell
+        yield from _waiting.suspend(bell, self._core.is_done, id(self), 0).__await__()
+        self.wait()
+
+
+class Outbox(Closing):
+    """Sends whole blocks to the Inbox of the node at `peer`: each once, and in order.
+
+    `deadline` is for how many seconds the peer may be silent: two or more. Until then what it has
+    not confirmed is sent again. A full inbox is not silent, and holds blocks back for any time.
+
+    No error sticks. Blocks go on when the outbox is dropped, and failures that nobody has seen are
+    logged. The end of a `with` block flushes it, and then closes it.
+    """
+
+    def __init__(self, node: Parent, peer: Address | str, *, deadline: float = 2):
+        address = to_address(peer)
+        core = _core.Outbox(expect_node(node)._core, address.text, float(deadline))
+        self._work = _OutboxWork(node, address, core)
+
+    @property
+    def state(self) -> TransferState:
+        """HELD while the inbox has no slot for it, and DONE while it has no block."""
+        return TransferState(self._work.core.state())
+
+    @property
+    def pending(self) -> int:
+        """How many blocks are not done."""
+        return self._work.core.pending()
+
+    def send(self, buffer: Buffer, id: int = 0) -> Delivery:
+        """Queues a block of up to the inbox's `block_bytes`, and returns at once.
+
+        The buffer is kept alive and not copied: it must not change until the block is done.
+        `id` is for the receiver, and is any number of 64 bits.
+        """
+        if not 0 <= (id := operator.index(id)) < 1 << 64:
+            raise InvalidArgument(f"a block's id is from 0 to 2**64 - 1, not {id}")
+        work, delivery = self._work, Delivery(self)
+        if work.core.has_orphaned_loss():
+            work.report()
+        work.core.send(delivery._core, borrow(buffer, writable=False), id)
+        return delivery
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Sleeps until every block sent so far is done, or raises Timeout.
+
+        Raises the first failure that no wait and no earlier flush has raised.
+        """
+        if not self._work.finishes_within(timeout):
+            raise self._timeout(timeout)
+        self._work.core.raise_loss()
+
+    async def flush_async(self) -> None:
+        """As `flush()`, for a task."""
+        work, count = self._work, self._work.core.sent()
+        await _waiting.suspend(work.node._bell, lambda: work.has_sent(count), id(self), count)
+        work.core.raise_loss()
+
+    def close(self) -> None:
+        """Cancels the blocks that are not done. It does not wait for the network."""
+        self._work.abandon()
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            if exception[0] is None:
+                self.flush()
+        finally:
+            self.close()
+
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        if hasattr(self, "_work"):  # Unless __init__ raised.
+            self._work.drop()
+
+    def _timeout(self, timeout: float | None) -> Timeout:
+        why = ", since its inbox is full" if self.state is TransferState.HELD else ""
+        return Timeout(f"peer {self._work.peer.lanes[0]}: not arrived after {timeout} s{why}")
+
+    def __repr__(self) -> str:
+        return f"<stile.Outbox to {self._work.peer}>"

@@ -1,0 +1,101 @@
+// One ordered stream of blocks, to one peer's Inbox.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "stile/address.hpp"
+#include "stile/doorbell.hpp"
+#include "stile/error.hpp"
+#include "stile/process_local.hpp"
+#include "stile/transfers.hpp"
+
+namespace stile {
+
+class Node;
+namespace handoff {
+class OutboxDriver;
+struct Parcel;
+}  // namespace handoff
+
+struct OutboxOptions {
+  /// For how long the peer may be silent while blocks wait: two seconds or more. Until then what it
+  /// has not confirmed is sent again, and then all of them fail. A full inbox is not silent.
+  std::chrono::nanoseconds deadline = TransferOptions::kLeastDeadline;
+  /// Rings after each block is done. It must last until close().
+  Doorbell* doorbell = nullptr;
+};
+
+/// What becomes of one block. Copies stand for the same one, and any thread may use them. Dropping
+/// the last does not cancel it. They may outlive their Outbox.
+///
+/// - ok: it is in the inbox, once.
+/// - invalid_argument (too long for a slot), not_found (no open inbox), or `cancelled` by cancel():
+///   it never arrives.
+/// - Any other error, or `cancelled` by a close: it arrives whole or not at all, at most once, and
+///   never after a later block of its outbox.
+class Delivery {
+ public:
+  explicit Delivery(std::shared_ptr<handoff::Parcel> parcel);
+
+  /// Once it is, well or badly, its memory is the caller's again.
+  [[nodiscard]] bool done() const;
+
+  /// Sleeps until it is done, and gives its outcome. That is never try_again, which here means
+  /// that the time ran out first, and the block is still on its way.
+  [[nodiscard]] Status wait(
+      std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max()) const;
+
+  /// If it still awaits a slot, it is done at once. Otherwise it is not sent again, but may arrive.
+  void cancel() const;
+
+ private:
+  detail::ProcessLocal<handoff::Parcel> parcel_;
+};
+
+/// No call but a wait waits for the network, and any thread may make them. No error sticks, and
+/// there is nothing to reset: a block that is sent after others have failed is tried afresh. So to
+/// learn that a whole train has arrived, use flush(), and not its last block's outcome.
+///
+/// Blocks go only to the process that the address names. If it names none, they go to the first
+/// that answers, and after peer_restarted to its successor.
+///
+/// It has one endpoint, and all outboxes of a process share one thread. It may outlive its node,
+/// whose end cancels its blocks. In a forked child it, and its deliveries, give `closed`.
+class Outbox {
+ public:
+  /// Returns at once. The peer needs no inbox until the first block is sent.
+  [[nodiscard]] static Result<Outbox> open(Node& node, const Address& peer,
+                                           const OutboxOptions& options = {});
+
+  Outbox(Outbox&&) noexcept = default;
+  Outbox& operator=(Outbox&& other) noexcept;
+  ~Outbox();
+
+  /// Queues a block of any size up to the inbox's `block_bytes`, and never says try_again. It is
+  /// not copied, and must not change until it is done. `id` is for the receiver: any will do.
+  [[nodiscard]] Result<Delivery> send(std::span<const std::byte> block, std::uint64_t id = 0);
+
+  /// Sleeps until every block sent before it is done, or gives try_again. Otherwise it gives the
+  /// first failure that no earlier flush has given, not counting Delivery::cancel().
+  [[nodiscard]] Status flush(std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max());
+
+  /// `held` while the inbox has no slot for it, and `done` while it has no block.
+  [[nodiscard]] TransferState state() const;
+  /// How many blocks are not done.
+  [[nodiscard]] std::size_t pending() const;
+
+  /// Cancels what is unfinished, and hangs up. On return every block is done. It does not wait for
+  /// the network. The destructor does the same.
+  void close();
+
+ private:
+  explicit Outbox(std::shared_ptr<handoff::OutboxDriver> driver);
+
+  detail::ProcessLocal<handoff::OutboxDriver> driver_;
+};
+
+}  // namespace stile

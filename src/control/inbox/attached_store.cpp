@@ -1,0 +1,146 @@
+// The inbox of another local process, which runs an InboxServer.
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "control/inbox/loans.hpp"
+#include "control/socket.hpp"
+#include "handoff/inbox/block_store.hpp"
+#include "stile/shared_region.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile {
+namespace control {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = LoanRequest::Kind;
+
+class AttachedStore final : public handoff::BlockStore {
+ public:
+  AttachedStore(values::File socket, SharedRegion memory)
+      : socket_(std::move(socket)), memory_(std::move(memory)) {}
+
+  Result<handoff::Arrival> take() override {
+    const std::lock_guard lock(asking_);
+    const Result<LoanAnswer> answer = ask(Kind::offer);
+    if (!answer) return tl::unexpected(answer.error());
+    if (answer->sender.front() == '\0') return fail(Errc::try_again);
+    if (answer->sender.back() != '\0' || answer->offset > memory().size() ||
+        answer->size_bytes > memory().size() - answer->offset) {
+      return fail(Errc::system, "the inbox's agent offers a block that makes no sense");
+    }
+    return Address::parse(answer->sender.data()).map([&](Address&& address) {
+      auto sender = std::make_shared<const Address>(std::move(address));
+      tell({Kind::accept});
+      return handoff::Arrival{answer->id, std::move(sender), answer->offset, answer->size_bytes};
+    });
+  }
+
+  Status peek() override {
+    return status().and_then([](const InboxStatus& now) {
+      return now.ready > 0 ? Status() : Status(fail(Errc::try_again));
+    });
+  }
+
+  void release(std::size_t offset) noexcept override {
+    tell({.kind = Kind::release, .offset = offset});
+  }
+
+  Result<InboxStatus> status() override {
+    const std::lock_guard lock(asking_);
+    return ask(Kind::status).map([](const LoanAnswer& answer) { return answer.status; });
+  }
+
+  // The connection stays, since its end would release the blocks that the program still has.
+  void close() override {
+    const std::lock_guard lock(asking_);
+    if (std::exchange(closed_, true)) return;
+    tell({Kind::decline});
+    doorbell().ring();
+  }
+
+  [[nodiscard]] std::span<std::byte> memory() const override { return memory_.memory(); }
+  [[nodiscard]] Doorbell& doorbell() const override { return memory_.doorbell(); }
+  /// An agent that is killed rings no bell.
+  [[nodiscard]] Duration longest_sleep() const override { return 100ms; }
+
+ private:
+  static constexpr Duration kLongestWait = 2s;
+
+  /// If the agent has gone, the next answer says so.
+  void tell(const LoanRequest& request) noexcept {
+    const values::Uncancellable uncancellable;
+    while (::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL) < 0 && errno == EAGAIN) {
+      pollfd room{socket_.get(), POLLOUT, 0};
+      ::poll(&room, 1, -1);
+    }
+  }
+
+  [[nodiscard]] Result<LoanAnswer> ask(Kind kind) {
+    if (closed_) return fail(Errc::closed, "the inbox has been closed");
+    if (is_owed_an_answer_) {
+      if (auto stale = hear(); !stale) return stale;
+    }
+    tell({kind});
+    is_owed_an_answer_ = true;
+    return hear();
+  }
+
+  [[nodiscard]] Result<LoanAnswer> hear() {
+    const values::Uncancellable uncancellable;
+    const auto deadline = Instant::clock::now() + kLongestWait;
+    LoanAnswer answer;
+    ssize_t count = 0;
+    do {
+      count = ::recv(socket_.get(), &answer, sizeof answer, 0);
+    } while (count < 0 && may_try_again(socket_, POLLIN, deadline));
+    if (count < 0 && errno == ETIMEDOUT) {
+      return fail(Errc::try_again, "the inbox's agent does not answer; it may have been stopped");
+    }
+    if (count != sizeof answer) {
+      return fail(Errc::closed, "the inbox's agent has gone, or runs another version of Stile");
+    }
+    is_owed_an_answer_ = false;
+    return answer;
+  }
+
+  const values::File socket_;
+  const SharedRegion memory_;
+  std::mutex asking_;
+  bool is_owed_an_answer_ = false;
+  bool closed_ = false;
+};
+
+/// SharedRegion::open() judges the file's owner, and nobody else may say what its slots hold.
+bool is_owner_of(const values::File& connection, const std::filesystem::path& path) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  struct stat file {};
+  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         ::stat(path.c_str(), &file) == 0 && file.st_uid == peer.uid;
+}
+
+}  // namespace
+}  // namespace control
+
+// The server answers after the file was opened, so the file is that server's and no successor's.
+Result<Inbox> Inbox::attach(const std::filesystem::path& socket) {
+  const values::Uncancellable uncancellable;
+  auto connection = control::dial_and_send(socket, {});
+  if (!connection) return tl::unexpected(connection.error());
+  auto memory = SharedRegion::open(control::slots_file(socket));
+  if (!memory) return tl::unexpected(memory.error());
+  if (!control::is_owner_of(*connection, control::slots_file(socket))) {
+    return fail(Errc::access_denied,
+                fmt::format("cannot trust {}: another user listens there", socket.native()));
+  }
+  auto store = std::make_shared<control::AttachedStore>(std::move(*connection), std::move(*memory));
+  return store->status().map(
+      [&](const InboxStatus& /*unused*/) { return Inbox(std::move(store)); });
+}
+
+}  // namespace stile

@@ -1,0 +1,40 @@
+// What lies behind an Inbox and its Blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "stile/inbox.hpp"
+#include "values/time.hpp"
+
+namespace stile::handoff {
+
+struct Arrival {
+  std::uint64_t id = 0;
+  std::shared_ptr<const Address> sender;
+  std::size_t offset = 0;
+  std::size_t size_bytes = 0;
+};
+
+/// Any thread may use it.
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+
+  /// These two give try_again while no block is ready, and `closed` when none ever will be.
+  [[nodiscard]] virtual Result<Arrival> take() = 0;
+  [[nodiscard]] virtual Status peek() = 0;
+  /// Once for each block that was taken.
+  virtual void release(std::size_t offset) noexcept = 0;
+  [[nodiscard]] virtual Result<InboxStatus> status() = 0;
+  virtual void close() = 0;
+
+  [[nodiscard]] virtual std::span<std::byte> memory() const = 0;
+  [[nodiscard]] virtual Doorbell& doorbell() const = 0;
+  /// A sleeper must look again after so long, though the doorbell has not rung.
+  [[nodiscard]] virtual Duration longest_sleep() const { return Duration::max(); }
+};
+
+}  // namespace stile::handoff

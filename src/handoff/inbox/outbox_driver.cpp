@@ -1,0 +1,102 @@
+#include "handoff/inbox/outbox_driver.hpp"
+
+#include "handoff/inbox/sleep.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile::handoff {
+
+Result<std::shared_ptr<OutboxDriver>> OutboxDriver::open(Node& node, const Address& peer,
+                                                         const OutboxOptions& options) {
+  return OutboxThread::share().map([&](const std::shared_ptr<OutboxThread>& thread) {
+    auto driver = std::make_shared<OutboxDriver>(thread, node, peer, options);
+    thread->add(driver->link_->tag, driver);
+    return driver;
+  });
+}
+
+OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& node,
+                           const Address& peer, const OutboxOptions& options)
+    : tally_(node::Tally::of(node)),
+      parcels_(tally_->blocks, options.doorbell),
+      sender_(*this, parcels_, peer, options.deadline),
+      link_(new Link{thread, thread->new_tag(),
+                     node.connect_to_process(peer, thread->completions())}) {}
+
+Status OutboxDriver::send(const std::shared_ptr<Parcel>& parcel) {
+  const std::lock_guard lock(mutex_);
+  if (!link_) return fail(Errc::closed, "the outbox has been closed");
+  parcels_.add(parcel);
+  feed(Instant::clock::now());
+  return {};
+}
+
+void OutboxDriver::cancel(Parcel& parcel) {
+  const std::lock_guard lock(mutex_);
+  if (!link_) return;
+  parcels_.cancel(parcel);
+  feed(Instant::clock::now());
+}
+
+Status OutboxDriver::flush(Duration timeout) {
+  std::optional<std::uint64_t> count;
+  return sleep_on(parcels_.doorbell(), timeout, [&] {
+    const std::lock_guard lock(mutex_);
+    if (!count) count = parcels_.added();
+    return parcels_.report_on(*count);
+  });
+}
+
+TransferState OutboxDriver::state() {
+  const std::lock_guard lock(mutex_);
+  return sender_.state();
+}
+
+std::size_t OutboxDriver::pending() {
+  const std::lock_guard lock(mutex_);
+  return parcels_.size();
+}
+
+void OutboxDriver::close() {
+  const values::Uncancellable uncancellable;
+  const std::lock_guard closing(closing_);
+  std::unique_lock lock(mutex_);
+  const std::unique_ptr<Link> link = std::move(link_);
+  due_at_ = kNever;
+  lock.unlock();
+  if (!link) return;
+  // Without the lock, since this can wait for a slow page, and the thread serves others too.
+  link->endpoint.close();
+  link->thread->remove(link->tag);
+  const std::lock_guard again(mutex_);
+  sender_.close();
+  update_tally();
+}
+
+void OutboxDriver::handle_completions(std::span<const Completion> completions) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (!link_) return;
+  const Instant now = Instant::clock::now();
+  for (const Completion& completion : completions) sender_.handle_completion(completion, now);
+  feed(now);
+}
+
+void OutboxDriver::feed(Instant now) {
+  sender_.feed(now);
+  update_tally();
+  due_at_ = sender_.due_at();
+  if (due_at() != kNever) link_->thread->wake_by(due_at());
+}
+
+void OutboxDriver::update_tally() {
+  tally_->blocks.add(tallied_.first, -tallied_.second);
+  tallied_ = {sender_.state(), parcels_.size()};
+  tally_->blocks.add(tallied_.first, tallied_.second);
+}
+
+Status OutboxDriver::put_then_call(std::span<const Put> puts, const Call& call) {
+  Endpoint& endpoint = link_->endpoint;
+  return puts.empty() ? endpoint.call(call, link_->tag)
+                      : endpoint.put_then_call(puts, call, link_->tag);
+}
+
+}  // namespace stile::handoff

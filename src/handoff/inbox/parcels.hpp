@@ -1,0 +1,115 @@
+// An outbox's blocks that are not done, and how they end.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "node/tally.hpp"
+#include "stile/outbox.hpp"
+#include "values/bytes.hpp"
+
+namespace stile::handoff {
+
+using ParcelList = std::list<std::shared_ptr<Parcel>>;
+
+/// One block, as its sender sees it.
+struct Parcel {
+  // For any thread.
+  std::weak_ptr<OutboxDriver> driver;
+  std::atomic<bool> done{false};
+  Doorbell doorbell;
+  std::optional<Error> error;  ///< Once it is done.
+
+  // Under the outbox's lock.
+  Bytes bytes;
+  std::uint64_t id = 0;
+  std::uint64_t ordinal = 0;  ///< How many were added before it.
+  bool is_sent = false;
+  bool is_cancelled = false;
+  ParcelList::iterator place;
+};
+
+/// The oldest have been sent, and may have arrived. The rest wait, and have not. Only add() needs
+/// memory.
+class Parcels {
+ public:
+  Parcels(node::Tally::Work& tally, Doorbell* doorbell)
+      : tally_(tally), callers_doorbell_(doorbell) {}
+
+  void add(const std::shared_ptr<Parcel>& parcel) {
+    parcel->place = waiting_.insert(waiting_.end(), parcel);
+    parcel->ordinal = added_++;
+    size_bytes_ += parcel->bytes.size();
+  }
+
+  [[nodiscard]] const ParcelList& sent() const { return sent_; }
+  [[nodiscard]] const ParcelList& waiting() const { return waiting_; }
+  [[nodiscard]] std::size_t size() const { return sent_.size() + waiting_.size(); }
+  [[nodiscard]] bool empty() const { return sent_.empty() && waiting_.empty(); }
+  [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+
+  void mark_next_sent() {
+    waiting_.front()->is_sent = true;
+    sent_.splice(sent_.end(), waiting_, waiting_.begin());
+  }
+
+  /// Those that were sent are known not to have arrived.
+  void mark_all_waiting() {
+    while (!sent_.empty()) {
+      Parcel& last = *sent_.back();
+      last.is_sent = false;
+      waiting_.splice(waiting_.begin(), sent_, last.place);
+      if (last.is_cancelled) cancel(last);
+    }
+  }
+
+  void cancel(Parcel& parcel) {
+    parcel.is_cancelled = true;
+    if (!parcel.done && !parcel.is_sent) end(parcel, cancellation_);
+  }
+
+  void confirm_oldest() { end(*sent_.front(), {}); }
+
+  void fail(Parcel& parcel, const Error& error) {
+    if (!unreported_) unreported_ = error;
+    end(parcel, error);
+  }
+
+  // For flushes.
+  [[nodiscard]] Doorbell& doorbell() { return doorbell_; }
+  [[nodiscard]] std::uint64_t added() const { return added_; }
+  /// The first failure that this has not given before, once so many of the oldest are done.
+  [[nodiscard]] Status report_on(std::uint64_t count) {
+    const ParcelList& oldest = sent_.empty() ? waiting_ : sent_;
+    if (!oldest.empty() && oldest.front()->ordinal < count) return stile::fail(Errc::try_again);
+    const std::optional<Error> error = std::exchange(unreported_, {});
+    return error ? Status(tl::unexpected(*error)) : Status();
+  }
+
+ private:
+  void end(Parcel& parcel, std::optional<Error> error) {
+    const std::shared_ptr<Parcel> last = std::move(*parcel.place);
+    (parcel.is_sent ? sent_ : waiting_).erase(parcel.place);
+    size_bytes_ -= parcel.bytes.size();
+    tally_.end(!error);
+    parcel.error = std::move(error);
+    parcel.done = true;
+    parcel.doorbell.ring();
+    doorbell_.ring();
+    if (callers_doorbell_ != nullptr) callers_doorbell_->ring();
+  }
+
+  const Error cancellation_{Errc::cancelled, "the block was cancelled, and has not arrived"};
+  node::Tally::Work& tally_;
+  Doorbell* const callers_doorbell_;
+  Doorbell doorbell_;
+  ParcelList sent_;
+  ParcelList waiting_;
+  std::uint64_t size_bytes_ = 0;
+  std::uint64_t added_ = 0;
+  std::optional<Error> unreported_;
+};
+
+}  // namespace stile::handoff

@@ -1,0 +1,132 @@
+// An inbox on a node of this process.
+#include <fmt/core.h>
+
+#include <mutex>
+
+#include "handoff/inbox/slot_table.hpp"
+#include "node/tally.hpp"
+#include "stile/node.hpp"
+#include "values/pages.hpp"
+
+namespace stile {
+namespace handoff {
+namespace {
+
+class ServedStore final : public BlockStore, public CallHandler {
+ public:
+  /// What the region needs for as long as it lasts.
+  struct Ground {
+    std::optional<MappedPages> pages;
+    Doorbell doorbell;
+  };
+
+  ServedStore(std::unique_ptr<Ground> ground, Region region, const InboxOptions& options)
+      : ground_(std::move(ground)),
+        doorbell_(*options.doorbell),
+        region_(std::move(region)),
+        table_(region_, options.slots, options.block_bytes) {}
+
+  [[nodiscard]] Status serve(Node& node) {
+    Result<Serving> serving = node.serve(Service::inbox, *this);
+    if (!serving) {
+      return fail(Errc::invalid_argument, "this node has an inbox already; close that one first");
+    }
+    serving_ = std::move(*serving);
+    tally_ = node::Tally::of(node);
+    tally_->watch(this, [this] { return *status(); });
+    return {};
+  }
+
+  CallResult handle(const Caller& caller, Bytes request) noexcept override {
+    std::unique_lock lock(mutex_);
+    const std::size_t ready = table_.ready();
+    const CallResult result = table_.handle(caller.address, request, Instant::clock::now());
+    const bool has_arrived = table_.ready() > ready;
+    lock.unlock();
+    if (has_arrived) doorbell_.ring();
+    return result;
+  }
+
+  Result<Arrival> take() override {
+    const std::lock_guard lock(mutex_);
+    return readiness().map([this] { return table_.take(); });
+  }
+  Status peek() override {
+    const std::lock_guard lock(mutex_);
+    return readiness();
+  }
+  void release(std::size_t offset) noexcept override {
+    const std::lock_guard lock(mutex_);
+    table_.release(offset, Instant::clock::now());
+  }
+  Result<InboxStatus> status() override {
+    const std::lock_guard lock(mutex_);
+    return table_.status();
+  }
+
+  // Commits end first, as they do when the node ends. So no block arrives after `closed` is given.
+  void close() override {
+    const std::lock_guard lock(closing_);
+    serving_.reset();
+    tally_->watch(this, nullptr);
+    region_.revoke();  // This rings the doorbell.
+  }
+
+  [[nodiscard]] std::span<std::byte> memory() const override { return region_.memory(); }
+  [[nodiscard]] Doorbell& doorbell() const override { return doorbell_; }
+
+ private:
+  [[nodiscard]] Status readiness() const {
+    if (table_.ready() > 0) return {};
+    if (!region_.is_revoked()) return fail(Errc::try_again);
+    return fail(Errc::closed, "the inbox, or its node, has been closed");
+  }
+
+  const std::unique_ptr<Ground> ground_;
+  Doorbell& doorbell_;
+  Region region_;  // Its own key is told to nobody.
+  std::mutex mutex_;
+  SlotTable table_;
+  std::mutex closing_;
+  std::optional<Serving> serving_;
+  std::shared_ptr<node::Tally> tally_;
+};
+
+}  // namespace
+}  // namespace handoff
+
+Status InboxOptions::validate() const {
+  if (slots == 0 || slots > kMostSlots) {
+    return fail(Errc::invalid_argument,
+                fmt::format("an inbox has 1 to {} slots, not {}", kMostSlots, slots));
+  }
+  if (block_bytes == 0 || block_bytes > kMostBlockBytes) {
+    return fail(Errc::invalid_argument, fmt::format("an inbox's slots have 1 to {} bytes, not {}",
+                                                    kMostBlockBytes, block_bytes));
+  }
+  if (!memory.empty() && memory.size() / block_bytes < slots) {
+    return fail(Errc::invalid_argument,
+                fmt::format("{} slots of {} bytes do not fit in the {} bytes of memory given",
+                            slots, block_bytes, memory.size()));
+  }
+  return {};
+}
+
+Result<Inbox> Inbox::open(Node& node, const InboxOptions& options) {
+  using handoff::ServedStore;
+  if (const Status valid = options.validate(); !valid) return tl::unexpected(valid.error());
+  const std::size_t size_bytes = options.slots * options.block_bytes;
+  auto ground = std::make_unique<ServedStore::Ground>();
+  InboxOptions whole = options;
+  if (whole.doorbell == nullptr) whole.doorbell = &ground->doorbell;
+  if (whole.memory.empty()) whole.memory = ground->pages.emplace(size_bytes, true).bytes();
+  if (whole.memory.empty()) {
+    return fail(Errc::system, fmt::format("cannot map {} bytes for an inbox", size_bytes));
+  }
+  auto region = node.register_region(whole.memory.first(size_bytes), Rights::write, whole.doorbell);
+  if (!region) return tl::unexpected(region.error());
+  auto store = std::make_shared<ServedStore>(std::move(ground), std::move(*region), whole);
+  return store->serve(node).map([&] { return Inbox(std::move(store)); });
+}
+
+}  // namespace stile

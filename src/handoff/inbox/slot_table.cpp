@@ -1,0 +1,257 @@
+#include "handoff/inbox/slot_table.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+
+namespace stile::handoff {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = InboxRequest::Kind;
+
+/// An endpoint gives up sooner on a peer to which it can deliver nothing.
+constexpr Duration kLongestSilenceAllowed = 32s;
+constexpr Duration kReclaimEvery = 1ms;
+constexpr Duration kShortestRetry = 50us;
+constexpr Duration kLongestRetry = 20ms;
+/// A long line asks less often, so that asking does not crowd out the blocks.
+constexpr Duration kRetryPerWaiter = 20us;
+
+}  // namespace
+
+SlotTable::SlotTable(const Region& region, std::size_t slots, std::size_t block_bytes,
+                     std::size_t most_streams)
+    : region_(region),
+      block_bytes_(block_bytes),
+      most_streams_(most_streams),
+      slots_(slots),
+      counts_{.slots = slots, .block_bytes = block_bytes} {
+  for (Slot& slot : slots_) {
+    slot.arrival.offset = free_.size() * block_bytes;
+    free_.push_back(slot);
+  }
+}
+
+CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now) noexcept {
+  InboxRequest request;
+  if (message.size() != sizeof request) return {.status = Errc::invalid_argument};
+  std::memcpy(&request, message.data(), sizeof request);
+  if (request.kind > Kind::commit) return {.status = Errc::invalid_argument};
+
+  const Result<Stream*> found = find(sender, request, now);
+  if (!found) return {.status = found.error().code()};
+  Stream& stream = **found;
+  stream.heard_at = now;
+  by_age_.splice(by_age_.end(), by_age_, by_age_.iterator_to(stream));
+
+  if (request.kind <= Kind::resume) {
+    stream.lapsed = false;
+    stream.allotted.splice(stream.allotted.begin(), stream.granted);
+  }
+  if (stream.lapsed) return {.status = Errc::bad_key};
+  if (request.kind == Kind::commit) {
+    if (const Errc status = commit(stream, request); status != Errc::ok) return {.status = status};
+  }
+  const std::uint64_t to_come = request.wanted - std::min(request.wanted, stream.arrived);
+  set_demand(stream, std::min<std::uint64_t>(to_come, kMostClaimed));
+  stream.peak_window = std::clamp<std::size_t>(request.window, stream.peak_window, kMostClaimed);
+  supply(stream, now);
+  return answer(stream, now);
+}
+
+Result<SlotTable::Stream*> SlotTable::find(const Address& sender, const InboxRequest& request,
+                                           Instant now) try {
+  const std::pair name(sender.incarnation, request.stream);
+  if (const auto known = streams_.find(name); known != streams_.end()) return &known->second;
+  if (request.kind != Kind::open) return fail(Errc::peer_restarted);
+  if (streams_.size() == most_streams_) {
+    Stream& oldest = by_age_.front();
+    if (!is_quiet(oldest, now)) {
+      by_age_.splice(by_age_.end(), by_age_, by_age_.begin());
+      return fail(Errc::try_again);
+    }
+    dispossess(oldest);
+    by_age_.pop_front();
+    streams_.erase({oldest.sender->incarnation, oldest.number});
+  }
+  auto address = std::make_shared<const Address>(sender);
+  Stream& stream = streams_[name];
+  stream.sender = std::move(address);
+  stream.number = request.stream;
+  by_age_.push_back(stream);
+  return &stream;
+} catch (const std::bad_alloc&) {
+  return fail(Errc::try_again);
+}
+
+// The call ends the block's batch, so it is handled only if all of the block has landed.
+Errc SlotTable::commit(Stream& stream, const InboxRequest& request) {
+  if (request.serial != stream.arrived + 1 || stream.granted.empty()) return Errc::bad_key;
+  Slot& slot = stream.granted.front();
+  if (!slot.grant || slot.grant->handle().key != request.key) return Errc::bad_key;
+  if (request.size_bytes > block_bytes_) return Errc::invalid_argument;
+
+  std::ignore = slot.grant->try_revoke();  // recycle() asks again.
+  slot.arrival = {request.id, stream.sender, slot.arrival.offset, request.size_bytes};
+  ready_.splice(ready_.end(), stream.granted, stream.granted.begin());
+  ++stream.arrived;
+  stream.silence_allowed = std::max(stream.silence_allowed * 7 / 8, kSilenceAllowed);
+  ++counts_.arrived_blocks;
+  counts_.arrived_bytes += request.size_bytes;
+  return Errc::ok;
+}
+
+// A commit has had its effect by now, so this cannot fail. It may only bring fewer keys.
+CallResult SlotTable::answer(Stream& stream, Instant now) {
+  InboxAnswer answer{stream.arrived, static_cast<std::uint32_t>(block_bytes_)};
+  std::size_t told = 0;
+  try {
+    for (; told < InboxAnswer::kKeys && !stream.allotted.empty(); ++told) {
+      Slot& slot = stream.allotted.front();
+      if (!slot.grant) {
+        const ByteRange range{slot.arrival.offset, block_bytes_};
+        Result<Grant> grant = region_.grant({&range, 1});
+        if (!grant) break;
+        slot.grant = std::move(*grant);
+      }
+      answer.keys[told] = slot.grant->handle().key;
+      answer.slots[told] = static_cast<std::uint32_t>(&slot - slots_.data());
+      stream.granted.splice(stream.granted.end(), stream.allotted, stream.allotted.begin());
+    }
+  } catch (const std::bad_alloc&) {  // It is asked for again.
+  }
+  if (told < InboxAnswer::kKeys && stream.granted.size() < stream.demand) {
+    answer.retry_us = static_cast<std::uint32_t>(retry_delay(now) / 1us);
+  }
+  return CallResult::of(answer);
+}
+
+Arrival SlotTable::take() noexcept {
+  Arrival& arrival = ready_.front().arrival;
+  ready_.pop_front();
+  ++counts_.taken;
+  return {arrival.id, std::move(arrival.sender), arrival.offset, arrival.size_bytes};
+}
+
+void SlotTable::release(std::size_t offset, Instant now) noexcept {
+  --counts_.taken;
+  moved_at_ = now;
+  recycle(slots_[offset / block_bytes_]);
+  serve_line(now);
+}
+
+InboxStatus SlotTable::status() const {
+  InboxStatus status = counts_;
+  status.ready = ready_.size();
+  status.claimed = slots_.size() - free_.size() - draining_.size() - status.ready - status.taken;
+  status.held_senders = line_.size();
+  return status;
+}
+
+void SlotTable::set_demand(Stream& stream, std::size_t demand) {
+  busy_streams_ -= stream.demand > 0 ? 1 : 0;
+  busy_streams_ += demand > 0 ? 1 : 0;
+  stream.demand = demand;
+  refile(stream);
+}
+
+void SlotTable::supply(Stream& stream, Instant now) {
+  Slots undrained = std::move(draining_);
+  undrained.clear_and_dispose([this](Slot* slot) { recycle(*slot); });
+  serve_line(now);
+  if (is_short(stream)) reclaim_for(stream, now);
+  // While there is plenty, it keeps as many as it has needed, so its next blocks leave at once.
+  const std::size_t with_spares = std::min(stream.peak_window, share());
+  while (stream.claimed() < with_spares && free_.size() > (slots_.size() + 3) / 4) allot(stream);
+}
+
+void SlotTable::serve_line(Instant now) {
+  while (!free_.empty() && !line_.empty()) {
+    Stream& first = line_.front();
+    line_.pop_front();
+    if (is_quiet(first, now)) {
+      dispossess(first);
+    } else if (is_short(first)) {
+      allot(first);
+      moved_at_ = now;
+    }
+  }
+}
+
+void SlotTable::allot(Stream& stream) {
+  stream.allotted.splice(stream.allotted.end(), free_, free_.begin());
+  refile(stream);
+}
+
+/// Puts it at the end of the lists that it now belongs in, and takes it out of the others.
+void SlotTable::refile(Stream& stream) {
+  const auto file = [&stream](auto& list, bool is_in, bool belongs) {
+    if (belongs && !is_in) list.push_back(stream);
+    if (is_in && !belongs) list.erase(list.iterator_to(stream));
+  };
+  file(line_, stream.Hook<InLine>::is_linked(), is_short(stream));
+  file(holders_, stream.Hook<Holding>::is_linked(), stream.claimed() > 0);
+}
+
+void SlotTable::reclaim_for(const Stream& needy, Instant now) {
+  if (now - searched_in_vain_at_ < kReclaimEvery) return;
+  for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
+    Stream& holder = holders_.front();
+    holders_.splice(holders_.end(), holders_, holders_.begin());
+    if (!is_quiet(holder, now)) continue;
+    dispossess(holder);
+    serve_line(now);
+    if (!is_short(needy)) return;
+  }
+  searched_in_vain_at_ = now;
+}
+
+// On a slow link a block may take longer than any allowance, so its bytes count as well as calls.
+bool SlotTable::is_quiet(const Stream& stream, Instant now) {
+  if (now - stream.heard_at < (stream.demand > 0 ? stream.silence_allowed : kIdlenessAllowed))
+    return false;
+  Instant advanced_at{};
+  for (const Slot& slot : stream.granted) {
+    if (slot.grant) advanced_at = std::max<Instant>(advanced_at, slot.grant->advanced_at());
+  }
+  return advanced_at == Instant() || now - advanced_at >= stream.silence_allowed;
+}
+
+void SlotTable::dispossess(Stream& stream) {
+  stream.lapsed |= !stream.granted.empty();
+  if (stream.demand > 0 && !stream.granted.empty()) {
+    stream.silence_allowed = std::min(2 * stream.silence_allowed, kLongestSilenceAllowed);
+  }
+  counts_.revoked_slots += stream.granted.size();
+  for (Slots* slots : {&stream.granted, &stream.allotted}) {
+    slots->clear_and_dispose([this](Slot* slot) { recycle(*slot); });
+  }
+  stream.peak_window = 0;
+  set_demand(stream, 0);
+}
+
+void SlotTable::recycle(Slot& slot) {
+  if (slot.grant && !slot.grant->try_revoke()) return draining_.push_back(slot);
+  slot.grant.reset();
+  free_.push_front(slot);
+}
+
+// One share is left over, so that a newcomer need not wait for senders that are slow or stuck.
+std::size_t SlotTable::share() const {
+  const std::size_t shares = std::max<std::size_t>(busy_streams_, 1) + 1;
+  return (slots_.size() + shares - 1) / shares;
+}
+
+bool SlotTable::is_short(const Stream& stream) const {
+  return stream.claimed() < std::min(stream.demand, share());
+}
+
+// A call cannot wait here, so senders poll: the less often, the longer no slot has come free.
+Duration SlotTable::retry_delay(Instant now) const {
+  const Duration for_line = kRetryPerWaiter * static_cast<Duration::rep>(line_.size());
+  return std::max(std::clamp((now - moved_at_) / 4, kShortestRetry, kLongestRetry),
+                  std::min(for_line, kSilenceAllowed / 4));
+}
+
+}  // namespace stile::handoff

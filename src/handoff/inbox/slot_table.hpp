@@ -1,0 +1,114 @@
+// An inbox's slots, and who may write to which.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "handoff/inbox/block_store.hpp"
+#include "handoff/inbox/messages.hpp"
+#include "stile/grant.hpp"
+#include "values/bytes.hpp"
+
+namespace stile::handoff {
+
+///     free --> allotted to a stream --> granted --commit--> ready --take--> taken
+///       ^             |                    |                                  |
+///       +-- draining <+------ silence -----+------------- release ------------+
+///
+/// Each use of a slot has a key of its own, which is revoked by its commit or by its sender's
+/// silence. A slot drains until no copy under that key is left, so no byte of one use lands in the
+/// next.
+///
+/// It has no lock, thread or clock, never sleeps, and touches no slot's bytes. It needs no timer
+/// either: slots are taken back only for a sender that waits, and that one keeps asking.
+class SlotTable {
+ public:
+  /// Beyond this, the stream that has been quiet for longest is forgotten.
+  static constexpr std::size_t kMostStreams = 1 << 14;
+
+  SlotTable(const Region& region, std::size_t slots, std::size_t block_bytes,
+            std::size_t most_streams = kMostStreams);
+
+  [[nodiscard]] CallResult handle(const Address& sender, Bytes message, Instant now) noexcept;
+
+  [[nodiscard]] std::size_t ready() const { return ready_.size(); }
+  /// One must be ready.
+  [[nodiscard]] Arrival take() noexcept;
+  void release(std::size_t offset, Instant now) noexcept;
+
+  [[nodiscard]] InboxStatus status() const;
+
+ private:
+  template <typename Tag>
+  using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>>;
+  template <typename T, typename Tag>
+  using List = boost::intrusive::list<T, boost::intrusive::base_hook<Hook<Tag>>>;
+  struct ByAge;
+  struct InLine;
+  struct Holding;
+
+  struct Slot : Hook<Slot> {
+    std::optional<Grant> grant;
+    Arrival arrival;
+  };
+  using Slots = List<Slot, Slot>;
+
+  struct Stream : Hook<ByAge>, Hook<InLine>, Hook<Holding> {
+    [[nodiscard]] std::size_t claimed() const { return allotted.size() + granted.size(); }
+
+    std::shared_ptr<const Address> sender;
+    std::uint64_t number = 0;
+    std::uint64_t arrived = 0;
+    std::size_t demand = 0;  ///< How many more blocks it has said are coming.
+    std::size_t peak_window = InboxAnswer::kKeys;
+    Slots allotted;
+    Slots granted;        ///< In the order in which it was told of them.
+    bool lapsed = false;  ///< It has keys that were revoked, and has not resumed since.
+    Instant heard_at{};
+    /// It grows each time that it runs out, so that no link is too slow to finish a block.
+    Duration silence_allowed = kSilenceAllowed;
+  };
+
+  [[nodiscard]] Result<Stream*> find(const Address& sender, const InboxRequest& request,
+                                     Instant now);
+  [[nodiscard]] Errc commit(Stream& stream, const InboxRequest& request);
+  [[nodiscard]] CallResult answer(Stream& stream, Instant now);
+
+  void set_demand(Stream& stream, std::size_t demand);
+  void supply(Stream& stream, Instant now);
+  void serve_line(Instant now);
+  void allot(Stream& stream);
+  void refile(Stream& stream);
+  void reclaim_for(const Stream& needy, Instant now);
+  [[nodiscard]] static bool is_quiet(const Stream& stream, Instant now);
+  void dispossess(Stream& stream);
+  void recycle(Slot& slot);
+
+  [[nodiscard]] std::size_t share() const;
+  [[nodiscard]] bool is_short(const Stream& stream) const;
+  [[nodiscard]] Duration retry_delay(Instant now) const;
+
+  const Region& region_;
+  const std::size_t block_bytes_;
+  const std::size_t most_streams_;
+
+  std::vector<Slot> slots_;
+  Slots free_;  // The latest is used first, since it may still be in the cache.
+  Slots draining_;
+  Slots ready_;
+
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Stream> streams_;  // By process and number.
+  List<Stream, ByAge> by_age_;
+  List<Stream, InLine> line_;  // Those that are short of slots get one each, in turn.
+  List<Stream, Holding> holders_;
+  std::size_t busy_streams_ = 0;  // Those with any demand.
+
+  Instant searched_in_vain_at_{};  // For slots to take back.
+  Instant moved_at_{};             // When a slot last came free, or went to the line.
+  InboxStatus counts_;
+};
+
+}  // namespace stile::handoff

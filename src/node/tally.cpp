@@ -1,0 +1,35 @@
+#include "node/tally.hpp"
+
+#include <algorithm>
+
+#include "node/agent.hpp"
+
+namespace stile::node {
+
+TransferCounts Tally::Work::read() const {
+  const auto count = [this](TransferState state) -> std::uint64_t {
+    return std::max<std::int64_t>(by_state_[static_cast<std::size_t>(state)], 0);
+  };
+  return {count(TransferState::moving), count(TransferState::held), count(TransferState::retrying),
+          succeeded_, failed_};
+}
+
+std::shared_ptr<Tally> Tally::of(const Node& node) {
+  return Agent::of(node).tally;
+}
+
+void Tally::watch(const void* inbox, std::function<InboxStatus()> status) {
+  const std::lock_guard lock(mutex_);
+  if (!status && inbox != inbox_) return;  // Its successor is open already.
+  inbox_ = inbox;
+  inbox_status_ = std::move(status);
+}
+
+void Tally::describe(Snapshot& snapshot) {
+  snapshot.transfers = transfers.read();
+  snapshot.outbox_blocks = blocks.read();
+  const std::lock_guard lock(mutex_);
+  if (inbox_status_) snapshot.inbox = inbox_status_();
+}
+
+}  // namespace stile::node

@@ -1,0 +1,48 @@
+// What transfers, outboxes and the inbox tell their node's snapshots.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "stile/snapshot.hpp"
+#include "stile/transfers.hpp"
+
+namespace stile::node {
+
+/// Any thread may use it, and it may outlive its node.
+class Tally {
+ public:
+  class Work {
+   public:
+    /// What is done is not counted here, but by end().
+    void add(TransferState state, std::int64_t count) {
+      if (state != TransferState::done) by_state_[static_cast<std::size_t>(state)] += count;
+    }
+    void end(bool ok) { ++(ok ? succeeded_ : failed_); }
+    [[nodiscard]] TransferCounts read() const;
+
+   private:
+    std::array<std::atomic<std::int64_t>, 3> by_state_{};
+    std::atomic<std::uint64_t> succeeded_{0};
+    std::atomic<std::uint64_t> failed_{0};
+  };
+
+  [[nodiscard]] static std::shared_ptr<Tally> of(const Node& node);
+
+  /// It is not called again once this has been given another for the same `inbox`, or nothing.
+  void watch(const void* inbox, std::function<InboxStatus()> status);
+  void describe(Snapshot& snapshot);
+
+  Work transfers;
+  Work blocks;
+
+ private:
+  std::mutex mutex_;
+  const void* inbox_ = nullptr;
+  std::function<InboxStatus()> inbox_status_;
+};
+
+}  // namespace stile::node

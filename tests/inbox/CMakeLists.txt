@@ -1,0 +1,1 @@
+stile_test(inbox stile_handoff)

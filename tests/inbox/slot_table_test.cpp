@@ -1,0 +1,121 @@
+// Who gets an inbox's slots, on a clock of the test's own.
+#include "handoff/inbox/slot_table.hpp"
+
+#include <deque>
+
+#include "inbox/boxes.hpp"
+
+namespace stile::test {
+namespace {
+
+using namespace handoff;
+using Kind = InboxRequest::Kind;
+
+struct Slots : testing::Test {
+  struct Sender {
+    std::uint64_t stream = 0;
+    std::uint64_t wanted = 0;
+    std::uint64_t arrived = 0;
+    std::deque<RegionKey> keys{};
+  };
+
+  Errc ask(Sender& sender, Kind kind) {
+    InboxRequest request{sender.stream,      sender.wanted, kind, 0, 1,
+                         sender.arrived + 1, sender.stream};
+    if (kind <= Kind::resume) sender.keys.clear();
+    if (kind == Kind::commit) {
+      request.key = sender.keys.at(0);
+      sender.keys.pop_front();
+    }
+    const auto result = table.handle(node.address(), std::as_bytes(std::span(&request, 1)), now);
+    if (const auto answer = result.as<InboxAnswer>()) {
+      sender.arrived = answer->arrived;
+      std::ranges::remove_copy(answer->keys, std::back_inserter(sender.keys), RegionKey{});
+    }
+    return result.status;
+  }
+  Sender open(std::uint64_t stream, std::uint64_t wanted) {
+    Sender sender{stream, wanted};
+    EXPECT_EQ(ask(sender, Kind::open), Errc::ok);
+    return sender;
+  }
+  void send_all_it_may(Sender& sender) {
+    EXPECT_EQ(ask(sender, Kind::claim), Errc::ok);
+    while (!sender.keys.empty() && sender.arrived < sender.wanted) {
+      ASSERT_EQ(ask(sender, Kind::commit), Errc::ok);
+    }
+  }
+
+  static constexpr std::size_t kSlots = 8;
+  static constexpr std::size_t kStreams = 20;
+  std::array<std::byte, kSlots> memory{};
+  Node node = must(Node::start({}));
+  Region region = must(node.register_region(memory));
+  SlotTable table{region, kSlots, 1, kStreams};
+  Instant now = Clock::now();
+};
+
+TEST_F(Slots, AreNotAllClaimedByOneSenderThatThenSticks) {
+  Sender stuck = open(1, 1000);
+  for (int claim = 0; claim < 10; ++claim) ask(stuck, Kind::claim);
+  EXPECT_EQ(stuck.keys.size(), kSlots / 2);
+  EXPECT_FALSE(open(2, 1).keys.empty());
+}
+
+TEST_F(Slots, GoToWaitingSendersInTurnHoweverOftenOneAsks) {
+  std::vector<Sender> senders{open(0, 1000)};
+  send_all_it_may(senders[0]);
+  ASSERT_EQ(table.ready(), kSlots);
+  while (senders.size() < kStreams) senders.push_back(open(senders.size(), 1000));
+  for (std::size_t turn = 0; turn < 3 * kStreams; ++turn) {
+    table.release(table.take().offset, now);
+    for (int again = 0; again < 5; ++again) send_all_it_may(senders[0]);
+    for (Sender& sender : senders) send_all_it_may(sender);
+  }
+  for (const Sender& each : senders) EXPECT_EQ(each.arrived, each.stream == 0 ? kSlots + 3 : 3);
+}
+
+TEST_F(Slots, ThatAreSpareStayWithAnIdleSenderUntilAnotherNeedsThem) {
+  Sender idle = open(1, 1);
+  send_all_it_may(idle);
+  now += 1h;
+  EXPECT_EQ(ask(idle, Kind::commit), Errc::ok);
+  now += kIdlenessAllowed;
+  Sender busy = open(2, 1000);
+  send_all_it_may(busy);
+  EXPECT_EQ(table.ready(), kSlots);
+  EXPECT_EQ(ask(idle, Kind::commit), Errc::bad_key);
+  EXPECT_EQ(ask(idle, Kind::resume), Errc::ok);
+  EXPECT_EQ(idle.arrived, 2);
+}
+
+TEST_F(Slots, StayWithASenderWhoseBytesAreStillLanding) {
+  const Instant start = now;
+  now = start - 1h;
+  Sender slow = open(1, 1);
+  Endpoint endpoint = node.connect(node.address());
+  must(endpoint.put(std::span(memory).last(1), {slow.keys.at(0), 0}, Tag{}));
+  ASSERT_EQ(next_completion(node.completions()).code, Errc::ok);
+
+  now = start;
+  Sender busy = open(2, 1000);
+  send_all_it_may(busy);
+  EXPECT_EQ(table.status().revoked_slots, 0);
+  now = Clock::now() + kSilenceAllowed;
+  send_all_it_may(busy);
+  EXPECT_EQ(busy.arrived, kSlots);
+  must(endpoint.put(std::span(memory).last(1), {slow.keys.at(0), 0}, Tag{}));
+  EXPECT_EQ(next_completion(node.completions()).code, Errc::bad_key);
+}
+
+TEST_F(Slots, AreKeptForBoundedlyManySendersAndAForgottenOneIsToldSo) {
+  Sender first = open(0, 0);
+  for (std::uint64_t stream = 1; stream < kStreams; ++stream) open(stream, 0);
+  Sender newcomer{kStreams};
+  now += kIdlenessAllowed;
+  EXPECT_EQ(ask(newcomer, Kind::open), Errc::ok);
+  EXPECT_EQ(ask(first, Kind::resume), Errc::peer_restarted);
+}
+
+}  // namespace
+}  // namespace stile::test
