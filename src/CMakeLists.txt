@@ -1,4 +1,4 @@
-# Imports point one way: node uses protocol and lanes, which do not know each other.
+# Imports point one way: node uses protocol, lanes and memory, which do not know each other.
 # All of them use the plain value types of the public headers.
 
 # What gets installed: every layer in one shared library, which exports the public API alone.
@@ -34,7 +34,7 @@ elseif(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   message(WARNING "Without libipsec-mb-dev, signing and encryption are slower")
 endif()
 stile_layer(memory stile_values Threads::Threads ${CMAKE_DL_LIBS})
-stile_layer(node stile_protocol stile_lanes Boost::headers Threads::Threads)
+stile_layer(node stile_protocol stile_lanes stile_memory Boost::headers Threads::Threads)
 stile_layer(handoff stile_node)
 stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})

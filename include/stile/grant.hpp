@@ -28,7 +28,8 @@ class Grant {
 
   /// Once this returns, no byte is written or read under this key. It waits for this grant's own
   /// copies that are under way, never for the network. The region and other grants go on.
-  void revoke();
+  /// It fails only as Region::revoke() does.
+  Status revoke();
 
   /// A revoke() that never sleeps: no new copy begins. It gives true if none is under way either,
   /// and only then may the pages be reused. Otherwise call it again later.

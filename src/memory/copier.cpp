@@ -55,18 +55,26 @@ Result<std::unique_ptr<Copier>> Copier::start(const Driver& driver, int device, 
 }
 
 Copier::~Copier() {
-  if (!thread_.joinable()) return;
+  if (thread_.joinable()) close();
+}
+
+bool Copier::close() {
   if (queue_->close(timeout_)) {
     thread_.join();
   } else {
     thread_.detach();
   }
+  return has_drained();
 }
 
 Result<PinnedBuffer> Copier::take_buffer() {
   if (PinnedBuffer buffer = queue_->pool().take()) return buffer;
   if (auto sound = health(); !sound) return tl::unexpected(sound.error());
   return fail(Errc::try_again);
+}
+
+std::size_t Copier::watch_buffers() {
+  return queue_->pool().watch();
 }
 
 Status Copier::submit(Copy&& copy) {
@@ -95,6 +103,14 @@ std::size_t Copier::waiting_for_events() const {
 
 Status Copier::health() const {
   return queue_->health();
+}
+
+bool Copier::has_failed() const {
+  return queue_->has_failed();
+}
+
+bool Copier::has_left() const {
+  return queue_->has_left();
 }
 
 bool Copier::has_drained() const {

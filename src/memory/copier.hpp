@@ -38,9 +38,13 @@ class Copier {
   /// Drops the copies that have not begun, and waits for the others for at most the timeout. To be
   /// sure that all have ended, poll for them first.
   ~Copier();
+  /// What the destructor does. False if the device may still be at work.
+  bool close();
 
   /// `try_again` while every buffer is taken. That bounds the copies too, as each holds one.
   [[nodiscard]] Result<PinnedBuffer> take_buffer();
+  /// How many are free. The next one to come back wakes the owner.
+  [[nodiscard]] std::size_t watch_buffers();
 
   /// Copies run and end in any order. If it is refused, `copy` is left as it was.
   [[nodiscard]] Status submit(Copy&& copy);
@@ -59,9 +63,12 @@ class Copier {
   /// `device_failed`, with the reason, once the device has failed or hung. That is for good: every
   /// copy ends with it, new ones are refused, and no buffer is ever given out again.
   [[nodiscard]] Status health() const;
+  [[nodiscard]] bool has_failed() const;
   /// Whether the device, though it failed, has since finished all that it was given. Until then an
   /// old copy could land over a newer one, so no other copier should take this one's place.
   [[nodiscard]] bool has_drained() const;
+  /// Its thread has ended, so destroying it does not wait.
+  [[nodiscard]] bool has_left() const;
 
  private:
   Copier(std::shared_ptr<CopyQueue> queue, Duration timeout)

@@ -82,6 +82,16 @@ Status CopyQueue::health() const {
                                                       failure_->step, failure_->reason));
 }
 
+bool CopyQueue::has_failed() const {
+  const std::lock_guard lock(mutex_);
+  return failure_.has_value();
+}
+
+bool CopyQueue::has_left() const {
+  const std::lock_guard lock(mutex_);
+  return left_;
+}
+
 bool CopyQueue::has_drained() const {
   const std::lock_guard lock(mutex_);
   return drained_;

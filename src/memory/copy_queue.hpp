@@ -44,7 +44,9 @@ class CopyQueue {
   [[nodiscard]] Instant next_poll() const;
   [[nodiscard]] std::size_t waiting_for_events() const;
   [[nodiscard]] Status health() const;
+  [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool has_drained() const;
+  [[nodiscard]] bool has_left() const;
   /// Nobody is woken after it. False if the thread has not left in time.
   [[nodiscard]] bool close(Duration timeout);
 

@@ -3,10 +3,12 @@
 #include <dlfcn.h>
 #include <fmt/core.h>
 #include <link.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
 #include "values/fork.hpp"
 
@@ -85,6 +87,7 @@ const Driver* Driver::of_process() {
       absent_at = loaded;
       return nullptr;
     }
+    is_expected = true;
     present = true;
   }
   static const std::optional<Driver> driver = []() -> std::optional<Driver> {
@@ -92,6 +95,14 @@ const Driver* Driver::of_process() {
     return loaded ? std::optional(*loaded) : std::nullopt;
   }();
   return driver ? &*driver : nullptr;
+}
+
+void Driver::look_for_gpus() {
+  // The kernel's module, its device in a container, that of WSL, and those of Jetson boards.
+  for (const char* sign : {"/proc/driver/nvidia", "/dev/nvidiactl", "/dev/dxg", "/dev/nvmap"}) {
+    if (::access(sign, F_OK) == 0) is_expected = true;
+  }
+  std::ignore = of_process();
 }
 
 const char* Driver::name_of(cuda::Code code) const {

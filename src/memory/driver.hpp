@@ -4,6 +4,8 @@
 // would pay with time, with memory, and with children that could no longer use CUDA after a fork.
 #pragma once
 
+#include <atomic>
+
 #include "memory/cuda.hpp"
 #include "stile/error.hpp"
 
@@ -17,9 +19,18 @@ struct Driver : cuda::Calls {
   /// may ask, and often: the answer is looked for again only when the process has loaded another
   /// library.
   [[nodiscard]] static const Driver* of_process();
+  /// The same, for each operation. It costs one load unless look_for_gpus() or of_process() has
+  /// ever found something.
+  [[nodiscard]] static const Driver* if_expected() {
+    return is_expected.load(std::memory_order_relaxed) ? of_process() : nullptr;
+  }
+  /// Whether this machine has one, for which the application may load the driver later.
+  static void look_for_gpus();
 
   /// Such as "CUDA_ERROR_ILLEGAL_ADDRESS". The text is static.
   [[nodiscard]] const char* name_of(cuda::Code code) const;
+
+  static inline std::atomic<bool> is_expected{false};
 };
 
 }  // namespace stile::memory

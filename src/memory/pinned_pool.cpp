@@ -45,6 +45,12 @@ PinnedBuffer PinnedPool::take() {
   return buffer;
 }
 
+std::size_t PinnedPool::watch() {
+  const std::lock_guard lock(mutex_);
+  was_refused_ = true;
+  return free_.size();
+}
+
 void PinnedPool::give_back(std::byte* data) {
   const std::lock_guard lock(mutex_);
   if (closed_) return;

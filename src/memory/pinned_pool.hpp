@@ -52,6 +52,8 @@ class PinnedPool : public std::enable_shared_from_this<PinnedPool> {
 
   /// Empty if all are taken. The next one to come back then wakes the owner.
   [[nodiscard]] PinnedBuffer take();
+  /// How many are free. The next one to come back wakes the owner.
+  [[nodiscard]] std::size_t watch();
   /// From now on it gives out nothing, and wakes nobody.
   void close();
   /// A device may still use this memory, so its addresses must never be given to anything else.

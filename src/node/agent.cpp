@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "memory/driver.hpp"
 #include "node/outbound.hpp"
 #include "values/cores.hpp"
 #include "values/text.hpp"
@@ -114,6 +115,7 @@ Status start_threads(Context& context, const Config& config) {
 Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
   if (sodium_init() < 0) return fail(Errc::system, "cannot initialise libsodium");
+  memory::Driver::look_for_gpus();
 
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
@@ -154,7 +156,9 @@ Agent::~Agent() {
   keeper_.reset();
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
+  context->devices.mute();
   context->scheduler.stop();
+  context->devices.stop();
   context->notifications->close();
   context->roster.clear();
   context->regions->clear();

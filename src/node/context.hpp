@@ -10,6 +10,7 @@
 #include "node/calls/notification_queue.hpp"
 #include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
+#include "node/devices/devices.hpp"
 #include "node/editions.hpp"
 #include "node/herald.hpp"
 #include "node/lane_news.hpp"
@@ -46,6 +47,7 @@ struct Context {
   std::shared_ptr<StagingArea> staging;
   std::shared_ptr<Services> services = std::make_shared<Services>();
   std::shared_ptr<NotificationQueue> notifications = std::make_shared<NotificationQueue>();
+  Devices devices;
   lanes::FaultTable faults;
   LaneNews news;
   PeerBoard peers;

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "node/devices/whereabouts.hpp"
 #include "node/directory.hpp"
 #include "node/outbound.hpp"
 
@@ -42,6 +43,15 @@ Request request_for(const Get& get) {
       .opcode = Opcode::get, .at = get.from, .length = get.into.size(), .local = get.into.data()};
 }
 
+/// Null if no buffer can be on a device.
+const memory::Driver* driver_for(const detail::ProcessLocal<node::Outbound>& outbound) {
+  if (!memory::Driver::is_expected.load(std::memory_order_relaxed) || outbound.inherited() ||
+      outbound->buffers() == Buffers::on_host) {
+    return nullptr;
+  }
+  return memory::Driver::of_process();
+}
+
 Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
               const Request& request, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
@@ -54,12 +64,22 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
                     std::span<const Transfer> batch, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
+  node::Whereabouts devices;
+  if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
   return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
     Request request = request_for(batch[at]);
+    request.device = devices[at];
     request.batch_continues = at + 1 < batch.size();
     request.page = is_page(request, batch.size());
     return request.batch_continues ? request : tagged(request, tag);
   });
+}
+
+template <typename Transfer>
+Status submit_one(const detail::ProcessLocal<node::Outbound>& outbound, const Transfer& transfer,
+                  OptionalTag tag) {
+  if (driver_for(outbound) != nullptr) return submit_batch(outbound, std::span(&transfer, 1), tag);
+  return submit(outbound, Kind::request, request_for(transfer), tag);
 }
 
 /// The batch may be empty.
@@ -75,6 +95,8 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
                 fmt::format("a {} may have {} bytes, and this has {}",
                             notifies ? "notification" : "call", most, call.request.size()));
   }
+  node::Whereabouts devices;
+  if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
   node::RequestCopies::Copy copy = node::RequestCopies::copy(call.request);
   const Request last = tagged({.opcode = opcode,
                                .release = call.in_order || !batch.empty(),
@@ -86,6 +108,7 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
   const auto make = [&](std::size_t at) {
     if (at == batch.size()) return last;
     Request request = request_for(batch[at]);
+    request.device = devices[at];
     request.batch_continues = true;
     request.page = is_page(request, batch.size());
     return request;
@@ -117,7 +140,7 @@ Endpoint::~Endpoint() {
 }
 
 Status Endpoint::put(std::span<const std::byte> from, RemoteAddress to, OptionalTag tag) {
-  return submit(outbound_, Kind::request, request_for(Put{from, to}), tag);
+  return submit_one(outbound_, Put{from, to}, tag);
 }
 
 Status Endpoint::put(std::span<const Put> puts, OptionalTag tag) {
@@ -125,7 +148,7 @@ Status Endpoint::put(std::span<const Put> puts, OptionalTag tag) {
 }
 
 Status Endpoint::get(std::span<std::byte> into, RemoteAddress from, OptionalTag tag) {
-  return submit(outbound_, Kind::request, request_for(Get{into, from}), tag);
+  return submit_one(outbound_, Get{into, from}, tag);
 }
 
 Status Endpoint::get(std::span<const Get> gets, OptionalTag tag) {
@@ -167,6 +190,10 @@ Status Endpoint::put_then_call(std::span<const Put> puts, const Call& call, Opti
 
 Status Endpoint::get_then_call(std::span<const Get> gets, const Call& call, OptionalTag tag) {
   return submit_call(outbound_, gets, Opcode::call, call, tag);
+}
+
+void Endpoint::assume(Buffers buffers) {
+  outbound_->assume(buffers);
 }
 
 void Endpoint::fence() {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "memory/locator.hpp"
 #include "node/agent.hpp"
+#include "node/devices/copy_pump.hpp"
 #include "node/outbound.hpp"
 #include "values/file.hpp"
 #include "values/uncancellable.hpp"
@@ -23,9 +25,28 @@ Status check_protection(const values::MemoryMap& map, Bytes memory, Rights right
           ? "writable, so peers cannot have the right to put or to apply atomics; register them "
             "with the read right alone"
           : "readable host memory; check the address and the size, and if it is a GPU pointer, "
-            "stage the data through a host buffer";
+            "that it is CUDA's and has not been freed";
   return fail(Errc::invalid_argument, fmt::format("the {} bytes at {} are not all {}",
                                                   memory.size(), fmt::ptr(memory.data()), advice));
+}
+
+/// That of the memory's device, or null for the host's.
+Result<std::shared_ptr<node::CopyPump>> pump_for(node::Context& context, Bytes memory) {
+  const auto device = memory::Locator().device_of(memory);
+  if (!device) return tl::unexpected(device.error());
+  if (!*device) return nullptr;
+  return context.devices.pump(**device, node::Devices::Side::target, context.scheduler);
+}
+
+/// So that the default rights will do for a GPU's memory.
+Result<Rights> without_atomics(Rights rights) {
+  Rights left = Rights::none;
+  for (const Rights each : {Rights::read, Rights::write}) {
+    if (allows(rights, each)) left = left | each;
+  }
+  if (left == rights || allows(rights, Rights::all)) return left;
+  return fail(Errc::invalid_argument,
+              "a region on a GPU cannot take atomics; keep counters in host memory");
 }
 
 }  // namespace
@@ -63,13 +84,21 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
   if (first_offset > UINT64_MAX - memory.size()) {
     return fail(Errc::invalid_argument, "the region's offsets do not fit in 64 bits");
   }
-  if (auto allowed = check_protection(agent_->memory_map, memory, rights); !allowed) {
+  const auto pump = pump_for(*agent_->context, memory);
+  if (!pump) return tl::unexpected(pump.error());
+  if (*pump) {
+    const Result<Rights> left = without_atomics(rights);
+    if (!left) return tl::unexpected(left.error());
+    rights = *left;
+  } else if (auto allowed = check_protection(agent_->memory_map, memory, rights); !allowed) {
     return tl::unexpected(allowed.error());
   }
   const auto& table = agent_->context->regions;
   auto registration = std::make_shared<node::Registration>(
-      table, protocol::RegionView{.memory = memory, .rights = rights, .first_offset = first_offset},
-      doorbell);
+      table,
+      protocol::RegionView{
+          .memory = memory, .rights = rights, .first_offset = first_offset, .device = pump->get()},
+      doorbell, *pump);
   table->add(*registration);
   return Region(std::move(registration));
 }

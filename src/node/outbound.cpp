@@ -8,6 +8,7 @@
 #include <new>
 #include <thread>
 
+#include "node/devices/stager.hpp"
 #include "node/outbound_connection.hpp"
 #include "values/uncancellable.hpp"
 
@@ -33,6 +34,10 @@ protocol::EndpointId random_id() {
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
   return id;
+}
+
+bool is_atomic(protocol::wire::Opcode opcode) {
+  return opcode == protocol::wire::Opcode::atomic || opcode == protocol::wire::Opcode::fetch;
 }
 
 std::string_view noun(protocol::wire::Opcode opcode) {
@@ -79,6 +84,8 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
   set_standing({.timed = true});
 }
+
+Outbound::~Outbound() = default;
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Instant until = kNever;
@@ -229,6 +236,9 @@ bool Outbound::take(Command& command) {
     refuse(command);
   } else if (command.kind == Command::Kind::flush) {
     origin_.flush(tag);
+  } else if (request.device != 0) {
+    if (!stager_) stager_ = std::make_unique<Stager>(*this, origin_);
+    stager_->issue(request);
   } else {
     origin_.issue(request);
   }
@@ -266,6 +276,7 @@ Outbound::Access::~Access() {
   Scheduler& scheduler = outbound_.context_->scheduler;
   protocol::Origin& origin = outbound_.origin_;
   if (unwinding_) origin.abandon();
+  if (outbound_.stager_) outbound_.stager_->advance();
   Signals signals;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
     try {
@@ -458,6 +469,8 @@ void Outbound::publish_outcomes() noexcept {
 }
 
 Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
+  const bool is_ours = !failure.rejected || failure.rejected->at.key == RegionKey{0};
+  if (failure.code == Errc::device_failed && is_ours && stager_) return stager_->failure();
   std::string message = fmt::format("peer {}", peer_.name().to_string());
   if (const auto& request = failure.rejected) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
@@ -475,6 +488,9 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
         "; it was not sent, since its handle is of another process: get the peer's present handle, "
         "and reset the endpoint";
   }
+  if (failure.code == Errc::access_denied && failure.rejected &&
+      is_atomic(failure.rejected->opcode))
+    message += "; no region on a GPU takes atomics";
   if (failure.code == Errc::peer_failed) {
     for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) {
       const std::string_view error = lane_error(raw(peer_.lane(lane)));

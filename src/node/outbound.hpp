@@ -21,6 +21,8 @@
 
 namespace stile::node {
 
+class Stager;
+
 class Outbound final : public Task, public std::enable_shared_from_this<Outbound> {
  public:
   /// The Origin, locked. Letting go of it acts on whatever it has asked for.
@@ -88,6 +90,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
                                                       std::shared_ptr<Completions> completions);
   Outbound(std::shared_ptr<Context> context, PeerLanes peer, const std::vector<bool>& fallbacks,
            std::shared_ptr<Completions> completions);
+  ~Outbound() override;
 
   template <typename Make>
   [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count, const Make& make,
@@ -119,6 +122,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     submissions_.make_soft();
     origin_.make_soft();
   }
+  void assume(Buffers buffers) { buffers_.store(buffers, std::memory_order_relaxed); }
+  [[nodiscard]] Buffers buffers() const { return buffers_.load(std::memory_order_relaxed); }
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
@@ -184,6 +189,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   PeerLanes peer_;
   PeerIdentity identity_{peer_.named()};
   protocol::Origin origin_;
+  std::unique_ptr<Stager> stager_;  // From the first request that has a device.
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
@@ -200,6 +206,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
+  std::atomic<Buffers> buffers_{Buffers::anywhere};
   bool follows_ = false;             // Another endpoint is its peer's speaker.
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "node/devices/copy_pump.hpp"
 #include "node/region_table.hpp"
 #include "node/threads/task.hpp"
 
@@ -49,10 +50,18 @@ std::span<std::byte> Region::memory() const {
   return registration_->memory;
 }
 
+std::optional<int> Region::device() const {
+  const node::CopyPump* const pump = registration_->pump();
+  return pump != nullptr ? std::optional(pump->ordinal()) : std::nullopt;
+}
+
 Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
                                 std::chrono::nanoseconds timeout) const {
   if (registration_.inherited()) return Birth::refusal();
   node::Registration& region = *registration_;
+  if (region.device != nullptr) {
+    return fail(Errc::invalid_argument, "the region is on a GPU; keep counters in host memory");
+  }
   if (offset > region.memory.size() || region.memory.size() - offset < sizeof value) {
     return fail(Errc::out_of_bounds, "the counter is not inside the region");
   }
@@ -72,8 +81,10 @@ Result<bool> Region::wait_until(std::uint64_t offset, std::uint64_t value,
   return *reached;
 }
 
-void Region::revoke() {
-  if (registration_.usable()) registration_->table().revoke(*registration_);
+Status Region::revoke() {
+  if (!registration_.usable()) return {};
+  registration_->table().revoke(*registration_);
+  return registration_->is_quiet();
 }
 
 }  // namespace stile

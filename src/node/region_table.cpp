@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "node/devices/copy_pump.hpp"
+#include "node/devices/landing_copies.hpp"
 #include "node/grants/granted_ranges.hpp"
 #include "node/tickets/ticketed_view.hpp"
 #include "values/boot_time.hpp"
@@ -32,6 +34,10 @@ Registration& registration_of(protocol::RegionView& view) {
 
 bool Registration::is_ticketed_as(RegionKey other) const {
   return ledger_ && stem_of(other) == stem_of(key);
+}
+
+Status Registration::is_quiet() const {
+  return pump_ ? pump_->is_quiet() : Status();
 }
 
 void Registration::announce_revocation() {
@@ -215,6 +221,11 @@ void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
 void SessionRegions::changed(protocol::RegionView& region, const std::byte* word) {
   Registration& registration = registration_of(region);
   registration.table().ring_others(registration, word);
+}
+
+tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> SessionRegions::take_buffer(
+    protocol::Device& device) {
+  return take_landing_buffer(device, *session_);
 }
 
 std::optional<std::int64_t> SessionRegions::read_clock() {

@@ -17,20 +17,28 @@
 
 namespace stile::node {
 
+class CopyClient;
+class CopyPump;
 class Ledger;
 class RegionTable;
 
 class Registration : public protocol::RegionView,
                      public std::enable_shared_from_this<Registration> {
  public:
-  Registration(std::shared_ptr<RegionTable> table, const RegionView& view, Doorbell* doorbell)
+  Registration(std::shared_ptr<RegionTable> table, const RegionView& view, Doorbell* doorbell,
+               std::shared_ptr<CopyPump> pump = {})
       : RegionView(view),
         table_(std::move(table)),
+        pump_(std::move(pump)),
         doorbell_(doorbell != nullptr ? *doorbell : own_doorbell_),
         listens_(doorbell != nullptr) {}
 
   [[nodiscard]] RegionTable& table() const { return *table_; }
   [[nodiscard]] Doorbell& doorbell() const { return doorbell_; }
+  /// That of its device, or null.
+  [[nodiscard]] const CopyPump* pump() const { return pump_.get(); }
+  /// Once no pin is left: device_failed if a copy that was given up may still land.
+  [[nodiscard]] Status is_quiet() const;
   /// Null unless it is written by tickets.
   [[nodiscard]] Ledger* ledger() const { return ledger_.get(); }
   /// Whether that is its key with a ticket in it.
@@ -49,6 +57,7 @@ class Registration : public protocol::RegionView,
   void announce_revocation();
 
   std::shared_ptr<RegionTable> table_;
+  std::shared_ptr<CopyPump> pump_;
   std::shared_ptr<Ledger> ledger_;
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
@@ -156,12 +165,16 @@ class RegionTable {
 /// needs none.
 class SessionRegions final : public protocol::Regions {
  public:
-  explicit SessionRegions(const RegionTable& table) : table_(table) {}
+  /// With no `session`, no region may be on a device.
+  explicit SessionRegions(const RegionTable& table, CopyClient* session = nullptr)
+      : table_(table), session_(session) {}
 
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& region, bool signalled) override;
   void changed(protocol::RegionView& region, const std::byte* word) override;
   std::optional<std::int64_t> read_clock() override;
+  tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(
+      protocol::Device& device) override;
 
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
   /// so long that the caller does it once the other lanes are on their way, unless pin() has.
@@ -173,6 +186,7 @@ class SessionRegions final : public protocol::Regions {
   [[nodiscard]] protocol::RegionView* pin_grant(RegionKey key);
 
   const RegionTable& table_;
+  CopyClient* const session_;
   // A counter's and a few blocks', so that a stream of handoffs never takes the table's lock.
   std::array<std::shared_ptr<Registration>, 4> recent_;
   std::shared_ptr<GrantedRanges> recent_grant_;

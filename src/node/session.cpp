@@ -1,5 +1,6 @@
 #include "node/session.hpp"
 
+#include "node/devices/landing_copies.hpp"
 #include "node/inbound_connection.hpp"
 #include "values/boot_time.hpp"
 
@@ -22,7 +23,7 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
     : context_(context),
       id_(id),
       peer_(peer),
-      regions_(*context.regions),
+      regions_(*context.regions, this),
       staging_(*context.staging, peer, source.ip),
       calls_(*context.services, *context.notifications, id),
       target_({context.incarnation, regions_, staging_, *this, calls_, *this}, id, context.tuning),
@@ -43,6 +44,8 @@ Session::Access::Access(Session& session, const protocol::TargetChannel* running
 
 Session::Access::~Access() {
   if (unwinding_) session_.target_.abandon();
+  while (protocol::Landing* landing = session_.target_.poll_landing())
+    begin_landing(session_.target_, *landing, session_);
   Signals signals;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {
@@ -86,6 +89,19 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
 
 Duration Session::boot_time() {
   return values::boot_time();
+}
+
+std::shared_ptr<CopyClient> Session::share() {
+  return {shared_from_this(), this};
+}
+
+void Session::handle_copy(memory::EndedCopy& ended) {
+  const Access locked(*this);
+  end_landing(target_, ended);
+}
+
+void Session::handle_free_buffer() {
+  Access(*this)->handle_free_buffer();
 }
 
 // Every later hello repeats the cutoff. Once it has been met, a sibling that is held up by a slow

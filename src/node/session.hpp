@@ -9,6 +9,7 @@
 
 #include "node/calls/session_calls.hpp"
 #include "node/context.hpp"
+#include "node/devices/copy_client.hpp"
 #include "node/inbound_health.hpp"
 #include "node/mutex.hpp"
 #include "node/unwinding.hpp"
@@ -16,7 +17,10 @@
 
 namespace stile::node {
 
-class Session final : private protocol::Sockets, private protocol::BootClock {
+class Session final : public std::enable_shared_from_this<Session>,
+                      private protocol::Sockets,
+                      private protocol::BootClock,
+                      private CopyClient {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
@@ -81,6 +85,9 @@ class Session final : private protocol::Sockets, private protocol::BootClock {
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
+  std::shared_ptr<CopyClient> share() override;
+  void handle_copy(memory::EndedCopy& ended) override;
+  void handle_free_buffer() override;
 
   Context& context_;
   const protocol::SessionId id_;

@@ -25,7 +25,7 @@ void EndpointQueue::push(const Request& request) {
                              request.opcode == Opcode::fetch;
   const Sequence sequence = tail_;
   const Sequence barrier = request.release ? tail() : epoch_.start;
-  if (uncut_.empty() && request.length <= piece_bytes_) {
+  if (uncut_.empty() && request.length <= piece_bytes_ && request.device == 0) {
     const bool get = request.opcode == Opcode::get;
     if (get) open_gets_.reserve(open_gets_.size() + 1);
     // In place: to copy one that has just been put together byte by byte stalls the processor.
@@ -56,9 +56,11 @@ std::uint64_t EndpointQueue::pieces(const Operation& operation) const {
 void EndpointQueue::cut(Sequence end) {
   while (cut_end() < end && !uncut_.empty() && uncut_.front().outcome == Errc::ok) {
     Operation& rest = uncut_.front();
+    if (rest.device != 0 && staging_->places.empty()) return;
     operations_.reserve(operations_.size() + 1);
     if (rest.opcode == Opcode::get) open_gets_.push(cut_end());
     Operation& piece = operations_.push(rest);
+    if (rest.device != 0) give_place(piece);
     if (rest.payload_bytes() <= piece_bytes_) {
       uncut_.pop();
       continue;
@@ -85,7 +87,7 @@ void EndpointQueue::reset(OptionalTag tag) {
   stuck_ = Errc::ok;
   epoch_.start = batch_start_ = tail();
   resetting_ = true;
-  markers_.push({.position = tail(), .tag = tag, .unacknowledged_reset = true});
+  markers_.push({.position = tail(), .tag = tag, .is_reset = true, .unacknowledged_reset = true});
 }
 
 void EndpointQueue::acknowledge(Range applied) {
@@ -150,7 +152,7 @@ void EndpointQueue::answer(Sequence call, const CallResult& result) {
 
 void EndpointQueue::refuse(Sequence sequence, Errc reason) {
   Operation& operation = operations_[raw(sequence)];
-  operation.outcome = reason;
+  operation.outcome = operation.spoilt ? Errc::device_failed : reason;
   operation.refused = true;
   operation.awaits_result = false;
   acknowledge({sequence, sequence + 1});
@@ -198,6 +200,7 @@ void EndpointQueue::fail(Errc first, Errc rest) {
   }
   resetting_ = false;
   stuck_ = rest;
+  if (staging_) staging_->places.clear();
   settle_all();
 }
 
@@ -235,7 +238,7 @@ void EndpointQueue::settle_all() {
 }
 
 void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions) {
-  const Sequence end = std::min(floor_, in_use);
+  const Sequence end = std::min({floor_, in_use, unlanded().piece});
   for (; !markers_.empty(); markers_.pop()) {
     const Marker& marker = markers_.front();
     retire_operations(std::min(end, marker.position), completions);
@@ -281,7 +284,7 @@ void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& com
     retire_operation(operations_.front(), completions);
   }
   // Only a failure settles what has not been cut, and it settles whole requests.
-  for (; cut_end() < end; uncut_.pop()) {
+  for (; cut_end() < end && cut_end() + pieces(uncut_.front()) <= end; uncut_.pop()) {
     STILE_RARE("queue: request fails before it is cut");
     retire_operation(uncut_.front(), completions);
     operations_.skip(pieces(uncut_.front()));

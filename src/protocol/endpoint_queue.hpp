@@ -12,6 +12,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "protocol/ids.hpp"
@@ -32,6 +33,8 @@ struct Request {
   bool tagged = false;
   bool batch_continues = false;  ///< It shares one outcome with the next request.
   bool page = false;             ///< A put that is to be bulk even if it is short. Not empty.
+  /// Zero, or one more than the ordinal of the device that `local` is on. Not empty.
+  std::uint8_t device = 0;
   std::uint64_t tag = 0;
   RemoteAddress at;
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
@@ -49,6 +52,7 @@ struct Operation : Request {
   bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
   bool begun = false;    ///< A put has been written, at least in part, whatever its outcome.
   bool refused = false;  ///< Softly: its outcome is its own.
+  bool spoilt = false;   ///< Its device has failed, and it is sent only to be rejected.
 
   [[nodiscard]] bool is_bulk() const { return page || wire::is_bulk(opcode, length); }
   [[nodiscard]] std::size_t payload_bytes() const {
@@ -70,6 +74,7 @@ class EndpointQueue {
   void push(const Request& request);
   /// False if there was nothing to put it behind.
   bool fence();
+  [[nodiscard]] bool is_fenced() const { return epoch_.start == tail_; }
   void flush(OptionalTag tag);
   /// Only after fail(). The reset completes when it is acknowledged.
   void reset(OptionalTag tag);
@@ -77,6 +82,25 @@ class EndpointQueue {
   /// Makes pieces of what is numbered below `end`. Only those below cut_end() may be sent.
   void cut(Sequence end);
   [[nodiscard]] Sequence cut_end() const { return Sequence{operations_.tail()}; }
+
+  // endpoint_staging.cpp: requests that have a device.
+  /// The oldest that the device still has to do with, or none.
+  struct Unlanded {
+    Sequence piece = Sequence::none;  ///< Nothing completes from here on.
+    Sequence get = Sequence::none;    ///< Nothing leaves that is fenced behind this.
+    friend bool operator==(const Unlanded&, const Unlanded&) = default;
+  };
+  /// Before the first is pushed.
+  void begin_staging();
+  /// Where the next of their pieces is, which may then be cut. Null fails it, with device_failed.
+  void supply(std::byte* place);
+  /// True if that is news.
+  bool set_unlanded(Unlanded oldest);
+  [[nodiscard]] Unlanded unlanded() const { return staging_ ? staging_->unlanded : Unlanded{}; }
+  /// It is settled with ok, and has not completed.
+  [[nodiscard]] bool has_succeeded(Sequence piece) const;
+  /// Their replies have not reached the device. True if the error has to stick.
+  [[nodiscard]] bool revoke_success(Range gets, Errc reason);
 
   // What the target says.
   void acknowledge(Range applied);
@@ -112,6 +136,8 @@ class EndpointQueue {
   [[nodiscard]] const Operation& operator[](Sequence sequence) const {
     return operations_[raw(sequence)];
   }
+  /// All below it has completed.
+  [[nodiscard]] Sequence head() const { return Sequence{operations_.head()}; }
   [[nodiscard]] Sequence floor() const { return floor_; }
   [[nodiscard]] Sequence tail() const { return tail_; }
   [[nodiscard]] bool is_settled(Sequence sequence) const;
@@ -137,12 +163,19 @@ class EndpointQueue {
   struct Marker {
     Sequence position{};  // It completes after the operations below this.
     OptionalTag tag;
+    bool is_reset = false;
     bool unacknowledged_reset = false;
     Errc outcome = Errc::ok;
     Incarnation answerer{};
     Instant held_until = kNever;  // Never, if it is not held.
   };
 
+  struct Staging {
+    Ring<std::byte*> places;
+    Unlanded unlanded;
+  };
+
+  void give_place(Operation& piece);
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();
   [[nodiscard]] Errc request_outcome() const;
@@ -161,6 +194,7 @@ class EndpointQueue {
   Sequence batch_start_ = Sequence::first;  // Of the one that the next request will be part of.
   Ring<Marker> markers_;
   Ring<Sequence> open_gets_;  // Among the pieces.
+  std::unique_ptr<Staging> staging_;
 
   Epoch epoch_;
   SequenceSet applied_ = SequenceSet::below(Sequence::first);

@@ -342,11 +342,16 @@ void Origin::follow_up(OriginChannel* running) {
   }
 }
 
+Sequence Origin::in_use() const {
+  Sequence oldest = Sequence::none;
+  for (const auto& each : paths_.channels()) oldest = std::min(oldest, each->in_use);
+  return oldest;
+}
+
 void Origin::retire() {
   // A twin may have settled an operation while a thread is still inside a write
   // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
-  Sequence in_use = Sequence::none;
-  for (const auto& channel : paths_.channels()) in_use = std::min(in_use, channel->in_use);
+  const Sequence in_use = this->in_use();
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
   const std::size_t before = completions_.size();
   queue_.retire(in_use, completions_);

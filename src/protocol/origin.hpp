@@ -98,6 +98,16 @@ class Origin {
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   void handle_issued(Instant now);
 
+  // For a driver that stages requests for a device, by the queue's calls for that.
+  [[nodiscard]] EndpointQueue& queue() { return queue_; }
+  [[nodiscard]] Sequence unsent() const { return unsent_; }
+  /// The oldest operation whose buffer a thread is reading or writing, or none.
+  [[nodiscard]] Sequence in_use() const;
+  /// These gets had their replies, and fail all the same.
+  void handle_unlanded(Range gets, Errc reason) noexcept;
+  /// After any of that.
+  void handle_staged() { follow_up(); }
+
   /// A new channel that `awaits_thread` has had its turn, or one that is `returning` is no longer
   /// `held_back`.
   void handle_dialling(OriginChannel& channel, Instant now);

@@ -61,7 +61,9 @@ void Origin::fail_at_rejection() {
   if (failure_ || queue_.floor() != rejected_ || queue_.is_resetting()) return;
   queue_.cut(rejected_ + 1);
   if (queue_.cut_end() <= rejected_) return;  // What failed before the reset has yet to be retired.
-  fail({.code = rejection_, .rejected = queue_[rejected_], .unsent = rejected_ >= unsent_},
+  fail({.code = queue_[rejected_].spoilt ? Errc::device_failed : rejection_,
+        .rejected = queue_[rejected_],
+        .unsent = rejected_ >= unsent_},
        Errc::cancelled);
 }
 

@@ -31,6 +31,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   if (operation.opcode == Opcode::notify && sequence >= unsent_ &&
       !credit_.covers(operation.length))
     return false;
+  if (queue_.unlanded().get < operation.barrier) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
   // A get may be reissued until its reply is here, and must not read newer data.

@@ -56,8 +56,10 @@ Grant::~Grant() {
   revoke();
 }
 
-void Grant::revoke() {
-  if (ranges_.usable()) ranges_->revoke();
+Status Grant::revoke() {
+  if (!ranges_.usable()) return {};
+  ranges_->revoke();
+  return ranges_->region().is_quiet();
 }
 
 bool Grant::try_revoke() {

@@ -1,0 +1,18 @@
+// A target's landings, as copies of a CopyPump's.
+#pragma once
+
+#include "node/devices/copy_client.hpp"
+#include "protocol/target.hpp"
+
+namespace stile::node {
+
+/// As protocol::Regions::take_buffer().
+[[nodiscard]] tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_landing_buffer(
+    protocol::Device& device, CopyClient& session);
+
+// With the session's lock held.
+void begin_landing(protocol::Target& target, protocol::Landing& landing,
+                   CopyClient& session) noexcept;
+void end_landing(protocol::Target& target, memory::EndedCopy& ended);
+
+}  // namespace stile::node

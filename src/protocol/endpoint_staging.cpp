@@ -1,0 +1,73 @@
+// Requests whose buffers are on a device. The driver gives their pieces places in host memory, and
+// says which of them the device still has to do with.
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "protocol/origin.hpp"
+
+namespace stile::protocol {
+namespace {
+
+/// The place of a piece that has none. It is sent, since its number must be, but under a key that
+/// no region has. So nothing is written here, and the target stops all that depends on it.
+std::array<std::byte, wire::kMaxPieceBytes> nowhere;
+
+}  // namespace
+
+void EndpointQueue::begin_staging() {
+  if (!staging_) staging_ = std::make_unique<Staging>();
+}
+
+void EndpointQueue::supply(std::byte* place) {
+  staging_->places.push(place);
+}
+
+bool EndpointQueue::set_unlanded(Unlanded oldest) {
+  return std::exchange(staging_->unlanded, oldest) != oldest;
+}
+
+void EndpointQueue::give_place(Operation& piece) {
+  piece.local = staging_->places.front();
+  staging_->places.pop();
+  if (piece.local != nullptr) return;
+  piece.local = nowhere.data();
+  piece.at.key = RegionKey{0};
+  piece.spoilt = true;
+}
+
+bool EndpointQueue::has_succeeded(Sequence piece) const {
+  return Range{head(), std::min(floor_, cut_end())}.contains(piece) &&
+         (*this)[piece].outcome == Errc::ok;
+}
+
+// Those after them have not completed either, and none of them may now say ok.
+bool EndpointQueue::revoke_success(Range gets, Errc reason) {
+  while (!gets.empty() && !has_succeeded(gets.begin)) ++gets.begin;
+  if (gets.empty()) return false;
+  const bool sticks = !soft_ || reason != Errc::device_failed;
+  Sequence reset_at = Sequence::none;
+  for (auto at = markers_.head(); sticks && at != markers_.tail(); ++at) {
+    Marker& marker = markers_[at];
+    if (marker.position <= gets.begin) continue;
+    if (marker.is_reset) {
+      reset_at = marker.position;
+      break;
+    }
+    if (marker.outcome == Errc::ok) marker.outcome = Errc::cancelled;
+  }
+  const Sequence end = std::min({sticks ? reset_at : gets.end, floor_, cut_end()});
+  for (Sequence at = gets.begin; at < end; ++at) {
+    Operation& operation = operations_[raw(at)];
+    if (operation.outcome != Errc::ok) continue;
+    operation.outcome = gets.contains(at) ? reason : Errc::cancelled;
+    operation.refused = !sticks;
+  }
+  return sticks && reset_at == Sequence::none;
+}
+
+void Origin::handle_unlanded(Range gets, Errc reason) noexcept {
+  if (queue_.revoke_success(gets, reason) && !failure_) fail({.code = reason}, Errc::cancelled);
+}
+
+}  // namespace stile::protocol
