@@ -38,7 +38,7 @@ stile_layer(node stile_protocol stile_lanes stile_memory Boost::headers Threads:
 stile_layer(handoff stile_node)
 stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
-stile_layer(operations stile_node spdlog::spdlog PkgConfig::prometheus)
+stile_layer(operations stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)

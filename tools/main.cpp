@@ -10,6 +10,7 @@
 #include "address_forms.hpp"
 #include "agent.hpp"
 #include "agent_settings.hpp"
+#include "doctor.hpp"
 #include "etcd_settings.hpp"
 #include "ping.hpp"
 #include "show.hpp"
@@ -43,6 +44,7 @@ struct Flags {
   std::optional<std::uint64_t> frames;
   std::string peer;
   unsigned pings = 10;
+  ClusterSize cluster;
 };
 
 const std::map<std::string, FaultAction> kActions = {
@@ -157,6 +159,19 @@ void add_ping_flags(CLI::App& command, Flags& flags) {
       ->check(CLI::Range(1, 1'000'000).description(""));
 }
 
+void add_doctor_flags(CLI::App& command, Flags& flags) {
+  command
+      .add_option("-c,--config", flags.agent.config_file,
+                  "By default, what an engine would take from the environment")
+      ->type_name("FILE");
+  command.add_option("--hosts", flags.cluster.hosts, "In the cluster")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1'000'000).description(""));
+  command.add_option("--ranks", flags.cluster.ranks, "Nodes on each host")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1024).description(""));
+}
+
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
   command.add_option("action", flags.action, "clear ends every fault")
       ->required()
@@ -178,8 +193,8 @@ void make_numbers_decimal(CLI::App& command) {
     while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
     return text;
   };
-  for (const char* flag :
-       {"--for", "--after-bytes", "--interval", "--count", "--io-threads", "--busy-poll-us"}) {
+  for (const char* flag : {"--for", "--after-bytes", "--interval", "--count", "--io-threads",
+                           "--busy-poll-us", "--hosts", "--ranks"}) {
     if (CLI::Option* option = command.get_option_no_throw(flag)) {
       option->transform(without_leading_zeros);
     }
@@ -205,6 +220,9 @@ void add_commands(CLI::App& app, Flags& flags) {
   add_top_flags(*top, flags);
 
   add_ping_flags(*app.add_subcommand("ping", "Try each of a peer's lanes"), flags);
+
+  add_doctor_flags(
+      *app.add_subcommand("doctor", "Check this machine, and say what mends each fault"), flags);
 
   CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
   add_fault_flags(*fault, flags.fault);
@@ -272,6 +290,13 @@ Status run(std::string_view command, const Flags& flags) {
   if (command == "keygen") return ClusterKey::generate().save(flags.key_file);
   if (command == "agent") return settle(flags.agent).and_then(run_agent);
   if (command == "show") return run_show(flags.show);
+  if (command == "doctor") {
+    const Result<Config> config =
+        flags.agent.config_file
+            ? settle(flags.agent).map([](const AgentSettings& settings) { return settings.node; })
+            : Config::from_environment();
+    return config.and_then([&](const Config& node) { return run_doctor(node, flags.cluster); });
+  }
   if (command == "ping") {
     return settle(flags.agent).and_then([&](const AgentSettings& settings) {
       return run_ping(settings.node, flags.peer, flags.pings);

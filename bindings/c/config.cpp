@@ -102,6 +102,20 @@ stile_status stile_config_set_encrypt(stile_config* config, bool encrypt) {
   return set(config, &Config::encrypt, encrypt);
 }
 
+stile_status stile_config_set_ports(stile_config* config, const char* ports) {
+  return guard({config, ports}, [&] {
+    config->config.ports = ports;
+    return Status();
+  });
+}
+
+stile_status stile_config_set_cards(stile_config* config, const char* cards) {
+  return guard({config, cards}, [&] {
+    config->config.cards = cards;
+    return Status();
+  });
+}
+
 stile_status stile_config_set_io_threads(stile_config* config, unsigned threads) {
   return set(config, &Config::io_threads, threads);
 }

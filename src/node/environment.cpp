@@ -70,6 +70,9 @@ Result<Config> Config::from_environment(std::string_view host_port) {
     config->key = *key;
   }
 
+  if (config->ports.empty()) config->ports = variable("STILE_PORTS");
+  if (config->cards.empty()) config->cards = variable("STILE_CARDS");
+
   const std::string_view host = variable("STILE_HOST");
   const bool has_lanes = !std::ranges::equal(config->lanes, Config().lanes, {}, &LaneConfig::listen,
                                              &LaneConfig::listen);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sodium.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -39,6 +40,26 @@ std::vector<LaneChange> news_of(unsigned lane, const Port& was, const Port& is) 
   }
   if (!is.sharing.empty() && is.sharing != was.sharing) add(LaneEvent::port_shared, is.sharing);
   return news;
+}
+
+// From anywhere in the range: were it from the start, a new process would always get the ports of
+// the last that died, and peers that know that one only by "host:port" would take it for its
+// restart.
+Result<lanes::Socket> listen_within(ports::PortRange range, const PortName& name,
+                                    SocketAddress at) {
+  const auto listen = [&] {
+    return is_on_a_card(name) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
+  };
+  if (at.port != 0 || range.first == 0) return listen();
+  const std::string in_use = values::errno_text(EADDRINUSE);
+  const unsigned start = randombytes_uniform(range.size());
+  for (unsigned tried = 0; tried < range.size(); ++tried) {
+    at.port = static_cast<std::uint16_t>(range.first + (start + tried) % range.size());
+    auto socket = listen();
+    if (socket || socket.error().message().find(in_use) == std::string::npos) return socket;
+  }
+  return fail(Errc::system, fmt::format("cannot listen on {}: every port of {}-{} is in use",
+                                        ports::host_of(at), range.first, range.last));
 }
 
 }  // namespace
@@ -91,7 +112,7 @@ Status PortKeeper::read_names(const Config& config) {
     names_.push_back(std::move(*name));
   }
   lanes_.resize(names_.size());
-  return {};
+  return ports::PortRange::parse(config.ports).map([&](ports::PortRange range) { range_ = range; });
 }
 
 Status PortKeeper::open(const Config& config) {
@@ -104,6 +125,8 @@ Status PortKeeper::open(const Config& config) {
     host = ports::Host::read().value_or(host);
   }
   std::vector<Port> ports = ports::survey(names_, host, {}, lanes::is_local);
+  if (!config.cards.empty() && ports::prefer_cards(ports::own_cards(config.cards), ports, names_))
+    ports = ports::survey(names_, host, {}, lanes::is_local);
 
   const auto has_address = [](const Port& port) { return port.is_up() || !port.interface.empty(); };
   if (std::ranges::none_of(ports, has_address)) {
@@ -145,8 +168,7 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
 
 Status PortKeeper::listen_at(unsigned lane, const SocketAddress& at) {
   // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
-  auto socket =
-      is_on_a_card(names_[lane]) ? lanes::Socket::listen_ahead(at) : lanes::Socket::listen(at);
+  auto socket = listen_within(range_, names_[lane], at);
   if (!socket) return tl::unexpected(socket.error());
   Lane& own = lanes_[lane];
   own.at = socket->local_address();

@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "lanes/ports/survey.hpp"
+#include "lanes/ports/ranks.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/listener.hpp"
@@ -55,6 +55,7 @@ class PortKeeper {
   Context& context_;
   Directory& directory_;
   std::vector<ports::PortName> names_;  // A port of 0 is replaced by the one that it got.
+  ports::PortRange range_;
   std::vector<Lane> lanes_;
   std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.
   std::optional<ports::HostChanges> changes_;         // Empty in a sandbox without netlink.

@@ -110,6 +110,8 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "key_file") return read_key(setting, directory, config.key);
   if (setting.key == "insecure") return setting.read(config.insecure);
   if (setting.key == "encrypt") return setting.read(config.encrypt);
+  if (setting.key == "ports") return setting.read(config.ports);
+  if (setting.key == "cards") return setting.read(config.cards);
   if (setting.key == "io_threads") return setting.read_count(config.io_threads);
   if (setting.key == "busy_poll_us") return setting.read_count(config.busy_poll);
   if (setting.key == "streams") return setting.read_count(config.streams);
@@ -121,7 +123,7 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, encrypt, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
-      "max_connections, [[lane]], [agent] and [mooncake]");
+      "max_connections, ports, cards, [[lane]], [agent] and [mooncake]");
 }
 
 }  // namespace

@@ -78,6 +78,8 @@ TEST(settings_reach_the_node) {
   OK(stile_config_set_queue_depth(config, 2));
   OK(stile_config_set_zero_copy(config, STILE_ZERO_COPY_NEVER));
   OK(stile_config_set_encrypt(config, false));
+  OK(stile_config_set_ports(config, "20000-20999"));
+  OK(stile_config_set_cards(config, "eth1"));
   OK(stile_config_set_max_connections(config, 100));
   OK(stile_config_set_busy_poll(config, -1));
   FAILS(stile_node_start(config, &node), STILE_INVALID_ARGUMENT, "busy_poll");

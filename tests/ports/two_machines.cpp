@@ -54,8 +54,8 @@ void TwoMachines::start_target(const std::string& lanes, const Machine* on) {
   (on != nullptr ? *on : *b).inside([&] { target.emplace(agent_in(directory, more)); });
 }
 
-void TwoMachines::start_origin(const std::string& lanes) {
-  origin = a->inside([&] { return must(Node::start(config_of(lanes))); });
+void TwoMachines::start_origin(const Config& config) {
+  origin = a->inside([&] { return must(Node::start(config)); });
   const auto sink = [this](LogLevel level, std::string_view line) {
     const std::lock_guard lock(mutex_);
     log_lines_ += fmt::format("[{}] {}\n", level == LogLevel::warning ? "warning" : "info", line);

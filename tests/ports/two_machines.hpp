@@ -37,7 +37,8 @@ class TwoMachines : public testing::Test {
 
   void start_target(const std::string& lanes, const Machine* on = nullptr);
   /// Starts its log only afterwards, as an application must, and connects to the target.
-  void start_origin(const std::string& lanes);
+  void start_origin(const std::string& lanes) { start_origin(config_of(lanes)); }
+  void start_origin(const Config& config);
 
   /// Each moves 8 MiB, and gives the outcome.
   [[nodiscard]] Errc put();

@@ -57,6 +57,8 @@ void bind_config(py::module_& module) {
       .def_readwrite("lanes", &Config::lanes)
       .def_readwrite("insecure", &Config::insecure)
       .def_readwrite("encrypt", &Config::encrypt)
+      .def_readwrite("ports", &Config::ports)
+      .def_readwrite("cards", &Config::cards)
       .def_readwrite("io_threads", &Config::io_threads)
       .def_readwrite("streams", &Config::streams)
       .def_readwrite("queue_depth", &Config::queue_depth)

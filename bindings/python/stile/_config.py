@@ -22,6 +22,8 @@ _PLAIN_SETTINGS = (
     "streams",
     "queue_depth",
     "max_connections",
+    "ports",
+    "cards",
 )
 
 
@@ -88,6 +90,8 @@ class Config:
     on each fabric lane while a backlog lasts. `queue_depth` is how much one endpoint may have
     outstanding, besides one batch that is longer than that. With a key, fallback lanes beyond
     loopback are encrypted; with `encrypt`, all lanes are.
+
+    Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
@@ -100,6 +104,8 @@ class Config:
     zero_copy: ZeroCopy = ZeroCopy(_DEFAULTS.zero_copy)
     queue_depth: int = _DEFAULTS.queue_depth
     max_connections: int = _DEFAULTS.max_connections
+    ports: str = ""
+    cards: str = ""
 
     @staticmethod
     def on_host(host_port: str, **settings: Any) -> Config:

@@ -53,6 +53,8 @@ class Config(metaclass=_Bound):
     key: bytes | None
     insecure: bool
     encrypt: bool
+    ports: str
+    cards: str
     io_threads: int
     busy_poll_us: int
     streams: int

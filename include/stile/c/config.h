@@ -54,6 +54,12 @@ stile_status stile_config_set_insecure(stile_config* config, bool insecure);
 /// Encrypts every connection of the node, and not only fallbacks beyond loopback. It needs a key.
 stile_status stile_config_set_encrypt(stile_config* config, bool encrypt);
 
+/// A range such as "7000-7063", from which lanes whose port is 0 take theirs.
+stile_status stile_config_set_ports(stile_config* config, const char* ports);
+
+/// The cards that this process prefers, such as "eth1,mlx5_2". Lanes on others become fallbacks.
+stile_status stile_config_set_cards(stile_config* config, const char* cards);
+
 /// The most threads that may move bytes; 0 is as many as the process has cores.
 stile_status stile_config_set_io_threads(stile_config* config, unsigned threads);
 

@@ -49,7 +49,8 @@ class Pairing {
   }
   /// A lane that is given alone, as in "host:port", may be of either kind.
   [[nodiscard]] bool is_near(Index port, Index lane) const {
-    return holds(port, lane) && (is_akin(port, lane) || theirs_.size() == 1);
+    return holds(port, lane) &&
+           (is_akin(port, lane) || ours_[port].either_kind || theirs_.size() == 1);
   }
   /// It would not dial from an address of its own, so its subnet rules nothing out.
   [[nodiscard]] bool is_unplaced(Index port, Index lane) const {

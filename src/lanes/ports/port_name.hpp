@@ -20,6 +20,7 @@ struct PortName {
   std::uint16_t tcp_port = 0;
   std::optional<SocketAddress> advertise{};
   bool fallback = false;
+  bool either_kind = false;  ///< As Port's.
 
   /// May wait for the resolver.
   [[nodiscard]] static Result<PortName> parse(const LaneConfig& lane);

@@ -219,6 +219,7 @@ std::vector<Port> survey(std::span<const PortName> names, const Host& host,
   std::vector<Port> ports;
   for (const PortName& name : names) {
     Port& port = ports.emplace_back(Port{name.fallback, name.address, name.subnet});
+    port.either_kind = name.either_kind;
     if (!before.empty()) {
       port.address = before[ports.size() - 1].address;
       port.subnet = before[ports.size() - 1].subnet;

@@ -35,6 +35,8 @@ struct Port {
   Binding binding = Binding::never;
   std::string fault{};    ///< Why it is down, if it is.
   std::string sharing{};  ///< Why its bytes may take another lane's card, if they may.
+  /// It is on a rail, which is fabric for ranks that prefer its card and a fallback for others.
+  bool either_kind = false;
 
   [[nodiscard]] bool is_up() const { return fault.empty(); }
 

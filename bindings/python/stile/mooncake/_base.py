@@ -32,11 +32,12 @@ class EngineBase(Owner):
         With "P2PHANDSHAKE" for `metadata_server`, peers call this engine "host:PORT", where
         `get_rpc_port()` gives the port. With "etcd://host:port" they call it `local_hostname`,
         and this call waits out the name lease, 12 seconds in all by default.
-        Lanes are TCP whatever `protocol` and `device_name` say.
+        It prefers the lanes that are on the cards of `device_name`. `protocol` is ignored.
         """
         if self._state is not None and not self._state.node.closed:
             raise InvalidArgument("the engine is initialized already")
-        self._state = Running(expect(str, local_hostname), expect(str, metadata_server))
+        names = local_hostname, metadata_server, device_name or ""
+        self._state = Running(*(expect(str, name) for name in names))
         return 0
 
     def initialize_ext(

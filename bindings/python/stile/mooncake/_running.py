@@ -42,10 +42,10 @@ def check_numbers(*sequences: Sequence[int]) -> None:
 class Running(_work.Work):
     """Any thread may use it. The engine stops it as it is dropped."""
 
-    def __init__(self, local_hostname: str, metadata_server: str):
+    def __init__(self, local_hostname: str, metadata_server: str, cards: str):
         etcd = _setup.open_etcd(metadata_server)
         self._in_etcd = etcd is not None
-        self.node: Node = _setup.start_node(local_hostname, etcd)
+        self.node: Node = _setup.start_node(local_hostname, etcd, cards)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}

@@ -1,5 +1,6 @@
 """From the arguments of `initialize()`, and the environment, to a node and a registry."""
 
+import dataclasses
 import errno
 import logging
 import os
@@ -27,12 +28,12 @@ class Etcd(NamedTuple):
     is_remote: bool
 
 
-def start_node(local_hostname: str, etcd: Etcd | None) -> Node:
+def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
     """Listens on that host if it can, and otherwise, as Mooncake always does, on every address."""
     host, port = _names.split(local_hostname)
     config = Config.from_environment()
     if config.lanes != Config().lanes:
-        return _start(config)
+        return _start(dataclasses.replace(config, cards=config.cards or cards))
     if not host or (host == "localhost" and etcd and etcd.is_remote):
         host = _everywhere()
     try:
