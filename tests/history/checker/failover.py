@@ -40,7 +40,7 @@ def work_moves_to_the_fallback(history):
     for fault, step, start_ns, end_ns in waits(history):
         if end_ns - start_ns > limit_ns and (step.issue.what in SMALL or not history.congested):
             reachable = ~timeline.maybe_unreachable(step.life, step.stream.target)
-            reachable &= ~(timeline.expiring(step.stream) | timeline.unsure_of_a_death(step.stream))
+            reachable &= ~(timeline.expiring(step.stream) | timeline.unsure_of_a_death(step))
             if (waited_ns := reachable.within(start_ns, end_ns)) > limit_ns:
                 yield f"stood still for {waited_ns // MS} ms of a {fault.name}: {step}"
 

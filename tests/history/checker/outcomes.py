@@ -181,7 +181,7 @@ def meeting_the_replacement_ends_the_wait(history):
             if step.stream and step.done and step.done_ns - start_ns > DISCOVERY_NS:
                 unreachable = timeline.maybe_unreachable(step.life, step.stream.target)
                 excused = unreachable | timeline.held_up(step.life) | timeline.expiring(step.stream)
-                excused |= timeline.unsure_of_a_death(step.stream)
+                excused |= timeline.unsure_of_a_death(step)
                 if (~excused).within(start_ns, step.done_ns) > DISCOVERY_NS + LATENESS_NS:
                     yield step
 

@@ -118,12 +118,23 @@ class Timeline:
                 doubts.append((step.window.life, step.done_ns + EXPIRY_NS + queueing_ns))
         return Spans(spans)
 
-    @functools.cache
-    def unsure_of_a_death(self, stream):
+    def unsure_of_a_death(self, step):
         """When promise 7 lets a step wait for a dead process, since one of its lanes is silent.
 
-        Once the endpoint has reported that process's restart, it has no reason to wait again.
+        It may wait behind earlier steps, but not for later ones. A lane at which the target
+        refuses is not silent.
         """
+        stream = step.stream
+        waits = [span for at, span in self._waits_for_the_dead(stream) if at <= step.issue.step]
+        return Spans(waits) & Spans(
+            fault.at_most
+            for fault in self._between(stream.life.node, stream.target)
+            if fault.lanes and not (fault.name.endswith("refusal") and fault.node == stream.target)
+        )
+
+    @functools.cache
+    def _waits_for_the_dead(self, stream):
+        """Once the endpoint has reported a process's restart, it has no reason to wait again."""
         waits, reported_ns = [], {}
         for step in stream.steps:
             if step.done and step.done.code == "peer_restarted":
@@ -136,10 +147,10 @@ class Timeline:
             death = awaited.end
             if step.issue.at_ns < reported_ns.get(awaited, math.inf):
                 limit_ns = LOST_TO_A_RESET_NS if step.issue.what == "reset" else LOST_NS
+                since_ns = max(step.issue.at_ns, step.window.life.end.since_ns)
                 lost_ns = max(step.issue.at_ns, death.at_ns) + limit_ns
-                waits.append((step.issue.at_ns, min(lost_ns, step.done_ns)))
-        faults = self._between(stream.life.node, stream.target)
-        return Spans(waits) & Spans(fault.at_most for fault in faults if fault.lanes)
+                waits.append((step.issue.step, (since_ns, min(lost_ns, step.done_ns))))
+        return waits
 
     def outages(self, step):
         """The stretches of a step's wait in which its target was surely unreachable.

@@ -3,7 +3,6 @@
 from checker import health, outcomes
 from checker.history import MS, SECOND
 from checker.timeline import Timeline
-from checker.timeline import Timeline
 
 from .forger import caught_by
 
@@ -98,19 +97,29 @@ def an_endpoint_waits_on_though_its_peer_has_restarted(f):
     f.set(step.done, at_ns=step.done_ns + 5 * SECOND)
 
 
+def _prolong_a_wait_for_the_dead(f, fault_name, more_ns):
+    """While the target has that fault on a lane. Only the time in which the target runs counts."""
+    f.idle_machine()
+    step, fault = f.failure("peer_restarted"), f.fault("blip")
+    f.set(fault, name=fault_name, node=step.stream.target, at_most=(0, step.done_ns + 20 * SECOND))
+    f.set(f.history, records={**f.history.records, "fault": [fault]})
+    # The reset that followed cannot have come before this step's end.
+    f.set(step.stream, steps=step.stream.steps[: step.issue.step + 1])
+    running = ~Timeline(f.history).maybe_unreachable(step.life, step.stream.target)
+    for first_ns, last_ns in running.clip(step.done_ns, step.done_ns + 20 * SECOND):
+        if more_ns > 0:
+            f.set(step.done, at_ns=first_ns + more_ns)
+        more_ns -= last_ns - first_ns
+
+
 @caught_by(outcomes.meeting_the_replacement_ends_the_wait)
 def a_silent_lane_keeps_an_endpoint_waiting_beyond_two_seconds(f):
-    f.idle_machine()
-    step = f.failure("peer_restarted")
-    fault = next(each for each in f.history.records["fault"] if each.name == "blip")
-    f.set(fault, node=step.stream.target, at_most=(0, step.done_ns + 20 * SECOND))
-    f.set(f.history, records={**f.history.records, "fault": [fault]})
-    # Later steps would lend it their own excuses.
-    f.set(step.stream, steps=step.stream.steps[: step.issue.step + 1])
-    # Three seconds in which the target runs: it may restart again meanwhile.
-    absent = Timeline(f.history).maybe_unreachable(step.life, step.stream.target)
-    absent_ns = absent.within(step.done_ns, step.done_ns + 4 * SECOND)
-    f.set(step.done, at_ns=step.done_ns + 3 * SECOND + absent_ns)
+    _prolong_a_wait_for_the_dead(f, "blip", 3 * SECOND)
+
+
+@caught_by(outcomes.meeting_the_replacement_ends_the_wait)
+def a_lane_that_refuses_keeps_an_endpoint_waiting(f):
+    _prolong_a_wait_for_the_dead(f, "refusal", SECOND)
 
 
 @caught_by(outcomes.nothing_succeeds_between_an_error_and_a_reset)

@@ -19,6 +19,22 @@ def _one_word(record: SimpleNamespace, mark: int) -> tuple:
     return _changed(record, marks=marks)
 
 
+def _poor_excuses(begin: SimpleNamespace, end: SimpleNamespace):
+    """A cancelled transfer fails its peer, at a time before every real outage."""
+
+    def outage(life: int, how: str, since: float, at: float) -> SimpleNamespace:
+        return SimpleNamespace(kind="silence", life=life, how=how, since=since, at=at)
+
+    failure = [
+        *_changed(begin, at=-20)[1],
+        *_changed(end, kind="cancel", at=-12)[1],
+        *_changed(end, code="peer_failed", at=-10)[1],
+    ]
+    yield [*failure, outage(end.target, "cut", -19, -15)]
+    yield [*failure, outage(end.target, "cut", -11, -10), outage(end.life, "cut", -11, -10)]
+    yield [*failure, outage(end.life, "stop", -13, -10)]
+
+
 def _of_transfers(history: History):
     """Of a push between survivors, to which nothing happened."""
     kinds = ("begin", "end", "announced", "settled", "reused")
@@ -55,6 +71,8 @@ def _of_transfers(history: History):
         yield rules.every_failure_has_its_own_cause, *_changed(end, code=code)
     yield rules.all_work_ends_and_no_living_peer_is_locked_out, end, []
     yield rules.no_peer_is_failed_while_it_answers, *_changed(end, code="peer_failed")
+    for lies in _poor_excuses(begin, end):
+        yield rules.no_peer_is_failed_while_it_answers, end, lies
     yield rules.every_transfer_ends_in_time, *_changed(end, at=end.at + 1e6)
 
 

@@ -2,6 +2,7 @@
 
 import collections
 import json
+from collections.abc import Iterable
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -55,6 +56,19 @@ class History:
     def silence(self, lives: tuple, since: float, until: float, how=("cut", "stop")) -> float:
         """The most seconds of that time for which one of them can have been cut off or stopped."""
         own = (each for each in self.of["silence"] if each.life in lives and each.how in how)
+        return self._covered(own, since, until)
+
+    def unanswered(self, record: SimpleNamespace, since: float) -> float:
+        """The same, of a sender and its target. A sender does not count its own stops."""
+        own = (
+            each
+            for each in self.of["silence"]
+            if each.life == record.target or (each.life, each.how) == (record.life, "cut")
+        )
+        return self._covered(own, since, record.at)
+
+    @staticmethod
+    def _covered(own: Iterable[SimpleNamespace], since: float, until: float) -> float:
         total = 0.0
         for each in sorted(own, key=lambda each: each.since):
             total += max(0, min(until, each.at) - max(since, each.since))

@@ -179,15 +179,13 @@ def no_peer_is_failed_while_it_answers(history: History):
         if end.name in history.cancels:
             deadline = LEAST_DEADLINE_S
             since = max(begin.at - deadline, end.at - 2 * deadline)
-        silent = history.silence(pair[1:], since, end.at)
-        silent += history.silence(pair[:1], since, end.at, how=("cut",))
-        if silent < deadline - RECOVERY_S:
+        if history.unanswered(end, since) < deadline - RECOVERY_S:
             yield begin, end
     for each in history.of["notified"] + history.of["reset"]:
         pair = each.life, each.target
         if each.code == "peer_failed" and each.at < min(history.retiring[life] for life in pair):
             since = each.at - 2 * LEAST_DEADLINE_S
-            if history.silence(pair, since, each.at) < LEAST_DEADLINE_S - RECOVERY_S:
+            if history.unanswered(each, since) < LEAST_DEADLINE_S - RECOVERY_S:
                 yield each
 
 
@@ -232,6 +230,9 @@ def exercised(history: History) -> dict[str, int]:
         "grants revoked in mid-transfer": [len(each.marks) > 1 for each in history.of["revoked"]],
         "notifications of transfers": [True for _ in history.of["announced"]],
         "notifications of streams": [True for _ in history.of["taken"]],
+        "notifications that a reset cancelled": [
+            each.code == "cancelled" for each in history.of["notified"]
+        ],
         "resets that a successor answered": [
             each.code == "ok" and each.at > history.unreachable[each.target]
             for each in history.of["reset"]
