@@ -55,6 +55,24 @@ TEST_F(Succession, ItsHandleReachesItByTheOldAddressWithNoReset) {
   EXPECT_EQ(pod.counter(0), 1U);
 }
 
+TEST_F(Succession, ItAnswersNoLookupByTheOldAddressAndGetsNoneOfTheOldWork) {
+  old.kill();
+  PeerProcess pod(on_the_first_port());
+  pod.publish_memory();
+  EXPECT_FALSE(origin.lookup(address, peer::kMemoryName));
+  EXPECT_NE(add_at(old), Errc::ok);
+  EXPECT_TRUE(untouched(pod.memory()));
+}
+
+TEST_F(Succession, APodOnNewPortsIsReachedByItsOwnAddress) {
+  ASSERT_EQ(add_at(old), Errc::ok);
+  old.kill();
+  const PeerProcess pod({.size_bytes = kMiB, .key = key});
+  endpoint = origin.connect(must(origin.resolve(pod.address().lanes[0].socket.to_string())));
+  EXPECT_EQ(add_at(pod), Errc::ok);
+  EXPECT_EQ(pod.counter(0), 1U);
+}
+
 /// The address's first lane leads to a standby.
 class Standby : public Succession {
  protected:

@@ -12,6 +12,7 @@
 #include "registry/etcd_server.hpp"
 #include "support/checks.hpp"
 #include "support/forwarder.hpp"
+#include "support/peer_process.hpp"
 
 namespace stile::test {
 namespace {
@@ -92,7 +93,8 @@ class Squatter : public Victim {
     origin.send(frames.bytes());
     while (const auto bundle = origin.receive_frame(wire::FrameType::bundle)) {
       was_sent_work = true;
-      const auto head = wire::exactly<wire::Bundle>(Bytes(*bundle).first(sizeof(wire::Bundle)));
+      const auto head =
+          wire::exactly<wire::Bundle>(ConstBytes(*bundle).first(sizeof(wire::Bundle)));
       frames = {};
       wire::append_frame(frames, wire::FrameType::ack,
                          wire::Ack{.floor = head.value().first + 1, .rejected = Sequence::none});
@@ -228,6 +230,30 @@ TEST_F(Squatter, NorIsItAskedForWhatThePeerHasPublished) {
   must(victim.inject({.action = FaultAction::stall, .duration = 100ms}));
   const Address address{{{old_port.local_address()}, {port()}}, victim.incarnation()};
   EXPECT_EQ(must(honest.lookup(address, "who")), "victim");
+}
+
+// This process is the impostor.
+TEST_F(Squatter, NorDoesItComeBetweenTwoOtherProcesses) {
+  PeerProcess sender({.size_bytes = kKiB, .key = key});
+  PeerProcess peer({.size_bytes = kKiB, .key = key});
+  peer.publish_memory();
+  const std::jthread impostor = pose();
+  const Address typed{{{old_port.local_address()}, peer.address().lanes[0]}};
+  const auto delay_the_peer = [&] {
+    peer.inject({.action = FaultAction::stall, .duration = 100ms});
+  };
+
+  delay_the_peer();
+  const RegionHandle memory = sender.look_up_memory({typed.lanes, peer.address().incarnation});
+  for (const std::uint64_t round : {1, 2}) {
+    delay_the_peer();
+    if (round > 1) sender.reset_endpoint();
+    sender.word(0) = kMarker + round;
+    sender.hand_off(typed, sizeof kMarker, memory.at(8), memory.at(0));
+    ASSERT_EQ(sender.finish_handoff(), Errc::ok);
+    EXPECT_EQ(peer.counter(0), round);
+    EXPECT_EQ(peer.word(8), kMarker + round);
+  }
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <iostream>
 #include <map>
+#include <sstream>
 
 #include "checks.hpp"
 #include "peer_messages.hpp"
@@ -36,6 +37,9 @@ class Peer {
     for (const auto& lane : start.listen.address().lanes) {
       config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
     }
+    if (start.lanes.front() != '\0') config.lanes.clear();
+    std::istringstream list(start.lanes.data());
+    for (std::string lane; std::getline(list, lane, ',');) config.lanes.push_back({.listen = lane});
     node_ = must(Node::start(config));
     return {.address = FlatAddress::of(node_->address())};
   }
@@ -61,6 +65,26 @@ class Peer {
                 .after_bytes = asked.after_bytes};
     if (asked.peer) fault.peer = asked.peer->address();
     must(node_->inject(fault));
+    return {};
+  }
+
+  Reply handle(const Publish& asked) {
+    must(node_->publish(kMemoryName, asked.handle.to_string()));
+    return {};
+  }
+
+  Reply handle(const LookUp& asked) {
+    return {.handle =
+                must(RegionHandle::parse(must(node_->lookup(asked.at.address(), kMemoryName))))};
+  }
+
+  Reply handle(Reset /*unused*/) {
+    must(endpoint_->reset());
+    return {};
+  }
+
+  Reply handle(HangUp /*unused*/) {
+    endpoint_.reset();
     return {};
   }
 

@@ -14,6 +14,8 @@ namespace stile::test::peer {
 
 /// The shared mapping is a page that holds the doorbell, and then the memory.
 inline constexpr std::size_t kDoorbellBytes = 4096;
+/// Under which a peer publishes the handle of its memory.
+inline constexpr auto kMemoryName = "memory";
 
 /// An Address without its pointers.
 struct FlatAddress {
@@ -34,6 +36,7 @@ struct FlatAddress {
 struct Start {
   FlatAddress listen;
   std::optional<ClusterKey> key;
+  std::array<char, 256> lanes{};
 };
 struct Register {
   std::size_t offset;
@@ -51,6 +54,14 @@ struct Inject {
   FaultDirection direction;
   std::uint64_t after_bytes;
 };
+struct Publish {
+  RegionHandle handle;
+};
+struct LookUp {
+  FlatAddress at;
+};
+struct Reset {};
+struct HangUp {};
 struct ClearFaults {};
 struct Report {};
 /// Hands the start of the peer's own memory to another node.
@@ -65,7 +76,8 @@ struct Finish {
   bool then_die;
 };
 
-using Request = std::variant<Start, Register, Revoke, Inject, ClearFaults, Report, HandOff, Finish>;
+using Request = std::variant<Start, Register, Revoke, Inject, Publish, LookUp, Reset, HangUp,
+                             ClearFaults, Report, HandOff, Finish>;
 
 /// An OriginSnapshot's figures, summed over all origins.
 struct OriginSums {

@@ -65,6 +65,7 @@ Config config_for(const Address& lanes) {
 PeerProcess::PeerProcess(const Options& options)
     : address_(options.listen),
       key_(options.key),
+      lanes_(options.lanes),
       memory_descriptor_(memfd_create("stile-test", MFD_CLOEXEC)) {
   const std::size_t size = peer::kDoorbellBytes + options.size_bytes;
   require(ftruncate(memory_descriptor_, static_cast<off_t>(size)) == 0, "ftruncate");
@@ -89,7 +90,9 @@ void PeerProcess::start() {
   control_ = ends[0];
   pid_ = spawn_peer(ends[1], memory_descriptor_);
   close(ends[1]);
-  address_ = ask(peer::Start{peer::FlatAddress::of(address_), key_}).address.address();
+  peer::Start start{peer::FlatAddress::of(address_), key_};
+  lanes_.copy(start.lanes.data(), start.lanes.size() - 1);
+  address_ = ask(start).address.address();
   whole_ = register_region(0, memory().size());
 }
 
@@ -140,6 +143,22 @@ std::uint64_t PeerProcess::damage_reports() {
 
 peer::OriginSums PeerProcess::origins() {
   return ask(peer::Report{}).origins;
+}
+
+void PeerProcess::publish_memory() {
+  ask(peer::Publish{whole_});
+}
+
+RegionHandle PeerProcess::look_up_memory(const Address& at) {
+  return ask(peer::LookUp{peer::FlatAddress::of(at)}).handle;
+}
+
+void PeerProcess::reset_endpoint() {
+  ask(peer::Reset{});
+}
+
+void PeerProcess::hang_up() {
+  ask(peer::HangUp{});
 }
 
 void PeerProcess::hand_off(const Address& to, std::size_t size_bytes, RemoteAddress slot,

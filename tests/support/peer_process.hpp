@@ -24,6 +24,8 @@ class PeerProcess {
     std::size_t size_bytes = 64 * kMiB;
     Address listen = private_lanes(4);
     std::optional<ClusterKey> key{};
+    /// In place of `listen`: lanes as a configuration spells them, joined by commas.
+    std::string lanes{};
   };
 
   PeerProcess() : PeerProcess(Options{}) {}
@@ -62,11 +64,18 @@ class PeerProcess {
   [[nodiscard]] peer::OriginSums origins();
   [[nodiscard]] std::uint64_t damage_reports();
 
+  void publish_memory();
+  /// What the node at that address has published so, as this one finds it.
+  [[nodiscard]] RegionHandle look_up_memory(const Address& at);
+
   /// The peer as an origin: puts the start of its memory, fences, adds 1 and flushes.
   void hand_off(const Address& to, std::size_t size_bytes, RemoteAddress slot,
                 RemoteAddress counter);
   [[nodiscard]] Errc finish_handoff();
   [[nodiscard]] Errc finish_handoff_and_die();
+  /// Of the endpoint that its first handoff made.
+  void reset_endpoint();
+  void hang_up();
 
   /// Each returns once it has taken effect.
   void stop();
@@ -82,6 +91,7 @@ class PeerProcess {
 
   Address address_;
   std::optional<ClusterKey> key_;
+  std::string lanes_;
   int memory_descriptor_ = -1;
   Bytes mapping_;
   pid_t pid_ = 0;

@@ -4,6 +4,7 @@ import array
 import ctypes
 import gc
 import mmap
+import os
 import pickle
 import struct
 import weakref
@@ -367,11 +368,14 @@ def test_a_views_finalizer_may_close_its_mapping(pair):
     assert mapping.closed
 
 
-def test_a_function_may_put_an_array_over_shared_memory_and_return(pair):
+@pytest.mark.parametrize("maker", ["np.asarray", "ForeignTensor"])
+def test_a_function_may_put_an_array_over_shared_memory_and_return(pair, maker):
     run_program(
         f"""
         import sys, numpy as np, stile
         from multiprocessing.shared_memory import SharedMemory
+        sys.path.append({os.path.dirname(__file__)!r})
+        from buffers_test import ForeignTensor
         sys.unraisablehook = lambda _: None  # SharedMemory complains that it cannot close.
 
         def filled_with(byte):
@@ -382,7 +386,7 @@ def test_a_function_may_put_an_array_over_shared_memory_and_return(pair):
 
         def send():
             shared = filled_with(b"a")
-            block = np.ndarray({MIB}, np.uint8, buffer=shared.buf)
+            block = {maker}(np.ndarray({MIB}, np.uint8, buffer=shared.buf))
             return peer.put(block, stile.RemoteAddress({pair.at(0).key}, 0))
 
         node = stile.Node()
