@@ -3,7 +3,7 @@
 Release 0.3 changed what many tests assert. A reviewer who wrote none of those changes compared them with 0.2.2. **The verdicts are model-labelled:** a language model reached them by reading.
 Only the experiment below and the restored tests were run.
 
-**Most are as strict, or stricter, since they now look at memory. Not all are.**
+**Most are as strict, or stricter, since they now look at memory. Not all were:** [the third reading](#a-third-reading) says what has been mended since.
 
 ## Weaker
 
@@ -94,3 +94,23 @@ These verdicts are model-labelled too. The mends have not been read again.
 | The fabric model's excuse for a cancelled stray write | Needed, and too wide | The write must not have landed. It is still enough that it *may* be misdirected |
 | A cancelled transfer's `peer_failed` | Needed, but it counted outages long over, and overlaps twice | Both are mended. No forgery covers it |
 | The transfer history's streams were made to reset less often, before it was first committed, so that a sabotaged reset shows | Not approved, since the old rate is not recorded | Nothing |
+
+## A third reading
+
+It is of those mends, by a model that had written none of them. Its own changes have not been read again.
+
+| Check | Verdict | What was done |
+|---|---|---|
+| `unsure_of_a_death` | Needed, since a silent lane may still lead to the old process. Still wider than that in three ways: a lane that the target refuses counted as silent, a step borrowed the excuses of later ones, and the time before the death was excused | All three are closed. A new forgery makes a step wait one second behind a refusal |
+| The forged wait | Its three seconds are the right bound. It cut off the later steps, which hid the borrowing. It also looked only four seconds ahead for the target's absences, so a long death could have hidden it | It counts the target's running time exactly. It still cuts, since the reset that followed could not have come first |
+| The fabric model | Weaker than 0.2.2's: it excused real blocks, and the cancelling of any write that might be misdirected | Both excuses are gone, [with their cause](whose-key-it-is.md#asking-the-fences-process). Only a write whose key is nobody's may be passed by another index. `TurnedRelay.*` have 0.2.2's scenes again |
+| A transfer's `peer_failed` | 0.2.2 had no transfers, so its rule for operations is the measure. An outage of the sender and one of its target still counted twice. A stream was excused by its sender's own stop, which that rule forbids | Both are mended. Three forgeries cover a cancelled transfer: an outage long over, two that overlap, and the sender's stop |
+| The transfer history's rate of resets | Approved. It replaced nothing of 0.2.2's, and hides no failure that fifty times the rate shows: a short run at one in 20 kept every rule, with 269 resets and 1,010 cancelled notifications. At one in 1,000 those were 87 and 87 | A full run now fails unless some reset cancels a notification |
+
+Eight recorded histories, four of them under ASan, were judged before and after the narrowing. In none did a wait for a replacement come within 200 ms of its limit, and the counts at lower limits did not change.
+A full run of the transfer history kept its timed rules too. The gate's short run does not judge those.
+
+Two things stay wider than the promises. `Timeline.expiring` is as described above. And a cancelled transfer or a stream may blame 1.5 s of silence anywhere in its last four seconds, where an operation needs 1.65 s of its last two.
+
+**The 15 scenes** now all [run on separate processes](../docs/testing.md#scenes-that-must-lose-no-data), and are judged by memory. With the target's check of expiry taken out, both new scenes of a paused peer fail on memory.
+At first their put was no longer in any socket when the peer woke: the origin had reset the connections as it failed. That may be why 13 older tests did not notice. The new ones cut the peer off first.

@@ -65,6 +65,8 @@ Two designs were dropped on paper. A filter that peers read as a region needs no
 
 The fence keeps the trials that it noted. If it looked them up when Y answered, the program might by then have read X's error and called `fi_enable`, and a signal posted before that would land.
 
+The question goes behind a get that names the process. As a bare call it was refused, unsent, for a successor that had only one of the old lanes.
+
 A wrong guess: that only fenced operations need ask. Once the model excused no write with a real key, 162 of its 3,000 seeds with turned relays failed, the shortest because a *fence* had gone astray,
 and plain work by Y's index passed what was ahead of it. So every operation checks the trials that have a fence behind them.
 
