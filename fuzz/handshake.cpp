@@ -1,7 +1,8 @@
 // Two honest ends, and a stranger without the key who carries their bytes: it may
 // cut them up, change them and mend the checksum, reflect them or replay an earlier
 // connection's. An end admits the other only if every byte that it read is the byte that
-// was sent to it, and then both use the highest version that they share.
+// was sent to it, and then both use the highest version that they share, and encrypt if either
+// asks.
 #include "lanes/handshake.hpp"
 
 #include <sodium.h>
@@ -114,12 +115,20 @@ void run(Input input) {
   earlier.carry_the_rest();
   STILE_CHECK(earlier.ends[0].handshake.admitted() && earlier.ends[1].handshake.admitted());
 
-  const bool same_key = !input.one_in(8);
+  const std::size_t setting = input.below(256);
+  const auto has = [&](unsigned bit) { return (setting >> bit & 1U) != 0; };
+  const bool same_key = setting % 8 != 7;
+  static const ClusterKey next = ClusterKey::generate();
+  lanes::Keyring keyring;
+  keyring.replace(has(3) ? std::vector{next, member.key} : std::vector{member.key});
   const lanes::Credentials of_dialler{.key = (same_key ? member : outsider).key,
                                       .versions = draw_versions(input),
+                                      .encrypt = has(4),
                                       .pair = outsider.pair};
-  const lanes::Credentials of_acceptor{
-      .key = member.key, .versions = draw_versions(input), .pair = member.pair};
+  const lanes::Credentials of_acceptor{.versions = draw_versions(input),
+                                       .encrypt = has(5),
+                                       .pair = member.pair,
+                                       .keyring = &keyring};
   Pair now(of_dialler, of_acceptor);
   while (!input.empty()) meddle(input, now, earlier);
   now.carry_the_rest();
@@ -130,6 +139,8 @@ void run(Input input) {
     STILE_CHECK(std::equal(acceptor.sent.begin(), acceptor.sent.end() - sizeof(Handshake::Verdict),
                            dialler.read.begin()));
     STILE_CHECK(acceptor.handshake.terms() == dialler.handshake.terms());
+    STILE_CHECK((acceptor.handshake.terms().cipher == lanes::Cipher::aes_gcm) ==
+                (of_dialler.encrypt || of_acceptor.encrypt));
     const std::uint16_t version = acceptor.handshake.version();
     STILE_CHECK(version == dialler.handshake.version());
     STILE_CHECK(version == std::min(of_dialler.versions.highest, of_acceptor.versions.highest));

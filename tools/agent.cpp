@@ -120,17 +120,25 @@ Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& f
   spdlog::info("listening on {}", node.address().to_string());
   spdlog::info("control socket {}", settings.control_socket.native());
   if (!settings.inbox.empty()) spdlog::info("inbox socket {}", settings.inbox.native());
-  if (settings.node.insecure && !settings.node.key) {
+  if (settings.node.insecure && node.keys().ids.empty()) {
     spdlog::warn("no cluster key: whoever can reach these ports can use the region");
   }
   return {};
 }
 
+void log_change(KeysSnapshot& known, KeysSnapshot keys) {
+  if (keys.ids != known.ids) spdlog::info("cluster keys are now {}", fmt::join(keys.ids, ", "));
+  if (keys.file_error != known.file_error && !keys.file_error.empty())
+    spdlog::warn("{}; the keys stay as they were", keys.file_error);
+  known = std::move(keys);
+}
+
 /// Gives the signal that stops the agent. Until then it keeps the file up to date, by looking:
 /// not every new address comes with a change in a lane, and a write may have to be tried again.
 template <typename Text>
-int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
+int serve(const sigset_t& signals, const Node& node, AnnounceFile& file, const Text& text) {
   constexpr timespec kBetweenLooks{.tv_nsec = 250'000'000};
+  KeysSnapshot keys = node.keys();
   for (bool failing = false;;) {
     const int signal = ::sigtimedwait(&signals, nullptr, &kBetweenLooks);
     if (signal == SIGHUP) {
@@ -142,6 +150,7 @@ int serve(const sigset_t& signals, AnnounceFile& file, const Text& text) {
       const Status written = file.update(text());
       if (!written && !failing) spdlog::warn("{}; will go on trying", written.error().message());
       failing = !written;
+      log_change(keys, node.keys());
     } catch (const std::bad_alloc&) {
       continue;  // The node outlasts a shortage of memory, and the next look is soon.
     }
@@ -180,7 +189,7 @@ Status run_until(const sigset_t& signals, const AgentSettings& settings) {
   AnnounceFile file(settings.announce_file);
   if (auto announced = announce(settings, *node, file, text()); !announced) return announced;
 
-  const int signal = serve(signals, file, text);
+  const int signal = serve(signals, *node, file, text);
   const Counters totals = node->snapshot().counters;
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);

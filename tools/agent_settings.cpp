@@ -200,6 +200,7 @@ Status apply_flags(const AgentFlags& flags, AgentSettings& settings) {
     const auto key = ClusterKey::load(*flags.key_file);
     if (!key) return tl::unexpected(key.error());
     config.key = *key;
+    config.key_file = *flags.key_file;
   }
   if (flags.insecure) config.insecure = *flags.insecure;
   if (flags.encrypt) config.encrypt = *flags.encrypt;

@@ -70,11 +70,20 @@ void print_origins(const Json& origins) {
   }
 }
 
+void print_keys(const Json& status) {
+  std::string ids;
+  for (const Json& id : status.value("keys", Json::array())) ids += " " + id.get<std::string>();
+  if (!ids.empty()) fmt::print("  cluster keys{}\n", ids);
+  if (!status.value("key_file_error", "").empty())
+    fmt::print("  {}\n", field(status, "key_file_error"));
+}
+
 void print_table(const Json& status) {
   fmt::print("node {}\n", field(status, "address"));
   fmt::print("  I/O threads {} of {}, regions {}, endpoints {}, origins {}\n",
              field(status, "io_threads_started"), field(status, "io_threads"),
              field(status, "regions"), status.at("endpoints").size(), status.at("origins").size());
+  print_keys(status);
   print_ports(status.at("ports"));
   for (const Json& endpoint : status.at("endpoints")) print_endpoint(endpoint);
   print_origins(status.at("origins"));

@@ -89,9 +89,29 @@ stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, cons
 }
 
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key) {
-  std::optional<ClusterKey> converted;
-  if (key != nullptr) converted = ClusterKey{std::to_array(key->bytes)};
-  return set(config, &Config::key, converted);
+  return guard({config}, [&] {
+    config->config.key_file.clear();
+    config->config.key.reset();
+    if (key != nullptr) config->config.key = ClusterKey{std::to_array(key->bytes)};
+    return Status();
+  });
+}
+
+stile_status stile_config_set_key_file(stile_config* config, const char* file) {
+  return guard({config, file}, [&] {
+    config->config.key_file = file;
+    config->config.key.reset();
+    return Status();
+  });
+}
+
+stile_status stile_node_set_keys(stile_node* node, const stile_cluster_key* keys, size_t count) {
+  return guard({node, keys}, [&] {
+    std::vector<ClusterKey> converted;
+    for (const stile_cluster_key& key : std::span(keys, count))
+      converted.push_back({std::to_array(key.bytes)});
+    return node->node.set_keys(converted);
+  });
 }
 
 stile_status stile_config_set_insecure(stile_config* config, bool insecure) {

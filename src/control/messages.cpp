@@ -131,6 +131,8 @@ JsonText encode_status(const Address& address, const Snapshot& snapshot) {
   return JsonText::object({{"address", address.to_string()},
                            {"io_threads", snapshot.io_threads},
                            {"io_threads_started", snapshot.io_threads_started},
+                           {"keys", JsonText::array(snapshot.keys.ids, std::identity())},
+                           {"key_file_error", snapshot.keys.file_error},
                            {"regions", snapshot.regions},
                            {"notifications", snapshot.notifications},
                            {"transfers", encode(snapshot.transfers, kTransferFields)},

@@ -35,6 +35,10 @@ std::uint64_t checksum_of(const Message& message) {
   return checksum(bytes_of(message).first(offsetof(Message, checksum)));
 }
 
+Keyring::Entries keys_of(const Credentials& node) {
+  return node.keyring != nullptr ? node.keyring->entries() : Keyring::Entries{{node.key}};
+}
+
 bool same(const Handshake::Mac& a, const Handshake::Mac& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
 }
@@ -122,7 +126,10 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
-  if (role == Role::dialler) ours.voucher = voucher();
+  if (role == Role::dialler) {
+    key_ = keys_of(credentials).front();
+    ours.voucher = voucher(key_.key);
+  }
   ours.checksum = checksum_of(ours);
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
   output_ = bytes_of(ours);
@@ -186,7 +193,7 @@ Status Handshake::handle_opening() {
   version_ = highest;
 
   if (role_ == Role::acceptor) {
-    vouched_for_ = sodium_memcmp(theirs.voucher.data(), voucher().data(), sizeof(Voucher)) == 0;
+    find_diallers_key();
     output_ = bytes_of(share_);
   }
   input_ = room_for(role_ == Role::dialler ? share_ : reply_.share);
@@ -310,23 +317,33 @@ Answerer Handshake::answerer() const {
 bool Handshake::agree_on_secret() {
   const auto agreed = credentials_.pair->agree(their_share().key);
   if (!agreed) return false;
-  secret_ = hmac(credentials_.key.bytes,
-                 {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
-                  bytes_of(share_), bytes_of(reply_.share), bytes_of(*agreed)});
+  secret_ =
+      hmac(key_.key.bytes, {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
+                            bytes_of(share_), bytes_of(reply_.share), bytes_of(*agreed)});
   return true;
 }
 
 // Without a cluster key anybody may pose as the peer, so signing would cost much and gain little.
 void Handshake::derive_seal_keys() {
-  if (credentials_.key.bytes == ClusterKey().bytes) return;
+  if (key_.key.bytes == ClusterKey().bytes) return;
   seal_keys_ = std::bit_cast<SealKeys>(
       hmac(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
   if (role_ == Role::acceptor) std::swap(seal_keys_->sending, seal_keys_->receiving);
 }
 
-Handshake::Voucher Handshake::voucher() const {
-  const Mac mac =
-      hmac(credentials_.key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
+void Handshake::find_diallers_key() {
+  for (const Keyring::Entry& entry : keys_of(credentials_)) {
+    if (sodium_memcmp(reply_.opening.voucher.data(), voucher(entry.key).data(), sizeof(Voucher)) !=
+        0)
+      continue;
+    key_ = entry;
+    vouched_for_ = true;
+    return;
+  }
+}
+
+Handshake::Voucher Handshake::voucher(const ClusterKey& key) const {
+  const Mac mac = hmac(key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
   return {mac[0], mac[1], mac[2], mac[3]};
 }
 

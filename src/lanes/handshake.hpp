@@ -28,6 +28,7 @@
 
 #include "lanes/identity.hpp"
 #include "lanes/key_pair.hpp"
+#include "lanes/keyring.hpp"
 #include "lanes/seal.hpp"
 #include "lanes/terms.hpp"
 #include "stile/address.hpp"
@@ -53,6 +54,7 @@ struct Credentials {
   const Credentials* earlier = nullptr;  ///< With an address that the node had before, and so on.
   const ClaimedNames* claimed = nullptr;
   std::shared_ptr<const KeyPair> pair = std::make_shared<KeyPair>();
+  const Keyring* keyring = nullptr;  ///< In place of `key`, if there may be several.
 };
 
 /// What a dialler learns of the node that admitted it.
@@ -88,7 +90,7 @@ class Handshake {
     Magic magic = {'S', 'T', 'I', 'L', 'E', '\n', 2, 0};  ///< Version 1 had its number here.
     Versions versions;
     /// A dialler's: a short MAC of its nonce. It can be replayed, so it admits
-    /// nobody, but it says at once who is worth the acceptor's time.
+    /// nobody, but it says at once who is worth the acceptor's time, and which key it has used.
     Voucher voucher{};
     Nonce nonce{};
     std::uint64_t checksum = 0;
@@ -178,6 +180,8 @@ class Handshake {
     return role_ == Role::dialler ? verdict_.link : reply_.response.link;
   }
 
+  /// Of the key in use. An acceptor has none until the dialler's opening is in.
+  [[nodiscard]] KeyNumber key_number() const { return key_.number; }
   /// Once, by the time that it may send. There are none without a cluster key.
   [[nodiscard]] std::optional<SealKeys> take_seal_keys() { return std::exchange(seal_keys_, {}); }
   /// Once admitted: the other end has proved that this is its own.
@@ -210,7 +214,8 @@ class Handshake {
   }
   [[nodiscard]] bool agree_on_secret();
   void derive_seal_keys();
-  [[nodiscard]] Voucher voucher() const;
+  [[nodiscard]] Voucher voucher(const ClusterKey& key) const;
+  void find_diallers_key();
   [[nodiscard]] Mac response_mac() const;
   [[nodiscard]] Mac verdict_mac() const;
 
@@ -230,6 +235,7 @@ class Handshake {
   Reply reply_;
   Verdict verdict_;
   Terms terms_;
+  Keyring::Entry key_;
   Mac secret_{};
   std::optional<SealKeys> seal_keys_;
   Bytes output_;

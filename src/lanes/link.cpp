@@ -24,6 +24,11 @@ void Link::service() {
     handshake_.reset();
 }
 
+void Link::check_key(const Keyring& keyring) {
+  if (!failure_ && keyring.has_withdrawn(key_number_))
+    failure_ = std::make_unique<Error>(Errc::system, "its cluster key has been withdrawn");
+}
+
 void Link::shake_hands() {
   while (!failure_) {
     write_handshake();
@@ -34,6 +39,7 @@ void Link::shake_hands() {
     if (count == 0) return;
 
     const Status status = handshake_->received(count);
+    key_number_ = handshake_->key_number();
     if (const auto keys = handshake_->take_seal_keys()) {
       sealer_.set_key(keys->sending, handshake_->terms().cipher);
       unsealer_.set_key(keys->receiving, handshake_->terms().cipher);

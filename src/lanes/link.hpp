@@ -26,6 +26,8 @@ class Link {
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
   void service();
+  /// Makes it fail if the key that it was made with has been withdrawn.
+  void check_key(const Keyring& keyring);
 
   /// As the Unsealer's and the Sealer's. Both give zero for "not now", and for a link that has
   /// failed.
@@ -97,6 +99,7 @@ class Link {
   bool was_hung_up_on_ : 1 = false;
   bool was_refused_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
+  KeyNumber key_number_{};
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;
   std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.

@@ -25,10 +25,6 @@ Status validate(const Config& config) {
   if (std::ranges::all_of(config.lanes, &LaneConfig::fallback)) {
     return fail(Errc::invalid_argument, "at least one lane must not be a fallback");
   }
-  // It is what a node without a key uses, so it would admit anyone.
-  if (config.key && config.key->bytes == ClusterKey().bytes) {
-    return fail(Errc::invalid_argument, "the cluster key is all zeros; see `stile keygen`");
-  }
   if (config.encrypt && !config.key) {
     return fail(Errc::invalid_argument, "encrypt needs a cluster key; see `stile keygen`");
   }
@@ -112,14 +108,17 @@ Status start_threads(Context& context, const Config& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<Agent>> Agent::start(const Config& config) {
+Result<std::unique_ptr<Agent>> Agent::start(Config config) {
+  auto keys = settle_keys(config);
+  if (!keys) return tl::unexpected(keys.error());
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
   if (sodium_init() < 0) return fail(Errc::system, "cannot initialise libsodium");
   memory::Driver::look_for_gpus();
 
   auto agent = std::make_unique<Agent>();
   Context& context = *agent->context;
-  context.editions.common.key = config.key.value_or(ClusterKey());
+  if (auto started = agent->keys.start(std::move(*keys), config.key_file); !started)
+    return tl::unexpected(started.error());
   context.editions.common.encrypt = config.encrypt;
   if (config.key && !lanes::AesGcm::is_wide())
     context.editions.common.offer.ciphers &= ~bit_of(lanes::Cipher::aes_gmac);
@@ -154,6 +153,7 @@ Agent::~Agent() {
   const values::Uncancellable uncancellable;
   context->stopping.request_stop();
   keeper_.reset();
+  keys.stop();
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->devices.mute();

@@ -7,6 +7,7 @@
 
 #include "node/context.hpp"
 #include "node/directory.hpp"
+#include "node/keys/key_keeper.hpp"
 #include "node/port_keeper.hpp"
 #include "node/tally.hpp"
 #include "stile/completion.hpp"
@@ -18,7 +19,7 @@ namespace stile::node {
 
 class Agent {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const Config& config);
+  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(Config config);
 
   [[nodiscard]] static const Agent& of(const Node& node) { return *node.agent_; }
 
@@ -36,6 +37,7 @@ class Agent {
   /// The registry's, after a claim that etcd did not answer. It ends with the node.
   std::jthread etcd_watcher;
   std::mutex etcd_watcher_mutex;
+  KeyKeeper keys{*context};
 
  private:
   std::unique_ptr<PortKeeper> keeper_;

@@ -16,7 +16,10 @@ Task::Next Connection::run(std::uint32_t events) {
     link_->stream().socket().abort_on_close(true);
     return hang_up();
   }
-  if (link_) link_->service();
+  if (link_) {
+    link_->service();
+    link_->check_key(context_.keyring);
+  }
   const Turn turn = take_turn(events);
   if (!turn.over && !link_) return {};
 

@@ -41,6 +41,7 @@ struct Context {
 
   std::stop_source stopping;  ///< Requested as the node begins to stop.
   lanes::ClaimedNames claimed;
+  lanes::Keyring keyring;
   Editions editions;
   PortTable ports;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();

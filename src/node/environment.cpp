@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "lanes/ports/main_address.hpp"
+#include "node/keys/key_keeper.hpp"
 #include "stile/config.hpp"
 
 namespace stile {
@@ -63,12 +64,7 @@ Result<Config> Config::from_environment(std::string_view host_port) {
   Result<Config> config = file.empty() ? Config() : load(file);
   if (!config) return blame("STILE_CONFIG", config.error());
 
-  if (const std::string_view key_file = variable("STILE_KEY_FILE");
-      !config->key && !key_file.empty()) {
-    const auto key = ClusterKey::load(key_file);
-    if (!key) return blame("STILE_KEY_FILE", key.error());
-    config->key = *key;
-  }
+  if (const auto keys = node::settle_keys(*config); !keys) return tl::unexpected(keys.error());
 
   if (config->ports.empty()) config->ports = variable("STILE_PORTS");
   if (config->cards.empty()) config->cards = variable("STILE_CARDS");

@@ -169,6 +169,16 @@ Status Node::publish(std::string_view name, std::string_view value) {
   return agent_->directory->publish(name, value);
 }
 
+Status Node::set_keys(std::span<const ClusterKey> keys) {
+  const values::Uncancellable uncancellable;
+  if (agent_.inherited()) return Birth::refusal();
+  return agent_->keys.set(keys);
+}
+
+KeysSnapshot Node::keys() const {
+  return agent_.inherited() ? KeysSnapshot() : agent_->keys.snapshot();
+}
+
 Status Node::inject(const Fault& fault) {
   if (agent_.inherited()) return Birth::refusal();
   if (fault.peer) {
@@ -206,6 +216,7 @@ Snapshot Node::snapshot() const {
   snapshot.notifications = context.notifications->size();
   snapshot.io_threads = context.scheduler.most_threads();
   snapshot.io_threads_started = context.scheduler.started_threads();
+  snapshot.keys = keys();
   context.ports.describe(snapshot);
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();

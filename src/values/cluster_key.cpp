@@ -1,11 +1,13 @@
+#include "values/cluster_key.hpp"
+
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sodium.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdlib>
 
-#include "stile/config.hpp"
 #include "values/file.hpp"
 #include "values/uncancellable.hpp"
 
@@ -13,9 +15,74 @@ namespace stile {
 namespace {
 
 constexpr std::size_t kDigits = 2 * sizeof(ClusterKey::bytes);
-constexpr std::size_t kMaxFileBytes = 256;
+constexpr std::size_t kMaxFileBytes = 4096;
+constexpr std::string_view kHexadecimal = "0123456789abcdefABCDEF";
+
+/// Less its comment, and the spaces and byte order mark that editors and `cat` leave around it.
+std::string_view content_of(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  line = line.substr(0, line.find('#'));
+  line = line.substr(0, line.find_last_not_of(" \t") + 1);
+  return line.substr(std::min(line.find_first_not_of(" \t"), line.size()));
+}
+
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+  text.remove_prefix(line.size());
+  if (!text.empty()) text.remove_prefix(text.starts_with("\r\n") ? 2 : 1);
+  return line;
+}
+
+std::string_view kind_of(char stray) {
+  if (stray == ' ' || stray == '\t') return "a space";
+  if (stray == '"' || stray == '\'') return "a quotation mark";
+  return stray > ' ' && stray <= '~' ? "some other character"
+                                     : "an invisible or non-ASCII character";
+}
 
 }  // namespace
+
+Result<std::vector<ClusterKey>> values::parse_keys(std::string_view text) {
+  const auto bad = [](std::string_view cause) {
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("expected {} hexadecimal digits on a line, as `stile keygen` writes, but {}",
+                    kDigits, cause));
+  };
+  if (text.find('\0') != std::string_view::npos)
+    return bad("it is UTF-16 or binary; save it as UTF-8");
+  std::vector<ClusterKey> keys;
+  for (unsigned number = 1; !text.empty(); ++number) {
+    const std::string_view line = take_line(text);
+    const std::string_view digits = content_of(line);
+    if (digits.empty()) continue;
+    if (const std::size_t at = digits.find_first_not_of(kHexadecimal); at != std::string_view::npos)
+      return bad(fmt::format("line {} has {} at byte {}", number, kind_of(digits[at]),
+                             &digits[at] - line.data() + 1));
+    if (digits.size() != kDigits) return bad(fmt::format("line {} has {}", number, digits.size()));
+    if (keys.size() == kMaxClusterKeys)
+      return bad(fmt::format("there are more than {} such lines", kMaxClusterKeys));
+    ::sodium_hex2bin(keys.emplace_back().bytes.data(), kDigits / 2, digits.data(), kDigits, nullptr,
+                     nullptr, nullptr);
+  }
+  if (keys.empty()) return bad("it has none");
+  return keys;
+}
+
+Result<std::vector<ClusterKey>> values::load_keys(const std::filesystem::path& file) {
+  const Uncancellable uncancellable;
+  auto text = read_small_file(file, kMaxFileBytes);
+  // The usual message would print it.
+  if (!text && parse_keys(file.filename().native()))
+    return fail(Errc::invalid_argument, "expected the name of a key file, and not the key itself");
+  if (!text) return tl::unexpected(text.error());
+  auto keys = parse_keys(*text);
+  ::sodium_memzero(text->data(), text->size());
+  if (keys) return keys;
+  return fail(Errc::invalid_argument,
+              fmt::format("{} is not a cluster key: {}", file.native(), keys.error().message()));
+}
 
 ClusterKey ClusterKey::generate() {
   const values::Uncancellable uncancellable;
@@ -27,22 +94,13 @@ ClusterKey ClusterKey::generate() {
 }
 
 Result<ClusterKey> ClusterKey::load(const std::filesystem::path& file) {
-  const values::Uncancellable uncancellable;
-  auto text = values::read_small_file(file, kMaxFileBytes);
-  if (!text) return tl::unexpected(text.error());
+  return values::load_keys(file).map([](const auto& keys) { return keys.front(); });
+}
 
-  ClusterKey key;
-  const std::size_t digits = text->find_last_not_of(" \t\r\n") + 1;
-  const bool valid =
-      digits == kDigits && ::sodium_hex2bin(key.bytes.data(), key.bytes.size(), text->data(),
-                                            digits, nullptr, nullptr, nullptr) == 0;
-  ::sodium_memzero(text->data(), text->size());
-  if (valid) return key;
-  // The message quotes none of the file, which may be some other secret.
-  return fail(Errc::invalid_argument,
-              fmt::format("{} is not a cluster key: expected {} hexadecimal digits, as `stile "
-                          "keygen` writes",
-                          file.native(), kDigits));
+std::string ClusterKey::id() const {
+  std::array<std::uint8_t, crypto_hash_sha256_BYTES> hash{};
+  ::crypto_hash_sha256(hash.data(), bytes.data(), bytes.size());
+  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
 }
 
 Status ClusterKey::save(const std::filesystem::path& file) const {

@@ -80,13 +80,14 @@ Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {
   return {};
 }
 
-Status read_key(const Setting& setting, const std::filesystem::path& directory,
-                std::optional<ClusterKey>& into) {
+Status read_key(const Setting& setting, const std::filesystem::path& directory, Config& into) {
   std::string file;
   if (auto read = setting.read(file); !read) return read;
   const auto key = ClusterKey::load(directory / file);
   if (!key) return bad(setting.value.source(), key.error().message());
-  into = *key;
+  into.key = *key;
+  std::error_code ignored;
+  into.key_file = absolute(directory / file, ignored);
   return {};
 }
 
@@ -107,7 +108,7 @@ Status read_zero_copy(const Setting& setting, ZeroCopy& into) {
 Status read_setting(const Setting& setting, const std::filesystem::path& directory,
                     Config& config) {
   if (setting.key == "lane") return read_lanes(setting, config.lanes);
-  if (setting.key == "key_file") return read_key(setting, directory, config.key);
+  if (setting.key == "key_file") return read_key(setting, directory, config);
   if (setting.key == "insecure") return setting.read(config.insecure);
   if (setting.key == "encrypt") return setting.read(config.encrypt);
   if (setting.key == "ports") return setting.read(config.ports);

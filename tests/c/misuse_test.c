@@ -42,6 +42,8 @@ TEST(null_in_place_of_an_object_or_a_text_is_refused) {
   NEEDS(stile_config_set_encrypt, NULL, true);
   NEEDS(stile_config_set_ports, NULL, "");
   NEEDS(stile_config_set_cards, NULL, "");
+  NEEDS(stile_config_set_key_file, NULL, "key");
+  NEEDS(stile_node_set_keys, NULL, NULL, 0);
   NEEDS(stile_config_set_queue_depth, NULL, 1);
   NEEDS(stile_config_set_max_connections, NULL, 1);
   NEEDS(stile_node_register, NULL, &word, 8, STILE_RIGHTS_ALL, NULL, &region);

@@ -58,6 +58,8 @@ py::dict describe(const Snapshot& snapshot) {
   return py::dict("counters"_a = counters, "endpoints"_a = endpoints, "origins"_a = origins,
                   "regions"_a = snapshot.regions, "io_threads"_a = snapshot.io_threads,
                   "io_threads_started"_a = snapshot.io_threads_started, "ports"_a = ports,
+                  "keys"_a = py::tuple(py::cast(snapshot.keys.ids)),
+                  "key_file_error"_a = to_text(snapshot.keys.file_error),
                   "notifications"_a = snapshot.notifications,
                   "transfers"_a = by_name(snapshot.transfers, kTransferFields),
                   "outbox_blocks"_a = by_name(snapshot.outbox_blocks, kTransferFields),
@@ -116,6 +118,10 @@ void bind_node(py::module_& module) {
       .def("resolve", &resolve)
       .def("lookup", &lookup)
       .def("published", &published)
+      .def("set_keys",
+           [](const OwnedNode& self, const std::vector<ClusterKey>& keys) {
+             must(self.node()->set_keys(keys));
+           })
       .def("inject", &inject)
       .def("clear_faults", [](const OwnedNode& self) { self.node()->clear_faults(); })
       .def("snapshot", [](const OwnedNode& self) { return describe(self.node()->snapshot()); })

@@ -25,6 +25,7 @@ ClusterKey to_key(std::string_view secret) {
 }
 
 void bind_config(py::module_& module) {
+  py::class_<ClusterKey>(module, "Key").def(py::init(&to_key)).def("id", &ClusterKey::id);
   module.def("generate_key", [] { return to_bytes(ClusterKey::generate()); });
   module.def("load_key", [](const Path& file) { return to_bytes(must(ClusterKey::load(file))); });
   module.def("save_key",
@@ -59,6 +60,12 @@ void bind_config(py::module_& module) {
       .def_readwrite("encrypt", &Config::encrypt)
       .def_readwrite("ports", &Config::ports)
       .def_readwrite("cards", &Config::cards)
+      .def_property(
+          "key_file",
+          [](const Config& self) {
+            return self.key_file.empty() ? std::nullopt : std::optional(self.key_file);
+          },
+          [](Config& self, const Path& file) { self.key_file = file; })
       .def_readwrite("io_threads", &Config::io_threads)
       .def_readwrite("streams", &Config::streams)
       .def_readwrite("queue_depth", &Config::queue_depth)

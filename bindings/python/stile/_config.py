@@ -43,6 +43,11 @@ class ClusterKey:
         """Reads a file that `save()` or `stile keygen` wrote."""
         return ClusterKey(_core.load_key(file))
 
+    @property
+    def id(self) -> str:
+        """Eight hexadecimal digits of its hash, as in `Snapshot.keys`. They are no secret."""
+        return key_to_core(self).id()
+
     def save(self, file: Path) -> None:
         """Creates the file, readable by its owner alone. Never overwrites one."""
         if b"\0" in os.fsencode(file):  # The core's own refusal would print the secret.
@@ -92,10 +97,15 @@ class Config:
     loopback are encrypted; with `encrypt`, all lanes are.
 
     Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
+
+    A `key_file` has a key on each line. The node dials with the first, accepts them all, and
+    follows the file as it changes. A `key` that is not in the file overrides it. With neither, it
+    is the file that STILE_KEY_FILE names, if any.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
     key: ClusterKey | None = None
+    key_file: Path | None = field(default=None, compare=False)
     insecure: bool = _DEFAULTS.insecure
     encrypt: bool = _DEFAULTS.encrypt
     io_threads: int = _DEFAULTS.io_threads
@@ -138,9 +148,14 @@ def _from_core(config: _core.Config) -> Config:
     return Config(
         lanes=_lanes_of(config),
         key=ClusterKey(config.key) if config.key else None,
+        key_file=config.key_file,
         zero_copy=ZeroCopy(config.zero_copy),
         **{name: getattr(config, name) for name in _PLAIN_SETTINGS},
     )
+
+
+def key_to_core(key: ClusterKey) -> _core.Key:
+    return _core.Key(expect(bytes, expect(ClusterKey, key).secret))
 
 
 def to_core(config: Config) -> _core.Config:
@@ -151,6 +166,8 @@ def to_core(config: Config) -> _core.Config:
     result.zero_copy = expect(ZeroCopy, config.zero_copy).value
     if config.key is not None:
         result.key = expect(bytes, expect(ClusterKey, config.key).secret)
+    if config.key_file is not None:
+        result.key_file = config.key_file
     for name in _PLAIN_SETTINGS:
         setattr(result, name, getattr(config, name))
     return result

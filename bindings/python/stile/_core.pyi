@@ -48,6 +48,10 @@ class Lane(metaclass=_Bound):
     @property
     def cores(self) -> str: ...
 
+class Key(metaclass=_Bound):
+    def __init__(self, secret: bytes, /) -> None: ...
+    def id(self) -> str: ...
+
 class Config(metaclass=_Bound):
     lanes: list[Lane]
     key: bytes | None
@@ -55,6 +59,7 @@ class Config(metaclass=_Bound):
     encrypt: bool
     ports: str
     cards: str
+    key_file: _Path | None
     io_threads: int
     busy_poll_us: int
     streams: int
@@ -119,6 +124,7 @@ class Node(metaclass=_Bound):
         after_bytes: int,
         /,
     ) -> None: ...
+    def set_keys(self, keys: list[Key], /) -> None: ...
     def clear_faults(self) -> None: ...
     def snapshot(self) -> dict[str, Any]: ...
     def closed(self) -> bool: ...

@@ -8,10 +8,11 @@ import enum
 import sys
 import threading
 import weakref
+from collections.abc import Iterable
 
 from . import _config, _core, _exit, _snapshot, _transfer, _work
 from ._closing import Closing
-from ._config import Config
+from ._config import ClusterKey, Config
 from ._endpoint import Endpoint
 from ._errors import Closed
 from ._memory import Buffer
@@ -174,6 +175,13 @@ class Node(Parent):
             expect(Direction, direction).value,
             after_bytes,
         )
+
+    def set_keys(self, keys: Iterable[ClusterKey]) -> None:
+        """Replaces the keys of a node that has one. It dials with the first, and accepts them all.
+
+        Connections made with any other are closed, and their work is sent again on new ones.
+        """
+        self._core.set_keys([_config.key_to_core(key) for key in keys])
 
     def clear_faults(self) -> None:
         """Ends every injected fault."""

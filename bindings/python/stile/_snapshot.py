@@ -99,6 +99,8 @@ class Snapshot:
     transfers: Mapping[str, int]
     outbox_blocks: Mapping[str, int]
     inbox: InboxStatus
+    keys: tuple[str, ...]
+    key_file_error: str
 
 
 def from_core(fields: dict[str, Any]) -> Snapshot:

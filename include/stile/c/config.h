@@ -45,8 +45,12 @@ stile_status stile_config_set_lanes(stile_config* config, const stile_lane_confi
 /// the default: those of its card's NUMA node.
 stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, const char* cores);
 
-/// NULL removes the key.
+/// It takes the place of any key file. NULL removes both.
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key);
+
+/// A file with a key on each line, in place of any key. The node dials with the first, accepts them
+/// all, and follows the file as it changes. With neither, it is the file that STILE_KEY_FILE names.
+stile_status stile_config_set_key_file(stile_config* config, const char* file);
 
 /// Allows listening beyond loopback without a key.
 stile_status stile_config_set_insecure(stile_config* config, bool insecure);

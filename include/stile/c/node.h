@@ -55,6 +55,10 @@ const stile_queue* stile_node_queue(const stile_node* node);
 /// An empty value withdraws the name. All entries share 16 KiB.
 stile_status stile_node_publish(stile_node* node, const char* name, const char* value);
 
+/// Replaces the keys of a node that has one, with 1 to 8. It dials with the first, and accepts them
+/// all. Connections made with any other are closed, and their work is sent again on new ones.
+stile_status stile_node_set_keys(stile_node* node, const stile_cluster_key* keys, size_t count);
+
 /// The fault is in force when this returns.
 stile_status stile_node_inject(stile_node* node, const stile_fault* fault);
 stile_status stile_node_clear_faults(stile_node* node);

@@ -1,0 +1,30 @@
+"""Several cluster keys, key files and STILE_KEY_FILE."""
+
+from pathlib import Path
+
+import pytest
+
+import stile
+from stile import ClusterKey, Config
+
+
+def test_a_node_takes_every_key_of_its_file_and_can_be_given_others(tmp_path: Path) -> None:
+    old, new = ClusterKey.generate(), ClusterKey.generate()
+    (tmp_path / "keys").write_text(f"{old.secret.hex()}\n{new.secret.hex()}\n")
+    for config in Config(key_file=tmp_path / "keys"), Config.parse("key_file = 'keys'", tmp_path):
+        with stile.Node(config) as node:
+            assert node.snapshot().keys == (old.id, new.id)
+            node.set_keys([new])
+            assert node.snapshot().keys == (new.id,)
+            with pytest.raises(stile.Error, match="1 to 8 keys"):
+                node.set_keys([])
+
+
+def test_the_variable_gives_a_key_to_a_node_that_has_none(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key = ClusterKey.generate()
+    key.save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    with stile.Node() as node:
+        assert node.snapshot().keys == (key.id,)

@@ -1,0 +1,16 @@
+// A key file: one cluster key on each line, of which the first is the one to dial with.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "stile/config.hpp"
+
+namespace stile::values {
+
+/// At least one. An error quotes none of the text, which may be some other secret.
+[[nodiscard]] Result<std::vector<ClusterKey>> parse_keys(std::string_view text);
+[[nodiscard]] Result<std::vector<ClusterKey>> load_keys(const std::filesystem::path& file);
+
+}  // namespace stile::values
