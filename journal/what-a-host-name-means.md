@@ -10,6 +10,7 @@ or `fd00::2` and a port joined by a colon. Stile refused the first and the last,
 | **Listen everywhere only when the name picks no card** | Chosen |
 
 - **The machine's own name is judged in `Node::start`**, since only there is the key known. Without one it stays on loopback, as programs that work today expect. It holds for every interface that way.
+  At first only the kernel's host name counted, which missed an alias on the same line. Now any name for 127.0.1.1 does, since Debian keeps that address for this.
   Other names for loopback are left alone: whoever wrote one in /etc/hosts meant it.
 - **The advertised address is a guess,** and the default route is often the management network. So the Mooncake engine keeps to the host in the peer's name for all four lanes.
   `Node::resolve` does not, since its result is passed on to third parties. Where the guess is wrong for them, `STILE_HOST` overrides it.

@@ -40,7 +40,7 @@ Result<std::vector<LaneConfig>> lanes_on(std::string_view host_port, bool loopba
         ports::main_address(ports::Host::read().value_or(ports::Host()), *socket).to_string();
   }
   // What the machine's own name means then depends on the key, so it is left to Node::start.
-  const bool keeps_name = socket->is_loopback() && ports::is_own_name(given);
+  const bool keeps_name = ports::is_loopback_only_here(given, *socket);
   std::string listen = keeps_name ? given : socket->to_string();
   std::vector<LaneConfig> lanes = Config().lanes;
   for (LaneConfig& lane : lanes) {

@@ -92,7 +92,8 @@ Status PortKeeper::read_names(const Config& config) {
   for (const LaneConfig& lane : config.lanes) {
     auto name = PortName::parse(lane);
     if (!name) return tl::unexpected(name.error());
-    if ((config.key || config.insecure) && name->is_loopback() && ports::is_own_name(lane.listen)) {
+    if ((config.key || config.insecure) && name->is_loopback() &&
+        ports::is_loopback_only_here(lane.listen, *name->address)) {
       const SocketAddress main = ports::main_address(ports::Host::read().value_or(ports::Host()));
       name->address = ports::wildcard_like(main, name->tcp_port);
       name->advertise = name->advertise.value_or(main);

@@ -62,11 +62,11 @@ def assert_that_it_is_reached(near, peer, host):
 def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monkeypatch, caplog):
     if not isolated:
         return
-    files = {"hosts": "127.0.1.1 decode both\nfd00::2 both\n", "nsswitch.conf": "hosts: files\n"}
-    for file, text in files.items():
+    hosts = "127.0.0.1 localhost pod\n127.0.1.1 decode both\nfd00::2 both\n127.0.0.5 private\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
         (tmp_path / file).write_text(text)
         subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
-    socket.sethostname("decode")
+    socket.sethostname("pod")
     ip("link add fabric type veth peer name usual")
     for card, address in (("fabric", "10.8.0.2/24"), ("usual", "10.9.0.2/24")):
         ip(f"link set {card} up")
@@ -82,7 +82,15 @@ def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monke
 
     (key := stile.ClusterKey.generate()).save(tmp_path / "key")
     monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
-    for name, host in (("decode", "10.9.0.2"), ("::", "[fd00::2]"), ("both", "[fd00::2]")):
+    for name, host in (
+        ("pod", "10.9.0.2"),
+        ("decode", "10.9.0.2"),
+        ("::", "[fd00::2]"),
+        ("both", "[fd00::2]"),
+        ("localhost", "127.0.0.1"),
+        ("private", "127.0.0.5"),
+        ("127.0.1.1", "127.0.1.1"),
+    ):
         with stile.Node(stile.Config.on_host(name, key=key)) as node:
             assert hosts_of(node) == {host}
     near = Near("10.8.0.2")

@@ -44,11 +44,13 @@ SocketAddress wildcard_like(const SocketAddress& address, std::uint16_t port) {
   return {SocketAddress::parse(address.is_ipv4() ? "0.0.0.0:0" : "[::]:0")->ip, port};
 }
 
-bool is_own_name(std::string_view host_port) {
-  std::array<char, HOST_NAME_MAX + 1> own{};
-  if (::gethostname(own.data(), own.size() - 1) != 0) return false;
+bool is_loopback_only_here(std::string_view host_port, const SocketAddress& resolves) {
   const std::string label = first_label(host_port);
-  return label != "localhost" && label != "127" && label == first_label(own.data());
+  if (!resolves.is_loopback() || label == "localhost" || SocketAddress::parse(host_port))
+    return false;
+  if (resolves.ip == SocketAddress::parse("127.0.1.1:0")->ip) return true;
+  std::array<char, HOST_NAME_MAX + 1> own{};
+  return ::gethostname(own.data(), own.size() - 1) == 0 && label == first_label(own.data());
 }
 
 }  // namespace stile::ports

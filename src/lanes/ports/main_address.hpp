@@ -15,8 +15,8 @@ namespace stile::ports {
 
 [[nodiscard]] SocketAddress wildcard_like(const SocketAddress& address, std::uint16_t port);
 
-/// Whether "host" or "host:port" has this machine's name, with or without its domain. Debian's
-/// /etc/hosts gives that a loopback address, which is not what it means to any other machine.
-[[nodiscard]] bool is_own_name(std::string_view host_port);
+/// Whether a "host:port" that `resolves` so means this machine to all others, and loopback only
+/// here. That is so of its own name, and of any that Debian's /etc/hosts gives 127.0.1.1.
+[[nodiscard]] bool is_loopback_only_here(std::string_view host_port, const SocketAddress& resolves);
 
 }  // namespace stile::ports
