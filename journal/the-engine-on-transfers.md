@@ -16,6 +16,15 @@ Nor does it check the claim in etcd: it is pinned to the incarnation that the cl
 
 **A lone transfer's wake-ups.** A completion woke the dispatcher's thread, which woke the caller. Now whoever waits for the only transfer points the queue's doorbell at itself
 and handles the completions. With more transfers the thread keeps the job, so that none depends on another's caller being scheduled.
+With 32 pages of 64 KiB, one request at a time, on eight quiet cores, in three alternating runs:
+
+| | By the thread | By the waiter |
+|---|---|---|
+| `push` over `put_pages` | 0.91, 0.95, 0.92 | 1.06, 1.02, 1.04 |
+| `pull` over `get_pages` | 0.99, 1.03, 1.01 | 1.18, 1.19, 1.03 |
+| A Mooncake write of 256 bytes after a rest, in µs, on 32 cores | 448, 456, 485 | 390, 401, 408 |
+
+So the 0.84 that a lone pull had shown was mostly the busy machine. Gets flip between 1.7 and 2.1 GB/s from run to run, which is what gives 1.18.
 
 **Memory for a list.** `Pages` takes 64 bytes a page, so 120,000 slices were 15 MB of fresh pages for each call, and the kernel's zeroing was the largest item of the profile, at 11%.
 Runs of equal pages of one buffer now take 8 bytes each.

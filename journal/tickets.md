@@ -12,7 +12,7 @@ A reset needs the sender and a revocation needs the owner, and in Mooncake's API
 | **A rising ticket** | Chosen. The opening question brings it, and the ranges are learnt from the puts themselves |
 
 **Why it is right.** A write that was over before another began has the lower ticket. The target refuses a put where another writer's higher ticket has written,
-and where another writer's copy is under way, so no I/O thread waits for another. A living sender resets, takes a new ticket and sends everything again, under the same keys. A dead one cannot.
+and where another writer's copy is under way, so no I/O thread waits for another. A living sender takes a new ticket and sends again from where it was refused, under the same keys. A dead one cannot.
 Closing a ticket is always safe, and that bounds memory: ranges are kept in two generations, and to drop the older one closes the tickets that it was kept for.
 
 - **One sender's writes are not ordered by tickets**, since its resets already do that. Otherwise its own threads would overtake each other, and a lone sender would pay for the ranges.
@@ -34,7 +34,21 @@ Each figure is the median time of a call in one run, in ms, and every byte was c
 | **The same for each 32 KiB** | 454 to 547 | 619 to 958 |
 
 By itself the map took 0.7 to 1.3 µs a range, and the arrays of 256 KiB 0.2 to 0.4. Smaller arrays were expected to bounce less between cores, and made no difference that could be told; they were kept for their shorter worst case.
-So two senders of tiny slices get a third to a fifth of their old rate (one later pair of runs gave 79 and 436 ms). The ledger has one lock, and a lock for each granule has not been tried.
+So two senders of tiny slices got a third to a fifth of their old rate (one later pair of runs gave 79 and 436 ms). That ledger had one lock.
+
+**A lock for each granule** replaced it. Granules are 8 KiB, and are found with no lock. An entry holds only a ticket, and a put that meets none that is still live touches nothing else that is shared.
+Anything else stops every copy, and is judged as before. Milliseconds for a call of `bench/python_mooncake.py` on 32 cores with a key: the medians of three alternating runs.
+
+| Senders, and each one's slices | One lock | For each granule | And on a quieter host: no ledger | For each granule |
+|---|---|---|---|---|
+| 2 of 120,000 × 256 bytes | 178, 219, 242 | 173, 152, 115 | 60, 48, 52 | 92, 86, 106 |
+| 8 of 30,000 × 256 bytes | 245, 239, 275 | 86, 70, 53 | 26, 25, 26 | 41, 45, 42 |
+| 2 of 20,000 × 4 KiB | 72, 56, 75 | 75, 56, 53 | 40, 39, 39 | 43, 45, 39 |
+| 1 of 120,000 × 256 bytes | 55, 63, 67 | 88, 60, 53 | 49, 42, 43 | 45, 43, 44 |
+
+The first pair of columns also differs by the move to transfers. So concurrent senders of tiny slices now get about 0.6 of the rate with no ledger, and no longer get slower as more join.
+What is left is 0.3 µs a slice, probably the granule's lines moving between cores. Prefetching a granule's entries for writing while its lock was taken gave 94 to 101 ms against 98 to 108 for two senders,
+and nothing for eight, so it was left out. Not tried: a writer that shows itself alive after a newer ticket was given is concurrent with that one, and their ranges need no record.
 
 **Tests that were replaced.** They moved from mooncake_test.py to mooncake_senders_test.py, and now wait until the peer has read the held bytes, where they slept. The scenes of a dead sender and of a dropped engine fail on the old engine.
 

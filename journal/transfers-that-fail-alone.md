@@ -69,5 +69,5 @@ four cores of a machine that was also compiling (load 18 to 41 on 32 cores): med
 
 The ratios of the medians are 0.98 and 1.02, 1.04 and 1.22, and 0.97 and **0.84**. An earlier set of three runs, at a load of 65,
 gave 0.91 and 1.18, **0.89** and 1.03, and **0.84** and 1.06. Only the first row is steady enough to show that the target is met.
-The last may well miss it: a lone transfer's completion wakes the dispatcher's thread, which then wakes the caller. If a quiet
-machine confirms that, let one waiting caller handle completions itself.
+The last may well miss it: a lone transfer's completion wakes the dispatcher's thread, which then wakes the caller.
+[The waiting caller now handles them itself](the-engine-on-transfers.md), and on a quiet machine both ratios are above 1.

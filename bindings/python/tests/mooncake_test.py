@@ -23,7 +23,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Worker, outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _running, _search
+from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
 
 
