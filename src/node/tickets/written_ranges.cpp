@@ -10,18 +10,19 @@ namespace {
 constexpr std::size_t kLeafSize = 16;
 /// A granule that is written in parts usually gets many.
 constexpr std::size_t kLeastCapacity = 8;
+constexpr std::size_t kMostCounted = 32;
 
 }  // namespace
 
-// Counting has no branch to mispredict, and its cache misses overlap, unlike a binary search's.
 std::span<WrittenRanges::Entry> WrittenRanges::Granule::overlapping(Entry part) {
-  std::size_t before = 0;
-  std::size_t not_after = 0;
-  for (const Entry& entry : entries()) {
-    before += entry.end <= part.begin ? 1 : 0;
-    not_after += entry.begin < part.end ? 1 : 0;
-  }
-  return entries().subspan(before, not_after - before);
+  const std::span<Entry> all = entries();
+  const auto is_before = [&](Entry each) { return each.end <= part.begin; };
+  // Counting has no branch to mispredict, and its cache misses overlap.
+  const auto first = all.size() <= kMostCounted
+                         ? all.begin() + std::ranges::count_if(all, is_before)
+                         : std::ranges::partition_point(all, is_before);
+  return {first,
+          std::find_if(first, all.end(), [&](Entry each) { return each.begin >= part.end; })};
 }
 
 WrittenRanges::Entry WrittenRanges::take_part(AddressRange& range) {
