@@ -16,25 +16,30 @@ from multiprocessing.synchronize import Barrier
 
 import numpy as np
 import stile
+from numpy.typing import NDArray
 from stile.mooncake import TransferEngine
 
 PATIENCE_S = 120
 
 
-def start(pool: np.ndarray) -> TransferEngine:
+def start(pool: NDArray[np.uint64]) -> TransferEngine:
     engine = TransferEngine()
     assert engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == 0
     assert engine.register_memory(pool.ctypes.data, pool.nbytes) == 0
     return engine
 
 
-def contents(options: argparse.Namespace, rank: int, call: int) -> np.ndarray:
+def contents(options: argparse.Namespace, rank: int, call: int) -> NDArray[np.uint64]:
     words = options.slices * options.slice_bytes // 8
     return np.arange(words, dtype=np.uint64) + np.uint64((call * options.senders + rank) << 40)
 
 
 def send(
-    options: argparse.Namespace, rank: int, peer: tuple[str, int], barrier: Barrier, times: Queue
+    options: argparse.Namespace,
+    rank: int,
+    peer: tuple[str, int],
+    barrier: Barrier,
+    times: "Queue[float]",
 ) -> None:
     pool = contents(options, rank, 0)
     engine, size = start(pool), options.slice_bytes
