@@ -10,7 +10,8 @@ target_include_directories(fuzz_entry PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_entry PUBLIC stile_protocol stile_lanes)
 
 add_custom_target(fuzzers)
-foreach(name address config frames handle handshake inbox key_file origin signet target unsealer)
+foreach(name address config frames handle handshake inbox key_file nixl origin signet target
+    unsealer)
   add_executable(fuzz_${name} ${name}.cpp)
   set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(fuzz_${name} PRIVATE fuzz_entry)
@@ -21,3 +22,4 @@ foreach(name address config frames handle handshake inbox key_file origin signet
   endif()
 endforeach()
 target_link_libraries(fuzz_inbox PRIVATE stile_handoff)
+target_link_libraries(fuzz_nixl PRIVATE stile_nixl)

@@ -18,3 +18,5 @@ the code as it was then; [docs/](../docs) tells of the code as it is. [bugs/](bu
 | Bindings | [A C API and a package](a-c-api-and-a-package.md); [Python's lifetimes](python-lifetimes.md); [raw addresses](raw-addresses.md); [a libfabric provider](a-libfabric-provider.md); [an index is a process](an-index-is-a-process.md); [whose key it is](whose-key-it-is.md) |
 | Operations | [Names in etcd](names-in-etcd.md); [the later claim wins](the-later-claim-wins.md); [a name is a lease](a-name-is-a-lease.md); [watching a node](watching-a-node.md); [ranks on one host](ranks-on-one-host.md) |
 | Operations | [Names in etcd](names-in-etcd.md); [the later claim wins](the-later-claim-wins.md); [a name is a lease](a-name-is-a-lease.md); [watching a node](watching-a-node.md); [rotating keys](rotating-keys.md) |
+| Bindings | [A C API and a package](a-c-api-and-a-package.md); [Python's lifetimes](python-lifetimes.md); [raw addresses](raw-addresses.md); [NIXL over transfers](nixl-over-transfers.md); [a libfabric provider](a-libfabric-provider.md); [an index is a process](an-index-is-a-process.md); [whose key it is](whose-key-it-is.md) |
+| Operations | [Names in etcd](names-in-etcd.md); [the later claim wins](the-later-claim-wins.md); [a name is a lease](a-name-is-a-lease.md); [watching a node](watching-a-node.md) |

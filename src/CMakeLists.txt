@@ -40,6 +40,12 @@ stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
+# What stile.nixl and the NIXL plugin share. It uses the public API, and is no part of it.
+file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
+add_library(stile_nixl STATIC ${sources})
+target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(stile_nixl PUBLIC stile_library PRIVATE stile_values PkgConfig::xxhash)
+
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)
 target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)

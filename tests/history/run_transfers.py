@@ -6,15 +6,25 @@ import os
 import shutil
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 from checker.verdict import FAILED, PASSED, SKIPPED
 from driver.network import Network, Unavailable
+from nixl_check.check import NIXL
 from transfer_check import forgeries, rules
 from transfer_check.faults import Cluster
 from transfer_check.history import History
 
 KEPT = ("driver.jsonl", "life-*.jsonl", "life-*.stderr")
 EXAMPLES = 3
+PLAIN = SimpleNamespace(
+    cluster=Cluster,
+    load=History.load,
+    untimed=rules.UNTIMED,
+    timed=rules.TIMED,
+    exercised=rules.exercised,
+    forgeries=forgeries.of_everything,
+)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,6 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=0, help="go on dealing faults this long")
     parser.add_argument("--short", action="store_true", help="five faults, and no rule of time")
     parser.add_argument("--judge", action="store_true", help="only judge the history that is there")
+    through_nixl = {"action": "store_const", "const": NIXL, "default": PLAIN, "dest": "check"}
+    parser.add_argument("--nixl", **through_nixl, help="with clients that use stile.nixl")
     return parser.parse_args()
 
 
@@ -39,17 +51,17 @@ def record(options: argparse.Namespace) -> None:
     for threshold in ("MMAP", "TRIM"):  # Or NumPy's temporaries cost more than the transfers.
         os.environ[f"MALLOC_{threshold}_THRESHOLD_"] = str(32 << 20)
     try:
-        Cluster(network, scratch, options.seed).play(options.seconds, options.short)
+        options.check.cluster(network, scratch, options.seed).play(options.seconds, options.short)
     finally:
         for file in [file for pattern in KEPT for file in scratch.glob(pattern)]:
             shutil.move(file, options.directory)
 
 
-def report(history: History, short: bool) -> int:
-    exercised = rules.exercised(history)
+def report(check: SimpleNamespace, history: History, short: bool) -> int:
+    exercised = check.exercised(history)
     for case, count in exercised.items():
         print(f"{count:>10}  {case}" + ("" if count else "   NOT EXERCISED"))
-    found = {rule: list(rule(history)) for rule in rules.UNTIMED + (() if short else rules.TIMED)}
+    found = {rule: list(rule(history)) for rule in check.untimed + (() if short else check.timed)}
     for rule, violations in found.items():
         print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
         for violation in violations[:EXAMPLES]:
@@ -58,7 +70,7 @@ def report(history: History, short: bool) -> int:
     excused = history.with_gaps_as_stops()
     if any(found.values()) or (late and list(rules.every_transfer_ends_in_time(excused))):
         return FAILED
-    missed = forgeries.missed(history)
+    missed = forgeries.missed(history, check.untimed + check.timed, check.forgeries(history))
     print(*missed or ["Every forgery was caught."], sep="\n")
     if missed or not (short or all(exercised.values())):
         return FAILED
@@ -79,7 +91,7 @@ def main() -> int:
     for file in options.directory.glob("life-*.stderr"):
         if text := file.read_text():
             print(f"{file.name} ends with:\n{text[-1500:]}")
-    return report(History.load(options.directory), options.short)
+    return report(options.check, options.check.load(options.directory), options.short)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 #include <map>
 #include <string_view>
 
+#include "bind_nixl.hpp"
 #include "bindings.hpp"
 #include "thread.hpp"
 
@@ -154,6 +155,7 @@ PYBIND11_MODULE(_core, module) {
   bind_outbox(module);
   bind_services(module);
   bind_mooncake(module);
+  bind_nixl(module);
   list_no_instances(module);
   dispatch = reinterpret_cast<PyCFunctionWithKeywords>(
       reinterpret_cast<void (*)()>(PyCFunction_GetFunction(module.attr("new_alarm").ptr())));

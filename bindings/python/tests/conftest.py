@@ -7,6 +7,7 @@ import types
 import numpy as np
 import pytest
 import stile
+from agents import Rank
 from engines import Far, Near
 from support import MIB, Remote, eventually, ip, private_host
 
@@ -64,6 +65,23 @@ def spawn():
     yield start
     for remote in started:
         remote.kill()
+
+
+@pytest.fixture
+def rank():
+    """Makes NIXL ranks, and closes them after the test."""
+    made = []
+    yield lambda *arguments, **options: made.append(Rank(*arguments, **options)) or made[-1]
+    for each in made:
+        each.agent.close()
+
+
+@pytest.fixture
+def ranks(rank):
+    """A sender with noise in its pages, which has met a receiver with zeros."""
+    sender, receiver = rank("sender", seed=1), rank("receiver")
+    sender.meet(receiver)
+    return sender, receiver
 
 
 @pytest.fixture

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import stile
 import stile.mooncake
+import stile.nixl
 from support import ROOT, run_program
 
 BINDING = ROOT / "bindings/python"
@@ -47,7 +48,7 @@ def test_no_modules_import_each_other():
 
 
 def test_everything_public_has_a_docstring():
-    for module in (stile, stile.mooncake):
+    for module in (stile, stile.mooncake, stile.nixl):
         for kind in (getattr(module, name) for name in module.__all__):
             assert vars(kind)["__doc__"] if isinstance(kind, type) else kind.__doc__, kind
             for name, member in inspect.getmembers(kind):
@@ -56,7 +57,7 @@ def test_everything_public_has_a_docstring():
 
 
 def test_the_code_in_the_documents_runs():
-    pages = "python", "mooncake", "grants", "transfers"
+    pages = "python", "mooncake", "nixl", "grants", "transfers"
     for document in ("README.md", *(f"docs/{page}.md" for page in pages)):
         blocks = re.findall(r"```python\n(.*?)```", (ROOT / document).read_text(), re.S)
         assert blocks

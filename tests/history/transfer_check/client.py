@@ -23,20 +23,29 @@ from .sender import Stream, Transfers, note
 class Client:
     def __init__(self, scratch: Path, life: int, seed: int, address: str):
         self.scratch, self.life, self.random = scratch, life, random.Random(f"{seed} {life}")
-        lanes = [stile.Lane(at.lstrip("+"), fallback="+" in at) for at in address.split(",")]
-        key = stile.ClusterKey((scratch / "key").read_bytes())
-        self.node = stile.Node(stile.Config(lanes=lanes, key=key))
         self.replaced, self.serials = set(), itertools.count((life << 22) + 1)
         self.offers = collections.defaultdict(collections.deque)
-        self._owner = Owner(self)
-        self._arrivals, self._blocks = blocks.Arrivals(self), {}
-        self._rings = files.rings(scratch, life)
+        self._blocks = {}
         self._mail = files.Reader(scratch / f"mail-{life}")
         self._transfers, self._streams, self._senders = {}, {}, []
         self._deaf_until = 0
         self._winding_down = self._idle = self._finished = False
+        lanes = [stile.Lane(at.lstrip("+"), fallback="+" in at) for at in address.split(",")]
+        self._open(lanes, stile.ClusterKey((scratch / "key").read_bytes()))
+
+    def _open(self, lanes: list[stile.Lane], key: stile.ClusterKey) -> None:
+        self.node = stile.Node(stile.Config(lanes=lanes, key=key))
+        self._owner = Owner(self)
+        self._arrivals = blocks.Arrivals(self)
+        self._rings = files.rings(self.scratch, self.life)
         handle = self.node.register(self._rings).handle
         self.record("ready", address=str(self.node.address), handle=str(handle))
+
+    def _meet(self, life: int, address: str, handle: str) -> None:
+        self._transfers[life] = Transfers(self, life, address)
+        self._streams[life] = Stream(self, life, address, handle)
+        for limit in blocks.DEADLINES_S:
+            self._blocks[life, limit] = blocks.Blocks(self, life, address, limit)
 
     def record(self, kind: str, **fields: object) -> None:
         files.append(self.scratch / f"life-{self.life}.jsonl", kind, life=self.life, **fields)
@@ -76,18 +85,15 @@ class Client:
         life = letter.get("life")
         match letter["kind"]:
             case "meet":
-                self._transfers[life] = Transfers(self, life, letter["address"])
-                self._streams[life] = Stream(self, life, letter["address"], letter["handle"])
-                for limit in blocks.DEADLINES_S:
-                    self._blocks[life, limit] = blocks.Blocks(self, life, letter["address"], limit)
+                self._meet(life, letter["address"], letter["handle"])
                 self._senders.append(life)
             case "replaced":
                 self.replaced.add(life)
             case "gone":  # Only its grants end. Work for it goes on, and must fail.
                 self._senders.remove(life)
                 self._owner.forget(life)
-                for limit in blocks.DEADLINES_S:
-                    self._blocks[life, limit].is_gone = True
+                for (target, _), each in self._blocks.items():
+                    each.is_gone |= target == life
             case "offer":
                 self.offers[life].append(letter)
             case "begun":
@@ -111,8 +117,11 @@ class Client:
         if len(name) == 2:
             self.record("announced", name=name, marks=self._owner.announced(*name), **found)
         else:
-            least = int(self._rings[sender, name[0] % files.RING_SLOTS].min())
-            self.record("taken", number=name[0], least=least, **found)
+            self.record("taken", number=name[0], least=self._least(sender, name[0]), **found)
+
+    def _least(self, sender: int, number: int) -> int:
+        """Of the words that the sender wrote before that notification."""
+        return int(self._rings[sender, number % files.RING_SLOTS].min())
 
 
 if __name__ == "__main__":

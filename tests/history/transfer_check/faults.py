@@ -24,6 +24,10 @@ class Stuck(Exception):
 
 
 class Cluster:
+    CLIENT = "transfer_check.client"
+    WORK = ("end", "notified", "delivered")  # The records that show a pair at work.
+    SUCCESSOR_MET = {"kind": "reset", "code": "ok"}
+
     def __init__(self, network: Network, scratch: Path, seed: int):
         self._network, self._scratch, self._seed = network, scratch, seed
         self._random = random.Random(seed)
@@ -83,7 +87,7 @@ class Cluster:
         number, scratch = next(self._numbers), self._scratch
         lanes = address(node, dict.fromkeys(LANES, port))
         command = [*inside(node), "setpriv", "--pdeathsig=KILL", sys.executable, "-B", "-m"]
-        command += ["transfer_check.client", str(scratch), str(number), str(self._seed), lanes]
+        command += [self.CLIENT, str(scratch), str(number), str(self._seed), lanes]
         self._record("start", life=number, node=node)
         with open(scratch / f"life-{number}.stderr", "w") as errors:
             process = subprocess.Popen(command, stderr=errors)
@@ -115,8 +119,7 @@ class Cluster:
         """Every pair of living processes must work again, with no step but a stream's reset."""
         since, numbers = time.monotonic(), {life.number for life in self._current.values()}
         for life in self._current.values():
-            kinds = "end", "notified", "delivered"
-            awaited = set(itertools.product(kinds, numbers - {life.number}))
+            awaited = set(itertools.product(self.WORK, numbers - {life.number}))
             for each in self._news(life, awaited):
                 if each["at"] > since and each.get("code") == "ok":
                     awaited.discard((each["kind"], each["target"]))
@@ -203,7 +206,7 @@ class Cluster:
         self._tell_all("gone", life=old.number)
         peers = list(self._current.values())
         self._start(node, old.port)
-        answered = {"kind": "reset", "target": old.number, "code": "ok"}
+        answered = self.SUCCESSOR_MET | {"target": old.number}
         for peer in peers:
             next(each for each in self._news(peer, answered) if answered.items() <= each.items())
         old.process.send_signal(signal.SIGCONT)

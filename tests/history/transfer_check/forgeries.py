@@ -35,7 +35,7 @@ def _poor_excuses(begin: SimpleNamespace, end: SimpleNamespace):
     yield [*failure, outage(end.life, "stop", -13, -10)]
 
 
-def _of_transfers(history: History):
+def of_transfers(history: History):
     """Of a push between survivors, to which nothing happened."""
     kinds = ("begin", "end", "announced", "settled", "reused")
     tables = [{each.request: each for each in history.of[kind]} for kind in kinds]
@@ -76,7 +76,7 @@ def _of_transfers(history: History):
     yield rules.every_transfer_ends_in_time, *_changed(end, at=end.at + 1e6)
 
 
-def _of_the_rest(history: History):
+def of_the_rest(history: History):
     first = {kind: records[0] for kind, records in history.of.items() if records}
     pull = next(end for begin, end in history.transfers if begin.pull)
     yield rules.only_the_bytes_that_were_sent_arrive, *_one_word(pull, PAINT)
@@ -84,9 +84,11 @@ def _of_the_rest(history: History):
     yield rules.nothing_lands_after_an_outcome, *_one_word(first["buffer"], BLANK)
     reused = next(each for each in history.of["reused"] if each.request in history.revoked)
     yield rules.a_revoked_grant_opens_nothing, *_one_word(reused, 1)
-    yield rules.nothing_lands_after_a_reset, *_changed(first["after_reset"], still=False)
     yield rules.all_work_ends_and_no_living_peer_is_locked_out, *_changed(first["exit"], status=-6)
 
+
+def _of_streams(history: History):
+    yield rules.nothing_lands_after_a_reset, *_changed(history.of["after_reset"][0], still=False)
     sent = next(e for e in history.of["notified"] if (e.code, e.target) == ("ok", 0))
     stream = [e for e in history.of["taken"] if (e.sender, e.life) == (sent.life, sent.target)]
     taken = next(each for each in stream if each.number == sent.number)
@@ -122,10 +124,14 @@ def _of_blocks(history: History) -> Iterator[tuple]:
     yield block_rules.no_block_fails_within_its_deadline, *_changed(end, code="peer_failed")
 
 
-def missed(history: History) -> list[str]:
+def of_everything(history: History) -> list[tuple]:
+    parts = of_transfers, of_the_rest, _of_streams, _of_blocks
+    return [forgery for part in parts for forgery in part(history)]
+
+
+def missed(history: History, every_rule: tuple, forgeries: list[tuple]) -> list[str]:
     """A forgery is caught if its rule objects more than it did. Every rule must have one."""
-    before = {rule: len(list(rule(history))) for rule in rules.UNTIMED + rules.TIMED}
-    forgeries = [*_of_transfers(history), *_of_the_rest(history), *_of_blocks(history)]
+    before = {rule: len(list(rule(history))) for rule in every_rule}
     found = [f"{rule.__name__} has no forgery" for rule in set(before) - {f[0] for f in forgeries}]
     for rule, record, forged in forgeries:
         at = next(at for at, each in enumerate(history.records) if each is record)

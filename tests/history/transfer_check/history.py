@@ -30,6 +30,9 @@ class History:
         self.begins_of = collections.defaultdict(list)
         for begin in self.of["begin"]:
             self.begins_of[begin.life, begin.target].append(begin)
+        for each in self.of["carrier"]:  # A transfer that the NIXL layer made for `send_notif`.
+            self.begins_of[each.life, each.target].append(each)
+            self.ends[each.name] = SimpleNamespace(at=each.answered_by)
         self.sent = {(e.life, e.target, e.number): e for e in self.of["notify"]}
 
     @staticmethod

@@ -66,11 +66,11 @@ class Owner:
 
     def _offer(self, sender: int) -> None:
         (count,) = self._random.choices(SIZES, WEIGHTS)
-        while len(self._free) < count:
+        while not (pages := self._allocate(count)):
             if not self._painted:
                 return
             self._reuse()
-        pages, pull = [self._free.pop() for _ in range(count)], self._random.random() < 0.3
+        pull = self._random.random() < 0.3
         number = next(self._client.serials)
         self._pool[pages] = files.pattern(number, count, SOURCE if pull else BLANK)
         grant = self._region.grant([(page * PAGE_BYTES, PAGE_BYTES) for page in pages])
@@ -113,4 +113,10 @@ class Owner:
         request = self._painted.pop(next(iter(self._painted)))
         request.grant.revoke()
         self._client.record("reused", request=request.number, marks=self._marks(request))
-        self._free += request.pages
+        self._deallocate(request.pages)
+
+    def _allocate(self, count: int) -> list[int]:
+        return [self._free.pop() for _ in range(count)] if count <= len(self._free) else []
+
+    def _deallocate(self, pages: list[int]) -> None:
+        self._free += pages

@@ -13,7 +13,6 @@ from . import files
 from .files import BLANK, PAGE_BYTES, RING_SLOTS, SCRIBBLE, SLOT_WORDS
 
 MOST_RUNNING, MOST_ATTEMPTS, MEAN_REST_S = 20, 3, 0.1
-DEADLINES_S = (2, 2, 4, 15)
 IN_DOUBT = ("peer_failed", "peer_restarted", "origin_failed")
 WATCH_S = 0.3
 FLOOD = 2500  # Notifications. Two senders' transfers and streams overfill a queue with so many.
@@ -35,6 +34,8 @@ def outcome(work) -> tuple[str, str]:
 
 
 class Transfers:
+    DEADLINES_S = (2, 2, 4, 15)
+
     def __init__(self, client, target: int, address: str):
         self._client, self._random = client, client.random
         self._target, self._address = target, address
@@ -75,7 +76,7 @@ class Transfers:
         name, stray = [request, attempt], count > 0 and dice() < 0.06
         pairs = [self._pages(offer, buffer, stray)] if count else []
         words = sum(ours.size_bytes // 8 // (count + stray) * count for ours, _ in pairs)
-        deadline, notifies = self._random.choice(DEADLINES_S), dice() < 0.8 or not count
+        deadline, notifies = self._random.choice(self.DEADLINES_S), dice() < 0.8 or not count
         how = {"pull": pull, "stray": stray, "deadline": deadline, "notifies": notifies}
         client.mail(self._target, "begun", request=request)
         client.record("begin", name=name, target=self._target, words=words, **how)

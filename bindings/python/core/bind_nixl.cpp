@@ -1,0 +1,214 @@
+#include "bind_nixl.hpp"
+
+#include "bindings.hpp"
+#include "integers.hpp"
+#include "nixl/agent.hpp"
+#include "nixl/packing.hpp"
+
+namespace stile::python {
+namespace {
+
+using nixl::Agent;
+using nixl::PreparedList;
+
+/// The columns of NIXL's descriptors. Only strided ones have the last two.
+enum Column : std::uint8_t { address, size, device, stride, count };
+constexpr std::size_t kPlainColumns = 3;
+
+/// Each of its calls gives up the interpreter's lock.
+class OwnedAgent {
+ public:
+  OwnedAgent(const OwnedNode& node, const std::string& name)
+      : running_("agent", node.node().share(), name) {}
+
+  template <typename Call>
+  auto unlocked(const Call& call) const {
+    const std::shared_ptr<Running> kept = running_.share();
+    const Unlocked unlocked;
+    return call(kept->agent);
+  }
+
+  [[nodiscard]] bool has_messages() const { return running_->node->notifications().size() > 0; }
+
+  void flush() const {
+    if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
+  }
+
+  void close() {
+    if (running_.closed()) return;
+    unlocked([](Agent& agent) { agent.backend().close(); });
+    running_.close();
+  }
+
+ private:
+  struct Running {
+    Running(std::shared_ptr<Node> its_node, const std::string& name)
+        : node(std::move(its_node)), agent(must(nixl::Backend::start(*node, name))) {}
+
+    std::shared_ptr<Node> node;
+    Agent agent;
+  };
+  Owned<Running> running_;
+};
+
+struct OwnedRequest {
+  Owned<nixl::Request> request;
+  std::uint64_t descriptors = 0;
+};
+
+nixl::Strided descriptor(const Integers& descriptors, std::size_t index) {
+  if (descriptors.columns < kPlainColumns) throw Failure(Errc::invalid_argument, "too few columns");
+  const auto row = descriptors.row(index);
+  if (row.size() <= count) return {row[address], row[size]};
+  return {row[address], row[size], row[stride], row[count]};
+}
+
+template <Status (Agent::*Change)(std::span<const ByteRange>)>
+void change_registrations(const OwnedAgent& self, const Integers& descriptors) {
+  must(self.unlocked([&](Agent& agent) {
+    std::vector<ByteRange> ranges;
+    for (std::size_t at = 0; at < descriptors.rows(); ++at) {
+      const nixl::Strided each = descriptor(descriptors, at);
+      ranges.push_back({each.address, each.size_bytes});
+    }
+    return (agent.*Change)(ranges);
+  }));
+}
+
+PreparedList prepare(const OwnedAgent& self, const std::string& name, const Integers& descriptors) {
+  return self.unlocked([&](Agent& agent) {
+    PreparedList list = must(agent.new_list(name));
+    for (std::size_t at = 0, rows = descriptors.rows(); at < rows; ++at) {
+      must(list.append(descriptor(descriptors, at)));
+    }
+    return list;
+  });
+}
+
+OwnedRequest plan(const OwnedAgent& self, bool write, const PreparedList& local,
+                  const Integers* local_indices, const PreparedList& remote,
+                  const Integers* remote_indices) {
+  nixl::Selection here{local};
+  nixl::Selection there{remote};
+  if (local_indices != nullptr) here.indices = local_indices->values;
+  if (remote_indices != nullptr) there.indices = remote_indices->values;
+  const auto operation = write ? nixl::Operation::write : nixl::Operation::read;
+  auto made = must(self.unlocked([&](Agent& agent) { return agent.plan(operation, here, there); }));
+  return {Owned<nixl::Request>("transfer", std::move(made)), here.size()};
+}
+
+void post(const OwnedAgent& self, const OwnedRequest& owned,
+          const std::optional<std::string>& message) {
+  nixl::Request& request = *owned.request;
+  must(self.unlocked([&](Agent& agent) { return request.post(agent.backend(), message); }));
+}
+
+std::vector<std::pair<py::str, py::bytes>> receive(const OwnedAgent& self) {
+  nixl::Messages messages;
+  // Engines ask at every step, and getting the lock back from a busy thread would take them 5 ms.
+  if (self.has_messages()) self.unlocked([&](Agent& agent) { agent.backend().receive(messages); });
+  std::vector<std::pair<py::str, py::bytes>> converted;
+  converted.reserve(messages.size());
+  for (const auto& [sender, text] : messages) converted.emplace_back(to_text(sender), text);
+  return converted;
+}
+
+auto telemetry(const OwnedRequest& self) {
+  const auto [started, posted, ended] = self.request->times();
+  const std::chrono::microseconds us(1);
+  return std::tuple(started.time_since_epoch() / us, (posted - started) / us,
+                    (ended - started) / us, self.request->size_bytes(), self.descriptors);
+}
+
+/// NIXL pickles descriptors, which would let a peer run code here.
+py::bytes serialize(const Integers& descriptors, std::uint64_t tag) {
+  std::string bytes;
+  {
+    const Unlocked unlocked;
+    bytes.reserve((descriptors.values.size() + 2) * sizeof tag);
+    nixl::pack(bytes, tag);
+    for (const std::uint64_t value : descriptors.values) nixl::pack(bytes, value);
+    bytes = nixl::with_checksum(std::move(bytes));
+  }
+  py::bytes copy(nullptr, bytes.size());
+  char* const room = PyBytes_AS_STRING(copy.ptr());
+  const Unlocked unlocked;
+  bytes.copy(room, bytes.size());
+  std::string().swap(bytes);
+  return copy;
+}
+
+std::pair<std::uint64_t, Integers> deserialize(const py::bytes& data) {
+  const auto checked = static_cast<std::string_view>(data);
+  const Unlocked unlocked;
+  std::string_view bytes = must(nixl::without_checksum(checked));
+  std::uint64_t tag = 0;
+  if (!nixl::unpack(bytes, tag) || bytes.size() % (kPlainColumns * sizeof tag) != 0) {
+    throw Failure(Errc::invalid_argument, "the bytes are not a list of descriptors");
+  }
+  Integers descriptors{kPlainColumns, {}};
+  descriptors.values.reserve(bytes.size() / sizeof tag);
+  for (std::uint64_t value = 0; nixl::unpack(bytes, value);) descriptors.values.push_back(value);
+  return {tag, std::move(descriptors)};
+}
+
+void bind_requests(py::module_& module) {
+  py::class_<Integers>(module, "Integers")
+      .def(py::init(&Integers::read))
+      .def_static("deserialize", &deserialize)
+      .def("serialize", &serialize)
+      .def("rows", &Integers::rows)
+      .def("row", [](const Integers& self, std::size_t index) {
+        if (index >= self.rows()) throw py::index_error();
+        return std::vector(self.row(index).begin(), self.row(index).end());
+      });
+  [[maybe_unused]] const py::class_<PreparedList> list(module, "NixlList");
+  py::class_<OwnedRequest>(module, "NixlRequest")
+      .def("was_posted", [](const OwnedRequest& self) { return self.request->was_posted(); })
+      .def("check", [](const OwnedRequest& self) { return must(self.request->check()); })
+      .def("cancel", [](const OwnedRequest& self) { self.request->cancel(); })
+      .def("telemetry", &telemetry)
+      .def("abort", [](const OwnedRequest& self) {
+        if (self.request.inherited() || self.request->check().value_or(true)) return;
+        nixl::Request& request = *self.request;
+        const Unlocked unlocked;
+        request.abort();
+      });
+}
+
+}  // namespace
+
+void bind_nixl(py::module_& module) {
+  using Self = const OwnedAgent&;
+  using Text = const std::string&;
+  bind_requests(module);
+  py::class_<OwnedAgent>(module, "NixlAgent")
+      .def(py::init<const OwnedNode&, Text>())
+      .def("register", &change_registrations<&Agent::register_memory>)
+      .def("deregister", &change_registrations<&Agent::deregister_memory>)
+      .def("metadata",
+           [](Self self) {
+             return py::bytes(must(self.unlocked([](Agent& agent) { return agent.metadata(); })));
+           })
+      .def("add_peer",
+           [](Self self, Text metadata) {
+             const auto add = [&](Agent& agent) { return agent.add_peer(metadata); };
+             return py::bytes(must(self.unlocked(add)));
+           })
+      .def("remove_peer",
+           [](Self self, Text name) {
+             return self.unlocked([&](Agent& agent) { return agent.remove_peer(name); });
+           })
+      .def("prepare", &prepare)
+      .def("plan", &plan)
+      .def("post", &post)
+      .def("send",
+           [](Self self, Text name, Text message) {
+             must(self.unlocked([&](Agent& agent) { return agent.backend().send(name, message); }));
+           })
+      .def("receive", &receive)
+      .def("flush", &OwnedAgent::flush)
+      .def("close", &OwnedAgent::close);
+}
+
+}  // namespace stile::python

@@ -1,0 +1,3 @@
+from . import folder
+
+print(folder())

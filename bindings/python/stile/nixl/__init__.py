@@ -1,0 +1,31 @@
+"""NIXL's Python API, as inference engines call it. See docs/nixl.md."""
+
+from ._agent import nixl_agent
+from ._backends import DEFAULT_COMM_PORT, nixl_agent_config, nixl_thread_sync_t
+from ._descriptors import DRAM_SEG, VRAM_SEG, nixlRegDList, nixlXferDList
+from ._errors import (
+    nixlBackendError,
+    nixlCancelledError,
+    nixlInvalidParamError,
+    nixlMismatchError,
+    nixlNotAllowedError,
+    nixlNoTelemetryError,
+    nixlNotFoundError,
+    nixlNotPostedError,
+    nixlNotSupportedError,
+    nixlRemoteDisconnectError,
+    nixlRepostActiveError,
+    nixlUnknownError,
+)
+from ._handles import nixl_prepped_dlist_handle, nixl_xfer_handle, nixlXferTelemetry
+
+# fmt: off
+__all__ = [
+    "nixl_agent", "nixl_agent_config", "nixl_thread_sync_t", "nixl_prepped_dlist_handle",
+    "nixl_xfer_handle", "nixlRegDList", "nixlXferDList", "nixlXferTelemetry", "DRAM_SEG",
+    "VRAM_SEG", "DEFAULT_COMM_PORT", "nixlBackendError", "nixlCancelledError",
+    "nixlInvalidParamError", "nixlMismatchError", "nixlNotAllowedError", "nixlNoTelemetryError",
+    "nixlNotFoundError", "nixlNotPostedError", "nixlNotSupportedError", "nixlRemoteDisconnectError",
+    "nixlRepostActiveError", "nixlUnknownError",
+]
+# fmt: on

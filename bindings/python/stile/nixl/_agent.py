@@ -1,0 +1,305 @@
+"""NIXL's agent. The logic is in src/nixl; this gives it NIXL's names and exceptions."""
+
+import collections
+import weakref
+from collections.abc import Sequence
+from typing import Any
+
+from .. import _core, _exit
+from .._closing import Closing
+from .._config import Config
+from .._errors import NotFound
+from .._node import Node
+from .._services import LaneLog, Service
+from . import _descriptors
+from ._backends import Backends, nixl_agent_config
+from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
+from ._errors import (
+    nixlInvalidParamError,
+    nixlNoTelemetryError,
+    nixlNotPostedError,
+    translated,
+    translated_from_a_peer,
+)
+from ._handles import nixl_prepped_dlist_handle, nixl_xfer_handle, nixlXferTelemetry
+
+Name = str | bytes
+Notifications = dict[str, list[bytes]]
+
+_THIS_AGENT = ("NIXL_INIT_AGENT", "")
+_STRIDED_COLUMNS = 5
+
+
+class _Session(Service[_core.NixlAgent]):
+    """The node closes it. So it, and not the agent, keeps the tensors that are registered."""
+
+    def __init__(self, node: Node, name: Name):
+        self.tensors: dict[tuple[int, ...], list[Any]] = collections.defaultdict(list)
+        super().__init__(node, _core.NixlAgent(node._core, name))
+        _sessions.add(self)
+
+
+class nixl_agent(Backends, Closing):
+    """An agent, with a node of its own that the environment configures. Any thread may use it.
+
+    No call waits for the network, but for releasing or deregistering under a running transfer.
+    Arguments that choose among backends are accepted and ignored. `node` is its `stile.Node`.
+    """
+
+    def __init__(
+        self,
+        agent_name: str,
+        nixl_conf: nixl_agent_config | None = None,
+        instantiate_all: bool = False,
+    ):
+        super().__init__(nixl_conf or nixl_agent_config())
+        self.name = agent_name
+        self.notifs: Notifications = {}
+        with translated:
+            self.node = Node(Config.from_environment())
+            self._session = _Session(self.node, agent_name)
+            LaneLog(self.node, "warning")
+        self._core = self._session._core
+
+    def close(self) -> None:
+        """Cancels its transfers and deregisters its memory, as dropping it does.
+
+        Notifications from `send_notif` get two seconds to arrive.
+        """
+        self._session.close()
+        self.node.close()
+
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        for part in ("_session", "node"):
+            if hasattr(self, part):  # Unless __init__ raised.
+                getattr(self, part).close()
+
+    def get_reg_descs(
+        self, descs: Any, mem_type: str | None = None, is_sorted: bool = False
+    ) -> nixlRegDList:
+        """From (address, size, device, info) tuples, an array of three columns, or tensors."""
+        return nixlRegDList._of(descs, mem_type)
+
+    def get_xfer_descs(
+        self, descs: Any, mem_type: str | None = None, is_sorted: bool = False
+    ) -> nixlXferDList:
+        """From (address, size, device) tuples, an array of those three columns, or tensors."""
+        return nixlXferDList._of(descs, mem_type)
+
+    def get_serialized_descs(self, descs: Descriptors) -> bytes:
+        """For a peer's `deserialize_descs`."""
+        return _descriptors.serialize(descs)
+
+    def deserialize_descs(self, serialized_descs: bytes) -> Descriptors:
+        """Checks the bytes, and does not unpickle them."""
+        return _descriptors.deserialize(serialized_descs)
+
+    def register_memory(
+        self,
+        reg_list: Any,
+        mem_type: str | None = None,
+        backends: Sequence[str] = (),
+        is_sorted: bool = False,
+    ) -> nixlRegDList:
+        """Opens all of it, or none, to the agents that get this one's metadata from now on.
+
+        Tensors are kept alive. Memory that is given by address must last until it is deregistered.
+        """
+        descs = self.get_reg_descs(reg_list, mem_type)
+        with translated:
+            self._core.register(descs._rows)
+        for index in range(descs.descCount()):
+            self._session.tensors[descs[index][:2]].append(descs._tensors[index : index + 1])
+        return descs
+
+    def deregister_memory(self, dereg_list: Any, backends: Sequence[str] = ()) -> None:
+        """On return no peer touches it. This agent's transfers that use it are cancelled first."""
+        descs = self.get_reg_descs(dereg_list)
+        with translated:
+            self._core.deregister(descs._rows)
+        tensors = self._session.tensors
+        for place in (descs[index][:2] for index in range(descs.descCount())):
+            del tensors[place][-1:]
+            if not tensors[place]:
+                tensors.pop(place, None)
+
+    def get_agent_metadata(self) -> bytes:
+        """It names this process, and holds the keys to all that is registered now."""
+        with translated:
+            return self._core.metadata()
+
+    def add_remote_agent(self, metadata: bytes) -> bytes:
+        """Returns its name. One that has restarted under the same name must be removed first."""
+        with translated_from_a_peer:
+            return self._core.add_peer(memoryview(metadata).tobytes())
+
+    def remove_remote_agent(self, agent: Name) -> bool:
+        """What was prepared for it can no longer be started. False if it was not known."""
+        with translated:
+            return self._core.remove_peer(agent)
+
+    def check_remote_metadata(self, agent: Name, descs: nixlXferDList | None = None) -> bool:
+        """Whether that agent has been added, with memory that covers `descs`."""
+        with translated:
+            try:
+                self._core.prepare(agent, (descs or nixlXferDList(DRAM_SEG))._rows)
+            except NotFound:
+                return False
+        return True
+
+    def make_connection(self, remote_agent: Name, backends: Sequence[str] = ()) -> None:
+        """Only checks that it has been added. Lanes connect when there is work for them."""
+        self.prep_xfer_dlist(remote_agent, (), DRAM_SEG)
+
+    def prep_xfer_dlist(
+        self,
+        agent_name: Name,
+        xfer_list: Any,
+        mem_type: str | None = None,
+        backends: Sequence[str] = (),
+        is_sorted: bool = False,
+    ) -> nixl_prepped_dlist_handle:
+        """For that agent's memory, or with "" or "NIXL_INIT_AGENT" for this one's.
+
+        In an array of five columns, a row (address, size, device, stride, count) is `count`
+        descriptors.
+        """
+        name = self.name if agent_name in _THIS_AGENT else agent_name
+        is_strided = getattr(xfer_list, "shape", ())[1:] == (_STRIDED_COLUMNS,)
+        with translated:
+            if is_strided and not hasattr(xfer_list, "data_ptr"):
+                xfer_list = _core.Integers(xfer_list, _STRIDED_COLUMNS)
+            rows = self.get_xfer_descs(xfer_list, mem_type)._rows
+            return nixl_prepped_dlist_handle(self, self._core.prepare(name, rows))
+
+    def make_prepped_xfer(
+        self,
+        operation: str,
+        local_xfer_side: nixl_prepped_dlist_handle,
+        local_indices: Any,
+        remote_xfer_side: nixl_prepped_dlist_handle,
+        remote_indices: Any,
+        notif_msg: str | bytes = b"",
+        backends: Sequence[str] = (),
+        skip_desc_merge: bool = False,
+        trace: object = None,
+    ) -> nixl_xfer_handle:
+        """A "READ" or a "WRITE" of the descriptors at these indices: lists, or integer arrays."""
+        with translated:
+            local = local_xfer_side._for(self), _core.Integers(local_indices, 1)
+            remote = remote_xfer_side._for(self), _core.Integers(remote_indices, 1)
+            request = self._core.plan(_is_write(operation), *local, *remote)
+        return nixl_xfer_handle(self, request, notif_msg)
+
+    def initialize_xfer(
+        self,
+        operation: str,
+        local_descs: nixlXferDList,
+        remote_descs: nixlXferDList,
+        remote_agent: Name,
+        notif_msg: str | bytes = b"",
+        backends: Sequence[str] = (),
+        trace: object = None,
+    ) -> nixl_xfer_handle:
+        """A "READ" or a "WRITE" of all these descriptors."""
+        local = self.prep_xfer_dlist(self.name, local_descs)._for(self)
+        remote = self.prep_xfer_dlist(remote_agent, remote_descs)._for(self)
+        with translated:
+            request = self._core.plan(_is_write(operation), local, None, remote, None)
+        return nixl_xfer_handle(self, request, notif_msg)
+
+    def transfer(
+        self, handle: nixl_xfer_handle, notif_msg: str | bytes = b"", *, trace: object = None
+    ) -> str:
+        """Starts it, and says "PROC". Its notification is sent once every byte has landed."""
+        message = notif_msg or handle._message
+        with translated:
+            self._core.post(handle._for(self), message or None)
+        handle._message = message
+        return "PROC"
+
+    def check_xfer_state(self, handle: nixl_xfer_handle) -> str:
+        """Says "PROC" or "DONE". As in NIXL, a transfer that has failed raises its error."""
+        request = handle._for(self)
+        with translated:
+            if not request.was_posted():
+                raise nixlNotPostedError("the transfer has not been started")
+            return "DONE" if request.check() else "PROC"
+
+    def get_xfer_telemetry(self, handle: nixl_xfer_handle) -> nixlXferTelemetry:
+        """Of a transfer that is done."""
+        if self.check_xfer_state(handle) != "DONE":
+            raise nixlNoTelemetryError("the transfer is still running")
+        return nixlXferTelemetry(*handle._for(self).telemetry())
+
+    def cancel_xfer_handle(self, handle: nixl_xfer_handle) -> None:
+        """Sends no more of it, and returns at once. It may still end well."""
+        with translated:
+            handle._for(self).cancel()
+
+    def release_xfer_handle(self, handle: nixl_xfer_handle) -> None:
+        """As `handle.release()`."""
+        handle.release()
+
+    def release_dlist_handle(self, handle: nixl_prepped_dlist_handle) -> None:
+        """As `handle.release()`."""
+        handle.release()
+
+    def send_notif(
+        self,
+        remote_agent_name: Name,
+        notif_msg: str | bytes,
+        backend: str | None = None,
+        trace: object = None,
+    ) -> None:
+        """Up to 1 MiB. Those to one agent arrive once and in order, or a failure is logged."""
+        with translated:
+            self._core.send(remote_agent_name, notif_msg)
+
+    def get_new_notifs(self, backends: Sequence[str] = ()) -> Notifications:
+        """Takes what has arrived, by its sender's name. A sender need not have been added."""
+        return self._receive({})
+
+    def update_notifs(self, backends: Sequence[str] = ()) -> Notifications:
+        """Adds what has arrived to `notifs`, and returns that."""
+        return self._receive(self.notifs)
+
+    def check_remote_xfer_done(
+        self,
+        remote_agent_name: Name,
+        lookup_tag: bytes,
+        backends: Sequence[str] = (),
+        tag_is_prefix: bool = True,
+    ) -> bool:
+        """Updates `notifs`, and removes that agent's first one with this tag, if it has one."""
+        if isinstance(remote_agent_name, bytes):
+            remote_agent_name = remote_agent_name.decode(errors="backslashreplace")
+        messages = self.update_notifs().get(remote_agent_name, [])
+        for message in messages:
+            if message.startswith(lookup_tag) if tag_is_prefix else lookup_tag in message:
+                messages.remove(message)
+                return True
+        return False
+
+    def _receive(self, into: Notifications) -> Notifications:
+        with translated:
+            for sender, message in self._core.receive():
+                into.setdefault(sender, []).append(message)
+        return into
+
+
+def _is_write(operation: str) -> bool:
+    if operation not in ("READ", "WRITE"):
+        raise nixlInvalidParamError(f'the operation must be "READ" or "WRITE", not {operation!r}')
+    return operation == "WRITE"
+
+
+def _flush_all() -> None:
+    for session in list(_sessions):
+        session._core.flush()
+
+
+_sessions: weakref.WeakSet[_Session] = weakref.WeakSet()
+_exit.after_threads(_flush_all)  # A child of multiprocessing closes nothing as it ends.

@@ -1,0 +1,48 @@
+# NIXL over transfers
+
+No engine could select Stile. A sketch of 64 lines of Python had carried vLLM's cache, but with hand-made rings for notifications, no flow control, and a blocking flush whenever a queue was full.
+Two products were wanted from one body of logic: a stand-in for NIXL's Python package, and a plugin for the real NIXL.
+
+## Where to cut
+
+NIXL's own cut is the natural one. `Backend` is what it asks of a plugin. `Agent` is what NIXL does above that: it keeps registrations and matches descriptors with them.
+The plugin has only types and status codes, and Python only names and exceptions. None of it is in `libstile.so`.
+
+## Long lists
+
+An engine lists every page of its cache, once for each peer, and then picks up to 120,000 by index.
+
+- Kept one by one, 524,288 descriptors take 12 MiB a peer. `PreparedList` keeps runs of evenly spaced ones, which is one run a layer. NIXL's strided rows are such runs already.
+- `Pages` takes 64 bytes for a page that is appended alone, never merges it with its neighbour, and is copied at each post. `PageList` turns descriptors back into a pool and indices: 8 bytes a page, shared between posts, and merged by the transfer.
+- Tuples must be read under Python's lock. Giving it up and taking it straight back would not do: CPython's waiter wakes, finds it taken, and starts its 5 ms again. So the reader sleeps for 50 µs after each 32,768 numbers.
+
+`bench/python_nixl.py` measures the calls; docs/nixl.md has its table.
+
+## Notifications
+
+Stile's have 4 KiB, and those of transfers have no order. NIXL's have any length, and programs that were written over UCX have always seen them in order.
+
+| Option | |
+|---|---|
+| Refuse long ones | NIXL's own examples send lists of descriptors in them |
+| Send fragments as independent transfers, with no thread | The receiver holds fragments for as long as the pages take, and for ever if they fail. Evicting them could lose a message that was reported `DONE` |
+| **A queue for each peer, with one notification in flight** | Ordered, small ones share a notification, and a sender has at most one unfinished message. It needs a thread, and moves 4 KiB a round trip |
+
+A message that fits goes in its transfer's own notification, and never wakes that thread. That is the engines' usual case.
+
+## Choices where NIXL leaves one
+
+- **A failed transfer raises.** NIXL documents `"ERR"`, but its binding raises first. A caller that loops while the state is `"PROC"` would take `"ERR"` for success.
+- **Releasing a running transfer cancels it and waits.** NIXL 1.6 asks the backend to abort, and its head refuses. LMCache takes a release that returns to mean that the memory is free, and NIXL's destructor ignores a refusal. Waiting is right for all of them.
+- **A known name with a new process is refused**, as in NIXL. Replacing it silently would send a late `send_notif` to the successor, and would let stale metadata oust fresh.
+- **The deadline is 10 s**, not 2. vLLM 0.10.2 ends at one failed transfer, and SGLang is reported to bar the peer.
+- **Overlapping requests are not ordered.** vLLM 0.10.2 frees an aborted request's blocks under its running `READ`. Making a later `READ` of the same pages wait would cost a comparison with every running request at each post.
+  And it would not protect blocks that the model itself writes next. It was not built, and docs/engines.md warns of it.
+
+## What the tests showed
+
+- vLLM gave the right tokens at once. But a scene that asks whether prefill frees its blocks failed: every notification had arrived, and prefill knew none of the requests.
+  Decode notifies with its own name for the request, so the client must give both servers one `X-Request-Id`, as vLLM's proxy does. The sketch's experiment had never freed a block.
+- The first history through NIXL's calls broke `every_failure_has_its_own_cause` seven times. Each was a cancelled transfer that ended with `peer_failed` in under two seconds, which is allowed if another transfer began the silence.
+  Here a `send_notif` had, and the record did not count it as one. `_carriers` in tests/history/nixl_check/check.py now adds those, and the same record then passed. The rule is unchanged, and the plain history has no such records.
+- With its progress thread, NIXL's UCX backend (UCX 1.22, TCP) lost its receiver at first contact in two of our first three starts. The kernel logged one of those as a segmentation fault in `libuct`.

@@ -1,0 +1,134 @@
+#include "nixl/agent.hpp"
+
+#include <fmt/core.h>
+
+namespace stile::nixl {
+
+Status Agent::register_memory(std::span<const ByteRange> ranges) {
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    const Status registered = register_one(ranges[at]);
+    if (registered) continue;
+    std::ignore = deregister_memory(ranges.first(at));
+    return fail(registered.error().code(),
+                fmt::format("cannot register {} bytes at {:#x}: {}", ranges[at].size_bytes,
+                            ranges[at].offset, registered.error().message()));
+  }
+  return {};
+}
+
+Status Agent::deregister_memory(std::span<const ByteRange> ranges) {
+  Status status;
+  for (const ByteRange range : ranges) {
+    const Status outcome = deregister_one(range);
+    if (status) status = outcome;
+  }
+  return status;
+}
+
+Status Agent::register_one(ByteRange range) {
+  if (range.size_bytes == 0) return {};  // Engines list buffers that their model does not use.
+  const std::pair place(range.offset, range.size_bytes);
+  const std::lock_guard lock(mutex_);
+  if (const auto found = local_.find(place); found != local_.end()) {
+    ++found->second.times;
+    return {};
+  }
+  // The entry is made first, so that no region is left open if there is no memory for it.
+  decltype(local_) entry{{place, {}}};
+  return backend_->register_memory(range.offset, range.size_bytes).map([&](Registration made) {
+    entry.begin()->second = {made, 1};
+    local_.merge(entry);
+    ++edition_;
+    coverage_.reset();
+  });
+}
+
+Status Agent::deregister_one(ByteRange range) {
+  if (range.size_bytes == 0) return {};
+  std::unique_lock lock(mutex_);
+  const auto found = local_.find({range.offset, range.size_bytes});
+  if (found == local_.end()) {
+    return fail(Errc::not_found, fmt::format("the {} bytes at {:#x} are not a registration",
+                                             range.size_bytes, range.offset));
+  }
+  if (--found->second.times > 0) return {};
+  const RegionKey key = found->second.registration.key;
+  local_.erase(found);
+  ++edition_;
+  coverage_.reset();
+  lock.unlock();
+  return backend_->deregister_memory(key);
+}
+
+std::vector<Registration> Agent::registrations() const {
+  std::vector<Registration> all;
+  all.reserve(local_.size());
+  for (const auto& [place, local] : local_) all.push_back(local.registration);
+  return all;
+}
+
+Result<std::string> Agent::metadata() const {
+  return backend_->metadata().map([this](Metadata metadata) {
+    const std::lock_guard lock(mutex_);
+    metadata.edition = edition_;
+    metadata.registrations = registrations();
+    return metadata.encode();
+  });
+}
+
+Result<std::string> Agent::add_peer(std::string_view metadata) {
+  Result<Metadata> decoded = Metadata::decode(metadata);
+  if (!decoded) return tl::unexpected(decoded.error());
+  const Remote fresh{decoded->edition,
+                     std::make_shared<const Coverage>(std::move(decoded->registrations))};
+  const std::lock_guard lock(mutex_);
+  return backend_->add_peer(*decoded).map([&](const std::shared_ptr<const Peer>& peer) {
+    Remote& known = remote_[peer->name];
+    if (fresh.edition >= known.edition) known = fresh;
+    return peer->name;
+  });
+}
+
+bool Agent::remove_peer(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  remote_.erase(std::string(name));
+  return backend_->remove_peer(name);
+}
+
+Result<PreparedList> Agent::new_list(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  return backend_->find_peer(name).map([&](const std::shared_ptr<const Peer>& peer) {
+    if (peer != backend_->self()) return PreparedList(peer, remote_.at(peer->name).coverage);
+    if (!coverage_) coverage_ = std::make_shared<const Coverage>(registrations());
+    return PreparedList(peer, coverage_);
+  });
+}
+
+Result<std::shared_ptr<const Plan>> Agent::plan(Operation operation, const Selection& local,
+                                                const Selection& remote) const {
+  const auto refuse = [](std::string why) { return fail(Errc::invalid_argument, std::move(why)); };
+  if (local.list.owner() != backend_->self()) {
+    return refuse("the local list was prepared for the memory of another agent");
+  }
+  if (local.size() != remote.size()) {
+    return refuse(fmt::format("there are {} local descriptors, and {} remote ones", local.size(),
+                              remote.size()));
+  }
+  Planner planner(operation, remote.list.owner());
+  std::size_t local_hint = 0;
+  std::size_t remote_hint = 0;
+  for (std::uint64_t at = 0; at < local.size(); ++at) {
+    const std::uint64_t here = local.index(at);
+    const std::uint64_t there = remote.index(at);
+    if (here >= local.list.size() || there >= remote.list.size()) {
+      return refuse(fmt::format("pair {} has indices {} and {}, in lists of {} and {} descriptors",
+                                at, here, there, local.list.size(), remote.list.size()));
+    }
+    const Status added =
+        planner.add(local.list.at(here, local_hint), remote.list.at(there, remote_hint));
+    if (!added) return tl::unexpected(added.error());
+  }
+  return planner.finish();
+}
+
+}  // namespace stile::nixl

@@ -1,0 +1,63 @@
+// What NIXL itself does above a backend: it knows whose memory is where.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+
+#include "nixl/backend.hpp"
+#include "nixl/descriptors.hpp"
+
+namespace stile::nixl {
+
+/// Any thread may use it. Devices and the host share one address space, so an address alone says
+/// which memory is meant.
+class Agent {
+ public:
+  explicit Agent(std::shared_ptr<Backend> backend) : backend_(std::move(backend)) {}
+
+  [[nodiscard]] Backend& backend() const { return *backend_; }
+
+  /// All or none. What is registered twice must be deregistered twice.
+  [[nodiscard]] Status register_memory(std::span<const ByteRange> ranges);
+  /// Gives the first error, such as not_found, having deregistered the others.
+  [[nodiscard]] Status deregister_memory(std::span<const ByteRange> ranges);
+
+  [[nodiscard]] Result<std::string> metadata() const;
+  /// Gives the peer's name. Of one process's metadata, the newest counts, in whatever order they
+  /// are added.
+  [[nodiscard]] Result<std::string> add_peer(std::string_view metadata);
+  bool remove_peer(std::string_view name);
+
+  /// An empty list for the memory that this peer, or this agent itself, now has.
+  [[nodiscard]] Result<PreparedList> new_list(std::string_view name);
+  [[nodiscard]] Result<std::shared_ptr<const Plan>> plan(Operation operation,
+                                                         const Selection& local,
+                                                         const Selection& remote) const;
+
+ private:
+  struct Local {
+    Registration registration;
+    std::size_t times = 0;
+  };
+  struct Remote {
+    std::uint64_t edition = 0;
+    std::shared_ptr<const Coverage> coverage;
+  };
+
+  [[nodiscard]] Status register_one(ByteRange range);
+  [[nodiscard]] Status deregister_one(ByteRange range);
+  [[nodiscard]] std::vector<Registration> registrations() const;
+
+  const std::shared_ptr<Backend> backend_;
+
+  mutable std::mutex mutex_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Local> local_;  // By address and size.
+  std::uint64_t edition_ = 0;
+  std::shared_ptr<const Coverage> coverage_;  // Of local_, or null if that has changed.
+  std::map<std::string, Remote, std::less<>> remote_;
+};
+
+}  // namespace stile::nixl

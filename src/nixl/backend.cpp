@@ -1,0 +1,226 @@
+#include "nixl/backend.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "values/text.hpp"
+
+namespace stile::nixl {
+namespace {
+
+using values::quote;
+
+/// So that one call ends however fast peers send.
+constexpr std::size_t kMostMessagesAtOnce = 1 << 13;
+
+tl::unexpected<Error> closed() {
+  return fail(Errc::closed, "the agent has been closed");
+}
+
+Status check_length(std::string_view message) {
+  if (message.size() <= kMaxMessageBytes) return {};
+  return fail(Errc::invalid_argument, fmt::format("a notification has up to {} bytes, not {}",
+                                                  kMaxMessageBytes, message.size()));
+}
+
+}  // namespace
+
+std::optional<Status> Posting::outcome() const {
+  if (receipt) return receipt->done ? std::optional(receipt->outcome) : std::nullopt;
+  return transfer.done() ? std::optional(transfer.wait({})) : std::nullopt;
+}
+
+Result<std::chrono::nanoseconds> deadline_from_environment() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): Stile never changes the environment.
+  const char* const text = std::getenv("STILE_NIXL_DEADLINE_S");
+  if (text == nullptr || *text == '\0') return std::chrono::seconds(10);
+  const std::chrono::seconds deadline(values::parse_digits<std::uint32_t>(text).value_or(0));
+  if (deadline >= TransferOptions::kLeastDeadline) return deadline;
+  return fail(
+      Errc::invalid_argument,
+      fmt::format("STILE_NIXL_DEADLINE_S must be a whole number, 2 or more, not {}", quote(text)));
+}
+
+Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) try {
+  if (name.empty() || name.size() > kMaxNameBytes) {
+    return fail(Errc::invalid_argument, fmt::format("an agent's name has 1 to {} bytes, not {}",
+                                                    kMaxNameBytes, name.size()));
+  }
+  const Result<std::chrono::nanoseconds> deadline = deadline_from_environment();
+  if (!deadline) return tl::unexpected(deadline.error());
+  return std::make_shared<Backend>(node, std::move(name), *deadline);
+} catch (const std::system_error& error) {
+  return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+}
+
+Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
+    : node_(node),
+      self_(std::make_shared<Peer>(std::move(name), node.address())),
+      deadline_(deadline),
+      transfers_(node, &doorbell_),
+      messenger_(self_->name, transfers_, doorbell_, deadline),
+      notifications_(node.notifications()) {}
+
+Result<Metadata> Backend::metadata() const {
+  const std::lock_guard lock(mutex_);
+  if (closed_) return closed();
+  return Metadata{self_->name, node_.address(), host_};
+}
+
+Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) return closed();
+  Result<Region> region = node_.register_region(memory_at(address, size_bytes),
+                                                Rights::read | Rights::write, nullptr, address);
+  if (!region) return tl::unexpected(region.error());
+  const RegionKey key = region->handle().key;
+  regions_.emplace(key, std::move(*region));
+  return Registration{address, size_bytes, key};
+}
+
+Status Backend::deregister_memory(RegionKey key) {
+  std::unique_lock lock(mutex_);
+  std::vector<Transfer> users;
+  for (const Running& each : running_) {
+    if (each.transfer.done()) continue;
+    if (std::ranges::binary_search(each.plan->local_keys, key)) users.push_back(each.transfer);
+  }
+  auto entry = regions_.extract(key);
+  lock.unlock();
+  for (const Transfer& each : users) each.cancel();
+  Status status = entry ? entry.mapped().revoke() : Status();
+  for (const Transfer& each : users) {
+    const Status outcome = each.wait();
+    if (!outcome && outcome.error().code() == Errc::device_failed) status = outcome;
+  }
+  return status;
+}
+
+Result<std::shared_ptr<const Peer>> Backend::add_peer(const Metadata& metadata) {
+  const std::string name = quote(metadata.name);
+  if (metadata.name == self_->name) {
+    return fail(Errc::access_denied, fmt::format("{} is this agent's own name", name));
+  }
+  const auto is_loopback = [](const LaneAddress& lane) { return lane.socket.is_loopback(); };
+  if (host_ != 0 && metadata.host != 0 && metadata.host != host_ &&
+      std::ranges::all_of(metadata.address.lanes, is_loopback)) {
+    return fail(Errc::peer_failed,
+                fmt::format("agent {} is on another host, and listens only on loopback; give it "
+                            "lanes with STILE_HOST or STILE_CONFIG",
+                            name));
+  }
+  const auto fresh = std::make_shared<Peer>(metadata.name, metadata.address);
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Peer>& peer = peers_.try_emplace(metadata.name, fresh).first->second;
+  if (peer->address.incarnation == metadata.address.incarnation) return peer;
+  return fail(Errc::access_denied,
+              fmt::format("agent {} is known as another process: either this metadata is stale, or "
+                          "the agent has restarted and must be removed first",
+                          name));
+}
+
+Result<std::shared_ptr<const Peer>> Backend::find_peer(std::string_view name) const {
+  if (name == self_->name) return self_;
+  const std::lock_guard lock(mutex_);
+  if (const auto found = peers_.find(name); found != peers_.end()) return found->second;
+  return fail(Errc::not_found, fmt::format("agent {} has not been added", quote(name)));
+}
+
+bool Backend::remove_peer(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = peers_.find(name);
+  if (found == peers_.end()) return false;
+  found->second->removed = true;
+  peers_.erase(found);
+  return true;
+}
+
+Result<Posting> Backend::post(const std::shared_ptr<const Plan>& plan,
+                              std::optional<std::string_view> message) {
+  TransferOptions options{.deadline = deadline_};
+  MessageWriter writer(self_->name);
+  std::shared_ptr<Messenger::Receipt> receipt;
+  if (message && message->size() <= writer.room_bytes()) {
+    writer.add(*message);
+    options.notify = std::as_bytes(std::span(writer.bytes()));
+  } else if (message) {
+    if (const Status fits = check_length(*message); !fits) return tl::unexpected(fits.error());
+    receipt = std::make_shared<Messenger::Receipt>();
+  }
+  const Result<Transfer> transfer = start_transfer(plan, options);
+  if (!transfer) return tl::unexpected(transfer.error());
+  try {
+    if (receipt) messenger_.send_after(*transfer, plan->peer, *message, receipt);
+  } catch (const std::bad_alloc&) {
+    transfer->cancel();  // The caller will take it that nothing is running.
+    std::ignore = transfer->wait();
+    throw;
+  }
+  return Posting{*transfer, receipt};
+}
+
+Result<Transfer> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
+                                         const TransferOptions& options) {
+  const Peer& peer = *plan->peer;
+  Pages local = plan->local;
+  Pages remote = plan->remote;
+
+  const std::lock_guard lock(mutex_);
+  if (closed_) return closed();
+  if (peer.removed) {
+    return fail(Errc::not_found,
+                fmt::format("agent {} has been removed since this was prepared", quote(peer.name)));
+  }
+  const auto is_registered = [this](RegionKey key) { return regions_.contains(key); };
+  if (!std::ranges::all_of(plan->local_keys, is_registered)) {
+    return fail(Errc::not_found, "local memory has been deregistered since this was prepared");
+  }
+  if (running_.size() >= prune_at_) {
+    std::erase_if(running_, [](const Running& each) { return each.transfer.done(); });
+    running_.reserve(2 * running_.size() + 1);  // So nothing throws once it has started.
+    prune_at_ = 2 * running_.size() + 1;
+  }
+  Result<Transfer> transfer =
+      plan->operation == Operation::write
+          ? transfers_.push(peer.address, std::move(local), std::move(remote), options)
+          : transfers_.pull(peer.address, std::move(remote), std::move(local), options);
+  if (transfer) running_.push_back({*transfer, plan});
+  return transfer;
+}
+
+Status Backend::send(std::string_view peer, std::string_view message) {
+  if (Status fits = check_length(message); !fits) return fits;
+  return find_peer(peer).and_then(
+      [&](const std::shared_ptr<const Peer>& found) { return messenger_.send(found, message); });
+}
+
+void Backend::receive(Messages& messages) {
+  const std::lock_guard lock(receiving_);
+  const std::size_t most = messages.size() + kMostMessagesAtOnce;
+  for (std::size_t left = notifications_.size(); left > 0 && messages.size() < most; --left) {
+    const std::optional<Notification> each = notifications_.poll();
+    if (!each) return;
+    const auto* const text = reinterpret_cast<const char*>(each->data.data());
+    reader_.read(each->sender.incarnation, {text, each->data.size()}, messages);
+  }
+}
+
+void Backend::flush() {
+  messenger_.flush(TransferOptions::kLeastDeadline);
+}
+
+void Backend::close() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+    for (const Running& each : running_) each.transfer.cancel();
+    regions_.clear();
+  }
+  flush();
+  transfers_.close();
+  messenger_.close();
+}
+
+}  // namespace stile::nixl

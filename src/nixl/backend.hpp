@@ -1,0 +1,113 @@
+// What NIXL asks of a backend: peers by name, memory by address, transfers and messages.
+// The plugin in bindings/nixl uses this as it is, and Agent adds what NIXL itself would do.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "nixl/messages.hpp"
+#include "nixl/messenger.hpp"
+#include "nixl/metadata.hpp"
+#include "nixl/peer.hpp"
+#include "stile/node.hpp"
+#include "stile/transfers.hpp"
+
+namespace stile::nixl {
+
+enum class Operation : std::uint8_t { read, write };
+
+/// A transfer that can be started any number of times.
+struct Plan {
+  Operation operation{};
+  std::shared_ptr<const Peer> peer;
+  Pages local;
+  Pages remote;
+  std::vector<RegionKey> local_keys;  ///< Sorted.
+};
+
+/// One start of a plan.
+struct Posting {
+  Transfer transfer;
+  std::shared_ptr<Messenger::Receipt> receipt{};  ///< Of a message too long for the transfer.
+
+  /// Nothing, while it is running.
+  [[nodiscard]] std::optional<Status> outcome() const;
+};
+
+/// For how long a peer may be silent: STILE_NIXL_DEADLINE_S, or ten seconds. Engines take one
+/// failed transfer for a dead peer, so it is longer than a transfer's usual two.
+[[nodiscard]] Result<std::chrono::nanoseconds> deadline_from_environment();
+
+/// Any thread may use it. It takes all of its node's notifications.
+class Backend {
+ public:
+  /// `node` must last until close().
+  [[nodiscard]] static Result<std::shared_ptr<Backend>> start(Node& node, std::string name);
+  Backend(Node& node, std::string name, std::chrono::nanoseconds deadline);
+  ~Backend() { close(); }
+
+  [[nodiscard]] const std::shared_ptr<const Peer>& self() const { return self_; }
+  /// With no registrations.
+  [[nodiscard]] Result<Metadata> metadata() const;
+
+  [[nodiscard]] Result<Registration> register_memory(std::uint64_t address,
+                                                     std::uint64_t size_bytes);
+  /// Cancels the transfers that use the memory, and waits for them. On return neither they nor any
+  /// peer touches it, unless it gives device_failed.
+  [[nodiscard]] Status deregister_memory(RegionKey key);
+
+  /// A name that another process has, until that is removed, gives access_denied.
+  [[nodiscard]] Result<std::shared_ptr<const Peer>> add_peer(const Metadata& metadata);
+  /// Its own name will do too.
+  [[nodiscard]] Result<std::shared_ptr<const Peer>> find_peer(std::string_view name) const;
+  /// What is running goes on, and plans for it can no longer be started.
+  bool remove_peer(std::string_view name);
+
+  [[nodiscard]] Result<Posting> post(const std::shared_ptr<const Plan>& plan,
+                                     std::optional<std::string_view> message);
+  /// Those to one peer arrive in order.
+  [[nodiscard]] Status send(std::string_view peer, std::string_view message);
+  /// Appends what has arrived.
+  void receive(Messages& messages);
+
+  /// Gives what send() has queued two seconds to arrive.
+  void flush();
+  /// Flushes, cancels all else, and deregisters all memory.
+  void close();
+
+ private:
+  struct Running {
+    Transfer transfer;
+    std::shared_ptr<const Plan> plan;
+  };
+
+  [[nodiscard]] Result<Transfer> start_transfer(const std::shared_ptr<const Plan>& plan,
+                                                const TransferOptions& options);
+
+  Node& node_;
+  const std::shared_ptr<const Peer> self_;
+  const std::uint64_t host_ = this_host();
+  const std::chrono::nanoseconds deadline_;
+  Doorbell doorbell_;
+  Transfers transfers_;
+  Messenger messenger_;
+
+  std::mutex receiving_;
+  const Notifications notifications_;
+  MessageReader reader_;
+
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
+  std::unordered_map<RegionKey, Region> regions_;
+  std::vector<Running> running_;  // And some that are done.
+  std::size_t prune_at_ = 0;
+  bool closed_ = false;
+};
+
+}  // namespace stile::nixl

@@ -1,0 +1,74 @@
+// Lists of descriptors, matched once with the registrations that cover them, and then indexed.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "nixl/request.hpp"
+
+namespace stile::nixl {
+
+/// One agent's registrations, which may overlap, at one moment.
+class Coverage {
+ public:
+  explicit Coverage(std::vector<Registration> registrations);
+
+  /// One that covers all these bytes, or null.
+  [[nodiscard]] const Registration* find(std::uint64_t address, std::uint64_t size_bytes) const;
+
+ private:
+  std::vector<Registration> sorted_;  // None is inside another, so their ends are sorted too.
+};
+
+/// `count` descriptors of one size, one every `stride_bytes`.
+struct Strided {
+  std::uint64_t address = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t stride_bytes = 0;
+  std::uint64_t count = 1;
+};
+
+/// An engine lists every page of its cache, and keeps such a list for every peer. So this keeps
+/// runs of evenly spaced descriptors: about one for each layer.
+class PreparedList {
+ public:
+  PreparedList(std::shared_ptr<const Peer> owner, std::shared_ptr<const Coverage> coverage)
+      : owner_(std::move(owner)), coverage_(std::move(coverage)) {}
+
+  /// Gives not_found unless one registration covers them all.
+  [[nodiscard]] Status append(const Strided& more);
+
+  [[nodiscard]] const std::shared_ptr<const Peer>& owner() const { return owner_; }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+
+  /// `index` must be below size(). `hint` starts at 0, and makes the next index nearby quick.
+  [[nodiscard]] Piece at(std::uint64_t index, std::size_t& hint) const;
+
+ private:
+  struct Run : Strided {
+    std::uint64_t first_index = 0;
+    const Registration* memory = nullptr;
+  };
+
+  [[nodiscard]] bool extend_last_run(const Strided& more);
+
+  std::shared_ptr<const Peer> owner_;
+  std::shared_ptr<const Coverage> coverage_;
+  std::vector<Run> runs_;
+  std::uint64_t size_ = 0;
+};
+
+/// Some descriptors of a list. Without indices, all of them.
+struct Selection {
+  const PreparedList& list;
+  std::optional<std::span<const std::uint64_t>> indices{};
+
+  [[nodiscard]] std::uint64_t size() const { return indices ? indices->size() : list.size(); }
+  [[nodiscard]] std::uint64_t index(std::uint64_t at) const {
+    return indices ? (*indices)[at] : at;
+  }
+};
+
+}  // namespace stile::nixl

@@ -1,0 +1,97 @@
+#include "nixl/metadata.hpp"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "nixl/packing.hpp"
+
+namespace stile::nixl {
+namespace {
+
+// Every version begins with these two.
+constexpr std::string_view kMagic = "stile-nixl";
+constexpr std::uint16_t kVersion = 1;
+
+/// The name, the address and the registrations follow it.
+struct Header {
+  std::uint64_t host = 0;
+  std::uint64_t edition = 0;
+  std::uint32_t name_bytes = 0;
+  std::uint32_t address_bytes = 0;
+};
+
+tl::unexpected<Error> refuse(std::string_view why) {
+  return fail(Errc::invalid_argument, fmt::format("an agent's metadata {}", why));
+}
+
+std::optional<Metadata> parse(std::string_view bytes) {
+  Header header;
+  if (!take(bytes, kMagic.size() + sizeof kVersion) || !unpack(bytes, header)) return std::nullopt;
+  const auto name = take(bytes, header.name_bytes);
+  const auto lanes = take(bytes, header.address_bytes);
+  if (!name || !lanes || name->empty() || name->size() > kMaxNameBytes) return std::nullopt;
+  // Without an incarnation, work would go to whichever process has the lanes.
+  const Result<Address> address = Address::parse(*lanes);
+  if (!address || !address->validate() || address->incarnation == 0) return std::nullopt;
+
+  Metadata metadata{std::string(*name), *address, header.host, header.edition};
+  for (Registration each; unpack(bytes, each);) {
+    if (each.end() <= each.address) return std::nullopt;
+    metadata.registrations.push_back(each);
+  }
+  if (!bytes.empty()) return std::nullopt;
+  return metadata;
+}
+
+}  // namespace
+
+std::string Metadata::encode() const {
+  const std::string lanes = address.to_string();
+  std::string bytes(kMagic);
+  pack(bytes, kVersion);
+  pack(bytes, Header{host, edition, static_cast<std::uint32_t>(name.size()),
+                     static_cast<std::uint32_t>(lanes.size())});
+  bytes.append(name).append(lanes);
+  for (const Registration& each : registrations) pack(bytes, each);
+  return with_checksum(std::move(bytes));
+}
+
+Result<Metadata> Metadata::decode(std::string_view bytes) {
+  std::string_view rest = bytes;
+  std::uint16_t version = 0;
+  if (take(rest, kMagic.size()) != kMagic || !unpack(rest, version)) {
+    return refuse("is not Stile's; both agents must use Stile, and in the same way");
+  }
+  if (version != kVersion) {
+    return refuse(fmt::format("is of version {}, and this Stile reads {}", version, kVersion));
+  }
+  const auto whole = without_checksum(bytes);
+  if (!whole) return refuse("is truncated or damaged");
+  std::optional<Metadata> metadata = parse(*whole);
+  if (!metadata) return refuse("is malformed");
+  return std::move(*metadata);
+}
+
+std::uint64_t this_host() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return boot.empty() ? 0 : XXH3_64bits(boot.data(), boot.size());
+}
+
+std::string with_checksum(std::string bytes) {
+  pack<std::uint64_t>(bytes, XXH3_64bits(bytes.data(), bytes.size()));
+  return bytes;
+}
+
+Result<std::string_view> without_checksum(std::string_view bytes) {
+  std::uint64_t checksum = 0;
+  const auto body = take(bytes, bytes.size() - sizeof checksum);
+  if (!body || !unpack(bytes, checksum) || checksum != XXH3_64bits(body->data(), body->size())) {
+    return fail(Errc::invalid_argument, "the bytes are truncated or damaged, or are not Stile's");
+  }
+  return *body;
+}
+
+}  // namespace stile::nixl

@@ -1,0 +1,55 @@
+// What one agent tells another, as bytes that the application carries.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "stile/address.hpp"
+#include "stile/region.hpp"
+
+namespace stile::nixl {
+
+inline constexpr std::size_t kMaxNameBytes = 255;
+
+/// Registered memory, here or at a peer. Its addresses are its region's offsets.
+struct Registration {
+  std::uint64_t address = 0;
+  std::uint64_t size_bytes = 0;
+  RegionKey key{};
+
+  [[nodiscard]] std::uint64_t end() const { return address + size_bytes; }
+  [[nodiscard]] bool covers(std::uint64_t at, std::uint64_t bytes) const {
+    return at >= address && at <= end() && bytes <= end() - at;
+  }
+
+  friend bool operator==(const Registration&, const Registration&) = default;
+};
+
+/// It may be a device's, so nothing in this layer reads or writes it.
+inline std::span<std::byte> memory_at(std::uint64_t address, std::uint64_t size_bytes) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): NIXL's callers give pointers as integers.
+  return {reinterpret_cast<std::byte*>(address), size_bytes};
+}
+
+struct Metadata {
+  std::string name;
+  Address address;            ///< With an incarnation.
+  std::uint64_t host = 0;     ///< As this_host().
+  std::uint64_t edition = 0;  ///< It grows whenever the agent's registrations change.
+  std::vector<Registration> registrations{};
+
+  [[nodiscard]] std::string encode() const;
+  /// Whatever is wrong with the bytes gives invalid_argument.
+  [[nodiscard]] static Result<Metadata> decode(std::string_view bytes);
+};
+
+/// The same for all processes under one running kernel, or 0 if it does not say.
+[[nodiscard]] std::uint64_t this_host();
+
+[[nodiscard]] std::string with_checksum(std::string bytes);
+/// What was given to with_checksum(), unless it has been cut short or changed since.
+[[nodiscard]] Result<std::string_view> without_checksum(std::string_view bytes);
+
+}  // namespace stile::nixl

@@ -1,0 +1,85 @@
+#include "nixl/request.hpp"
+
+#include <fmt/core.h>
+
+namespace stile::nixl {
+
+Planner::Planner(Operation operation, std::shared_ptr<const Peer> peer)
+    : operation_(operation),
+      peer_(std::move(peer)),
+      local_(0),
+      remote_(peer_->address.incarnation) {}
+
+Status Planner::add(const Piece& local, const Piece& remote) {
+  if (local.size_bytes != remote.size_bytes) {
+    return fail(Errc::invalid_argument,
+                fmt::format("pair {} has {} local bytes, and {} remote ones", pairs_,
+                            local.size_bytes, remote.size_bytes));
+  }
+  if (!local.memory.covers(local.address, local.size_bytes) ||
+      !remote.memory.covers(remote.address, remote.size_bytes)) {
+    return fail(Errc::not_found, fmt::format("pair {} is not in registered memory", pairs_));
+  }
+  if (__builtin_add_overflow(size_bytes_, local.size_bytes, &size_bytes_)) {
+    return fail(Errc::invalid_argument, "the transfer's size does not fit in 64 bits");
+  }
+  local_.add(local.memory, local.address, local.size_bytes);
+  remote_.add(remote.memory, remote.address, remote.size_bytes);
+  ++pairs_;
+  return {};
+}
+
+std::shared_ptr<const Plan> Planner::finish() {
+  return std::make_shared<const Plan>(
+      Plan{operation_, peer_, local_.pages(), remote_.pages(), local_.keys()});
+}
+
+Status Request::post(Backend& backend, std::optional<std::string_view> message) {
+  const std::lock_guard lock(mutex_);
+  if (last_ && *last_ && !(*last_)->outcome()) {
+    return fail(Errc::try_again, "the transfer is still running, and cannot be posted again");
+  }
+  last_.reset();  // Whatever happens now, an earlier success must not be taken for this post's.
+  times_ = {.started = Clock::now()};
+  last_ = backend.post(plan_, message);
+  times_.posted = Clock::now();
+  return last_->map([](const Posting&) {});
+}
+
+bool Request::was_posted() const {
+  const std::lock_guard lock(mutex_);
+  return last_.has_value();
+}
+
+Result<bool> Request::check() {
+  const std::lock_guard lock(mutex_);
+  if (!last_) return fail(Errc::invalid_argument, "the transfer has not been posted");
+  if (!*last_) return tl::unexpected(last_->error());
+  const std::optional<Status> outcome = (*last_)->outcome();
+  if (!outcome) return false;
+  if (times_.ended < times_.posted) times_.ended = Clock::now();
+  return outcome->map([] { return true; });
+}
+
+void Request::cancel() {
+  if (const auto running = transfer()) running->cancel();
+}
+
+void Request::abort() {
+  if (const auto running = transfer()) {
+    running->cancel();
+    std::ignore = running->wait();
+  }
+}
+
+Request::Times Request::times() const {
+  const std::lock_guard lock(mutex_);
+  return times_;
+}
+
+std::optional<Transfer> Request::transfer() const {
+  const std::lock_guard lock(mutex_);
+  return last_ && *last_ ? std::optional((*last_)->transfer) : std::nullopt;
+}
+
+}  // namespace stile::nixl

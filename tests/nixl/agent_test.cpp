@@ -1,0 +1,134 @@
+// What Python's tests of the NIXL layer cannot reach, and its threads under TSan.
+#include "nixl/agent.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <thread>
+
+namespace stile::nixl {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kPageBytes = 4096;
+constexpr std::uint64_t kPages = 4;
+
+struct Rank {
+  explicit Rank(const char* name) : agent(Backend::start(node, name).value()) {
+    EXPECT_TRUE(agent.register_memory({&range, 1}));
+  }
+
+  void meet(const Rank& other) { ASSERT_TRUE(agent.add_peer(other.agent.metadata().value())); }
+
+  /// Of one page, to the same place.
+  std::shared_ptr<const Plan> write_to(const Rank& other, std::uint64_t page) {
+    const PreparedList here = list_of(*this, page);
+    const PreparedList there = list_of(other, page);
+    return agent.plan(Operation::write, {here}, {there}).value();
+  }
+
+  PreparedList list_of(const Rank& owner, std::uint64_t page) {
+    PreparedList list = agent.new_list(owner.agent.backend().self()->name).value();
+    EXPECT_TRUE(list.append({owner.range.offset + page * kPageBytes, kPageBytes}));
+    return list;
+  }
+
+  [[nodiscard]] Messages hear(std::size_t count) const {
+    Messages messages;
+    while (messages.size() < count && node.notifications().wait(1min).value()) {
+      agent.backend().receive(messages);
+    }
+    return messages;
+  }
+
+  std::vector<char> pool = std::vector<char>(kPages * kPageBytes);
+  ByteRange range{reinterpret_cast<std::uintptr_t>(pool.data()), pool.size()};
+  Node node = Node::start({}).value();
+  Agent agent;
+};
+
+class NixlAgent : public testing::Test {
+ protected:
+  NixlAgent() { sender.meet(receiver); }
+
+  static Result<bool> outcome(Request& request) {
+    while (!request.check().value_or(true)) std::this_thread::sleep_for(100us);
+    return request.check();
+  }
+
+  Rank sender{"sender"};
+  Rank receiver{"receiver"};
+  Backend& backend = sender.agent.backend();
+};
+
+TEST_F(NixlAgent, RefusesAPeerThatListensOnAnotherHostsLoopback) {
+  Metadata metadata = receiver.agent.backend().metadata().value();
+  metadata.name = "elsewhere";
+  ++metadata.host;
+  const auto added = sender.agent.add_peer(metadata.encode());
+  ASSERT_FALSE(added);
+  EXPECT_THAT(std::string(added.error().message()), testing::HasSubstr("STILE_HOST"));
+}
+
+TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {
+  Metadata metadata = receiver.agent.backend().metadata().value();
+  metadata.address.incarnation = 0;
+  EXPECT_FALSE(Metadata::decode(metadata.encode()));
+}
+
+TEST_F(NixlAgent, RefusesMessagesForAPeerThatTakesNoneAndStillReachesOthers) {
+  const std::string text(kMaxMessageBytes, 'm');
+  std::size_t accepted = 0;
+  while (accepted < 1000 && backend.send("receiver", text)) ++accepted;
+  EXPECT_THAT(accepted, testing::AllOf(testing::Ge(63), testing::Le(80)));
+  ASSERT_TRUE(backend.send("sender", "to itself"));
+  EXPECT_EQ(sender.hear(1), Messages(1, {"sender", "to itself"}));
+}
+
+TEST_F(NixlAgent, ClosedUnderItsThreadsEndsEveryRequestAndHasAnnouncedThoseThatSucceeded) {
+  constexpr std::size_t kRounds = 20;
+  std::ranges::fill(sender.pool, 's');
+  std::latch busy(kPages);
+  std::atomic<std::size_t> successes{0};
+  const auto work = [&](std::uint64_t page) {
+    Request request(sender.write_to(receiver, page));
+    for (std::size_t round = 0;; ++round) {
+      const std::string message(round % 2 == 0 ? 8 : 9000, 'm');
+      const bool succeeded = request.post(backend, message) && outcome(request);
+      EXPECT_TRUE(succeeded || round > kRounds);
+      if (round == kRounds) busy.count_down();
+      if (!succeeded && round >= kRounds) return;
+      ++successes;
+    }
+  };
+  {
+    std::array<std::jthread, kPages> threads;
+    for (std::uint64_t page = 0; page < kPages; ++page) threads[page] = std::jthread(work, page);
+    busy.wait();
+    backend.close();
+  }
+  const std::size_t heard = receiver.hear(successes).size();
+  EXPECT_GE(heard, successes);
+  EXPECT_LE(heard, successes + kPages);
+  receiver.agent.backend().close();
+  EXPECT_EQ(receiver.pool, sender.pool);
+}
+
+TEST_F(NixlAgent, ReadsNoMemoryOnceItIsDeregisteredThoughAThreadKeepsPosting) {
+  Request request(sender.write_to(receiver, 0));
+  std::jthread poster([&] {
+    while (request.post(backend, "again")) std::ignore = outcome(request);
+  });
+  EXPECT_GE(receiver.hear(10).size(), 10);
+  EXPECT_TRUE(sender.agent.deregister_memory({&sender.range, 1}));
+  std::ranges::fill(sender.pool, 'x');
+  poster.join();
+  EXPECT_EQ(request.check().error().code(), Errc::not_found);
+  receiver.agent.backend().close();
+  EXPECT_EQ(std::ranges::count(receiver.pool, 'x'), 0);
+}
+
+}  // namespace
+}  // namespace stile::nixl
