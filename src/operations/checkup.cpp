@@ -8,6 +8,7 @@
 
 #include "lanes/ports/ranks.hpp"
 #include "lanes/socket.hpp"
+#include "node/keys/key_keeper.hpp"
 #include "operations/machine.hpp"
 
 namespace stile {
@@ -233,7 +234,12 @@ std::vector<Finding> examine(const Machine& machine, const Config& config, Clust
 }  // namespace operations
 
 std::vector<Finding> Checkup::of(const Config& config, ClusterSize cluster) {
-  return operations::examine(operations::Machine::read(), config, cluster);
+  Config settled = config;
+  if (const auto keys = node::settle_keys(settled); !keys) {
+    return {{Finding::Level::fault, "key", std::string(keys.error().message()),
+             "copy the cluster's key file to this host"}};
+  }
+  return operations::examine(operations::Machine::read(), settled, cluster);
 }
 
 }  // namespace stile
