@@ -158,8 +158,8 @@ class OriginNode::Outbound final : public Task {
   }
 
   void dial() {
-    trace("dials{}", channel_.is_renewal ? ", to renew its lease" : "");
-    if (channel_.is_renewal) node_.deadline_checker_.renewed();
+    trace("dials{}", channel_.dial.is_renewal() ? ", to renew its lease" : "");
+    if (channel_.dial.is_renewal()) node_.deadline_checker_.renewed();
     node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
     origin_.handle_dialling(channel_, node_.clock_.now());
     channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
@@ -332,6 +332,8 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
   origin_.set_ration(world.scenario.ration);
+  // As among many dead peers. This draws nothing.
+  if (world.scenario.requests % 4 == 1) origin_.set_redial_gap(10ms * world.scenario.requests);
   if (world.scenario.soft) origin_.make_soft();
 }
 
@@ -371,6 +373,7 @@ void OriginNode::submit() {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
   }
+  if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
   attempt([&] { origin_.handle_issued(clock_.now()); });
   follow_up();
 }
@@ -467,7 +470,7 @@ void OriginNode::follow_up() {
     if (channel->driver == nullptr) {
       channel->driver =
           connections_.emplace_back(std::make_unique<Outbound>(*this, *channel)).get();
-      channel->awaits_thread = true;
+      channel->dial.await_thread();
       ++open_connections_;
     }
     static_cast<Outbound*>(channel->driver)->call();

@@ -66,7 +66,7 @@ void set_option(int fd, int level, int option, int value) {
 
 // Accepted sockets inherit these from their listener.
 values::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
-  auto descriptor = values::File::closed_on_fork([&] {
+  auto descriptor = values::File::one_of_many([&] {
     return ::socket(address.is_ipv4() ? AF_INET : AF_INET6, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   });
   if (!descriptor || type != SOCK_STREAM) return descriptor;
@@ -207,7 +207,7 @@ void Socket::stop_listening() const {
 }
 
 Result<Socket> Socket::duplicate() const {
-  auto descriptor = values::File::closed_on_fork([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
+  auto descriptor = values::File::one_of_many([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
   if (!descriptor) return system_failure("duplicate a socket");
   return Socket(std::move(descriptor));
 }
@@ -246,7 +246,7 @@ void Socket::knock(const std::optional<SocketAddress>& from, const SocketAddress
 }
 
 tl::expected<Socket, int> Socket::accept() const {
-  auto descriptor = values::File::closed_on_fork(
+  auto descriptor = values::File::one_of_many(
       [&] { return ::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   if (!descriptor) return tl::unexpected(errno);
   return Socket(std::move(descriptor));

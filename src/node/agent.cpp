@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "memory/driver.hpp"
 #include "node/outbound.hpp"
 #include "values/cores.hpp"
+#include "values/descriptors.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
 
@@ -79,10 +79,8 @@ std::size_t count_sets(std::span<const Scheduler::Lane> lanes) {
 
 /// One for each core, as long as their descriptors, three each, are under a tenth of all.
 std::size_t affordable_threads() {
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
   return std::min({values::Cores::allowed().size(), values::core_quota().value_or(kMaxThreads),
-                   std::size_t{descriptors.rlim_cur / 32}});
+                   values::descriptor_limit() / 32});
 }
 
 Status start_threads(Context& context, const Config& config) {
@@ -136,6 +134,8 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   Scheduler& scheduler = context.scheduler;
   context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);
   scheduler.adopt(context.cap);
+  context.queues = std::make_shared<QueueBudget>(QueueBudget::operations_for(config.queue_depth));
+  scheduler.adopt(context.queues);
   context.staging = std::make_shared<StagingArea>();
   scheduler.adopt(context.staging);
   auto keeper = PortKeeper::start(context, *agent->directory, config);

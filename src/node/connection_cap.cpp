@@ -1,7 +1,6 @@
 #include "node/connection_cap.hpp"
 
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <memory>
@@ -11,6 +10,7 @@
 
 #include "node/outbound.hpp"
 #include "node/session.hpp"
+#include "values/descriptors.hpp"
 
 namespace stile::node {
 namespace {
@@ -46,12 +46,6 @@ constexpr std::size_t kFewStrangers = 8;
 /// For how long after a failure the application is taken to leave no more than it did then.
 constexpr Duration kStrangersRetryAfter = 200ms;
 constexpr Duration kMembersRetryAfter = 10s;
-
-std::size_t descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
 
 std::size_t less(std::size_t count, std::size_t taken) {
   return count - std::min(count, taken);
@@ -166,7 +160,7 @@ class ConnectionCap::Census {
 
 ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)
     : roster_(roster),
-      limit_(descriptor_limit()),
+      limit_(values::descriptor_limit()),
       max_connections_(max_connections != 0 ? max_connections : limit_ * kBudgetParts / 32),
       max_strangers_(limit_ / 2) {}
 
@@ -307,7 +301,7 @@ Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
   if (now < next_sweep_) return {.at = next_sweep_};
   bool starved = starved_.exchange(false);
-  if (const std::size_t limit = descriptor_limit(); limit > count()) {
+  if (const std::size_t limit = values::descriptor_limit(); limit > count()) {
     limit_ = limit;
   } else {
     starved = false;  // The limit has been lowered, and nothing that we closed could be reopened.

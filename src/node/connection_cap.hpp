@@ -54,7 +54,7 @@ class ConnectionCap final : public Task {
   void closed();
 
   /// False if it has to wait. The task is then woken in its turn, and asks again.
-  /// `long_shot` is as in OriginChannel.
+  /// `long_shot` is as in Dial::Need.
   [[nodiscard]] bool claim(Claim& claim, Task& task, bool long_shot);
   void answered(Claim& claim);
   void release(Claim& claim);

@@ -12,14 +12,13 @@
 #include "node/connection_cap.hpp"
 #include "node/devices/devices.hpp"
 #include "node/editions.hpp"
-#include "node/herald.hpp"
 #include "node/lane_news.hpp"
-#include "node/peer_board.hpp"
+#include "node/peers/herald.hpp"
+#include "node/peers/peers.hpp"
+#include "node/peers/queue_budget.hpp"
 #include "node/port_table.hpp"
-#include "node/redial_pace.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
-#include "node/silent_ports.hpp"
 #include "node/staging_area.hpp"
 #include "node/sweeper.hpp"
 #include "node/threads/scheduler.hpp"
@@ -51,10 +50,9 @@ struct Context {
   Devices devices;
   lanes::FaultTable faults;
   LaneNews news;
-  PeerBoard peers;
+  Peers peers;
   protocol::Debts debts;
-  RedialPace redials;
-  SilentPorts silent_ports;
+  DialBudget dials;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Crowd, kMaxLanes> crowds;
   Roster roster;
@@ -62,6 +60,7 @@ struct Context {
   std::atomic<std::size_t> closing_endpoints{0};
   Scheduler scheduler;
   std::shared_ptr<ConnectionCap> cap;
+  std::shared_ptr<QueueBudget> queues = std::make_shared<QueueBudget>();
   std::shared_ptr<Sweeper> sweeper;
   std::shared_ptr<Herald> herald = std::make_shared<Herald>(roster);
 };

@@ -36,7 +36,7 @@ Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, Pee
   while (issued && queue->wait({&done, 1}, std::chrono::nanoseconds::max()) == 0) continue;
   const std::uint64_t who = endpoint.peer_incarnation();
   if (issued && done.ok())
-    return Answer{std::move(text), node::Outbound::Access(*outbound).peer(), who};
+    return Answer{std::move(text), node::Outbound::Access(*outbound).peer_lanes(), who};
   return tl::unexpected(issued ? endpoint.error().value_or(Error(done.code)) : issued.error());
 }
 

@@ -1,6 +1,5 @@
 #include "node/outbound.hpp"
 
-#include <fmt/format.h>
 #include <sodium.h>
 
 #include <algorithm>
@@ -36,16 +35,6 @@ protocol::EndpointId random_id() {
   return id;
 }
 
-bool is_atomic(protocol::wire::Opcode opcode) {
-  return opcode == protocol::wire::Opcode::atomic || opcode == protocol::wire::Opcode::fetch;
-}
-
-std::string_view noun(protocol::wire::Opcode opcode) {
-  if (opcode == protocol::wire::Opcode::put) return "a put";
-  if (protocol::wire::is_call(opcode)) return "a call";
-  return opcode == protocol::wire::Opcode::get ? "a get" : "an atomic";
-}
-
 }  // namespace
 
 std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerLanes peer,
@@ -76,11 +65,11 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
                    const std::vector<bool>& fallbacks, std::shared_ptr<Completions> completions)
     : context_(std::move(context)),
       completions_(std::move(completions)),
-      submissions_(context_->queue_depth),
-      peer_(std::move(peer)),
+      submissions_(context_->queue_depth, *context_->queues),
+      lanes_(std::move(peer)),
       origin_(random_id(), fallbacks, context_->tuning, context_->debts),
-      health_(context_->news, peer_, partners_, fallbacks.size()) {
-  origin_.expect(peer_.expected());
+      health_(context_->news, lanes_, partners_, fallbacks.size()) {
+  origin_.expect(lanes_.expected());
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
   set_standing({.timed = true});
 }
@@ -119,10 +108,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
-    for (std::uint8_t at = 0; origin_.is_in_doubt(now) && at < peer_.address().lanes.size(); ++at) {
-      const protocol::LaneId lane{at};
-      origin_.handle_news(lane, context_->silent_ports.news_of(peer_.socket(lane)), now);
-    }
+    heed_peer(now);
     // Otherwise the timer is for a reset that waits for old writes to expire.
     const bool waited = origin_.is_waiting();
     origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
@@ -131,6 +117,7 @@ void Outbound::keep_time(Instant now) {
   }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
+    flooded_ &= !origin_.idle();
     origin_.trim();
     submissions_.trim();
     if (origin_.idle()) issue_times_.clear();
@@ -139,16 +126,29 @@ void Outbound::keep_time(Instant now) {
   timer_ = std::min(origin_.deadline(), trim_at_);
 }
 
+// What the node's other endpoints have found, before each timeout.
+void Outbound::heed_peer(Instant now) {
+  const bool unheard = origin_.is_unheard(now);
+  if (unheard) context_->dials.note_unheard(peer_->dials(), now);
+  origin_.set_redial_gap(unheard ? context_->dials.redial_gap(now) : Duration());
+  if (!origin_.is_in_doubt(now)) return;
+  if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
+  for (std::size_t at = 0; at < lanes_.address().lanes.size(); ++at) {
+    const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
+    origin_.handle_news(lane, peer_->ports().news_of(lanes_.socket(lane)), now);
+  }
+}
+
 // With the peer's other endpoints, after each timeout.
 void Outbound::confer(Instant now) {
-  PeerBoard& board = context_->peers;
-  if (origin_.is_overdue(now)) follows_ = !board.take_speakers_part(peer_key_, this, now);
+  Liveness& liveness = peer_->liveness();
+  if (origin_.is_overdue(now)) follows_ = !liveness.take_speakers_part(this, now);
   const Instant since = origin_.silent_since();
   if (!origin_.failure() || now - since < protocol::kPeerDeadline) return;
   // On a ration it may have had no turn to ask.
   if (context_->cap->ration() != protocol::Ration{}) return;
   const Instant began = origin_.silent_since_but_for_stops();
-  board.found_failed(peer_key_, began, since - began);
+  liveness.found_failed(began, since - began);
   context_->herald->handle_failure(now);
 }
 
@@ -156,7 +156,7 @@ void Outbound::heed_verdict() {
   if (!mutex_.try_lock()) return;  // There will be another round.
   const Access origin(*this, std::adopt_lock);
   if (closed_ || origin->idle() || origin->failure()) return;
-  const std::optional<Instant> verdict = context_->peers.verdict(peer_key_, clock_now());
+  const std::optional<Instant> verdict = peer_->liveness().verdict(clock_now());
   // One whose clock is not behind goes by that, and may be waiting for a handshake.
   if (verdict && origin->silent_since() > *verdict &&
       issue_times_.oldest(origin->retired()) <= *verdict) {
@@ -204,7 +204,10 @@ bool Outbound::ingest(Instant now) {
     origin_.handle_issued(now);
     recall_lanes();
     health_.note_work(now);
-    trim_at_ = trim_time(now);
+    // Light use must not keep a flood's buffers for ever.
+    const bool floods = taken_ever_ - origin_.retired() > QueueBudget::kShare;
+    if (floods || !flooded_) trim_at_ = trim_time(now);
+    flooded_ |= floods;
     if (!origin_.failure()) issue_times_.note(first, issued_at, origin_.retired());
   }
   // With a backlog, new requests would only join it. The lanes collect them as
@@ -236,13 +239,24 @@ bool Outbound::take(Command& command) {
     refuse(command);
   } else if (command.kind == Command::Kind::flush) {
     origin_.flush(tag);
-  } else if (request.device != 0) {
+  } else {
+    issue(request);
+  }
+  return true;
+}
+
+void Outbound::issue(const Request& request) {
+  if (request.device != 0) {
     if (!stager_) stager_ = std::make_unique<Stager>(*this, origin_);
     stager_->issue(request);
   } else {
     origin_.issue(request);
   }
-  return true;
+  // It may take every lane's answer to tell whom it is for. And callers ping to connect ahead.
+  const bool is_named = protocol::wire::is_call(request.opcode)
+                            ? wanted() != protocol::Incarnation::unknown
+                            : request.at.owner != 0;
+  if (!is_named) origin_.widen();
 }
 
 // What was accepted before the error stuck is not queued, so its outcome takes no memory.
@@ -254,13 +268,6 @@ void Outbound::refuse(const Command& command) {
   const Completion completion{.tag = command.request.tag, .code = outcome};
   completions_->push({&completion, 1});
   completed_ = true;
-}
-
-// By LaneId. The order that counts is the peer's own.
-std::vector<ports::Partner> Outbound::pairing(const PortStates& own) const {
-  auto partners = ports::pair_lanes(own.ports, peer_.address());
-  if (!partners.empty()) std::swap(partners.front(), partners[peer_.number(protocol::LaneId{0})]);
-  return partners;
 }
 
 void Outbound::Access::top_up() const {
@@ -328,128 +335,11 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
         std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
     connection->set_standing(standing(clock_now()));
     const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
-    outbound_.context_->scheduler.adopt(connection, channel.urgent ? Line::urgent : usual,
+    outbound_.context_->scheduler.adopt(connection, channel.dial.is_urgent() ? Line::urgent : usual,
                                         &signals);
     channel.driver = connection.get();
-    channel.awaits_thread = true;
+    channel.dial.await_thread();
   }
-}
-
-void Outbound::Access::note_lane_error(protocol::LaneId lane,
-                                       std::string_view message) const noexcept {
-  std::vector<std::string>& errors = outbound_.lane_errors_;
-  const std::size_t at = protocol::raw(lane);
-  try {
-    errors.resize(std::max(errors.size(), at + 1));
-    errors[at] = message;
-  } catch (const std::bad_alloc&) {
-    if (at < errors.size()) errors[at].clear();
-    static_assert(kMaxLanes <= 16);
-    outbound_.starved_lanes_ |= 1U << at;
-  }
-}
-
-std::string_view Outbound::lane_error(std::size_t lane) const {
-  if (lane < lane_errors_.size() && !lane_errors_[lane].empty()) return lane_errors_[lane];
-  return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
-}
-
-protocol::Incarnation Outbound::owner() const {
-  const protocol::Incarnation named = origin_.wanted();
-  return named != protocol::Incarnation::unknown ? named : peer_.sole_owner();
-}
-
-protocol::Incarnation Outbound::wanted() const {
-  return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
-}
-
-// A successor's lanes need not lead to the process that it replaced.
-void Outbound::recall_lanes() {
-  if (origin_.failure()) return;
-  auto layout = peer_.recall(wanted());
-  if (!layout) return;
-  adopt(std::move(*layout));
-  identity_.note_other_lanes();
-  origin_.set_successor_answered(false);
-}
-
-PeerIdentity::Situation Outbound::situation() const {
-  const Instant now = clock_now();
-  unsigned lanes = 0;
-  for (unsigned at = 0; at < peer_.address().lanes.size(); ++at) {
-    if (!partners_.knows(at) || partners_[at]) lanes |= 1U << at;
-  }
-  return {.owner = owner(),
-          .is_bound = origin_.is_bound(),
-          .is_resetting = origin_.is_resetting(),
-          .is_patient = peer_.sole_owner() != protocol::Incarnation::unknown,
-          .lanes = lanes,
-          .silent_since = origin_.idle() ? now : origin_.silent_since(),
-          .excused_for = origin_.idle() ? Duration()
-                                        : origin_.silent_since() - origin_.silent_since_unexcused(),
-          .now = now};
-}
-
-lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
-  return peer().sought(lane, outbound_.wanted());
-}
-
-bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
-  using Verdict = PeerIdentity::Verdict;
-  const protocol::Incarnation who{answerer.address.incarnation};
-  const Match match = peer().match(lane, answerer, who == outbound_.context_->incarnation);
-  const bool is_new = who != outbound_.identity_.pin();
-  const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
-  outbound_.origin_.set_successor_answered(
-      outbound_.identity_.has_candidate(outbound_.situation()));
-  if (verdict == Verdict::accept) {
-    if (is_new && outbound_.identity_.is_presumed() && !peer().is_as_given(lane, answerer))
-      outbound_.origin_.presume(who);
-    if (auto layout = peer().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
-    return true;
-  }
-  const auto& told = answerer.address.lanes;
-  const SocketAddress& name = told.empty() ? peer().socket(lane) : told.front().socket;
-  const std::string other = Address{{{name}}, raw(who)}.to_string();
-  note_lane_error(lane,
-                  match == Match::unconfirmed
-                      ? fmt::format("a relay leads to {}, which is not known to be the peer", other)
-                      : fmt::format("another node, {}, answers at this port", other));
-  if (verdict == Verdict::replaced) outbound_.origin_.handle_replaced();
-  return false;
-}
-
-void Outbound::Access::note_refusal(protocol::LaneId lane) const {
-  outbound_.identity_.note_refusal(lane, outbound_.situation());
-  outbound_.origin_.set_successor_answered(
-      outbound_.identity_.has_candidate(outbound_.situation()));
-}
-
-template <typename Lanes>
-void Outbound::adopt(Lanes lanes) {
-  // All the room first, so that the three agree on the lanes even if memory runs out.
-  const std::vector<bool> fallbacks = lanes.fallbacks();
-  health_.grow(fallbacks.size());
-  origin_.reserve_lanes(fallbacks.size());
-  peer_.adopt(std::move(lanes));
-  peer_key_ = PeerBoard::key_of(peer_.address());
-  origin_.handle_lanes(fallbacks, clock_now());
-  partners_.update(pairing(*context_->ports.states()), origin_);
-}
-
-// To the protocol it is as when a handshake tells of other lanes. Every connection closes before it
-// writes again.
-Status Outbound::redirect(const Address& peer) {
-  const Access origin(*this);
-  if (closed_) return fail(Errc::closed);
-  PeerLanes lanes = peer_.afresh(peer);
-  lanes.guess(*context_->ports.states());
-  adopt(std::move(lanes));
-  identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
-  origin_.vouch_for(identity_.pin());
-  origin_.set_successor_answered(false);
-  lane_errors_.clear();
-  return {};
 }
 
 // In this order, so that whoever sees a completion also finds its error, and the
@@ -466,40 +356,6 @@ void Outbound::publish_outcomes() noexcept {
   completions_->push(completions);
   completions.clear();
   completed_ = true;
-}
-
-Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
-  const bool is_ours = !failure.rejected || failure.rejected->at.key == RegionKey{0};
-  if (failure.code == Errc::device_failed && is_ours && stager_) return stager_->failure();
-  std::string message = fmt::format("peer {}", peer_.name().to_string());
-  if (const auto& request = failure.rejected) {
-    message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
-                           request->length, request->at.offset);
-  }
-  message += fmt::format(": {}", stile::describe(failure.code));
-  if (failure.code == Errc::peer_restarted && origin_.last_met() == protocol::Incarnation::unknown)
-    message += "; the process that its address names has been replaced, so resolve() it again";
-  if (failure.unsent && failure.code == Errc::peer_restarted) {
-    message +=
-        "; it was not sent, since the node that answers has only some of the peer's lanes: connect "
-        "to the peer's present address, or first issue work with one of its handles";
-  } else if (failure.unsent) {
-    message +=
-        "; it was not sent, since its handle is of another process: get the peer's present handle, "
-        "and reset the endpoint";
-  }
-  if (failure.code == Errc::access_denied && failure.rejected &&
-      is_atomic(failure.rejected->opcode))
-    message += "; no region on a GPU takes atomics";
-  if (failure.code == Errc::peer_failed) {
-    for (unsigned lane = 0; lane < peer_.address().lanes.size(); ++lane) {
-      const std::string_view error = lane_error(raw(peer_.lane(lane)));
-      message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
-    }
-  }
-  return {failure.code, std::move(message)};
-} catch (const std::bad_alloc&) {
-  return Error(failure.code);
 }
 
 // False while a thread is using one of the caller's buffers, and between the parts of a backlog:
@@ -536,44 +392,6 @@ void Outbound::close() noexcept {
   while (context_->closing_endpoints > kMostClosingEndpoints && clock_now() < until) {
     std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
-}
-
-protocol::Incarnation Outbound::last_met() const {
-  const std::lock_guard lock(mutex_);
-  return origin_.last_met();
-}
-
-Counters Outbound::counters() const {
-  const std::lock_guard lock(mutex_);
-  return origin_.counters();
-}
-
-void Outbound::add_to(Snapshot& totals) const {
-  const std::lock_guard lock(mutex_);
-  partners_.add_sent_bytes(origin_, totals.lanes);
-  origin_.add_to(totals);
-}
-
-EndpointSnapshot Outbound::describe() const {
-  EndpointSnapshot snapshot{.error = submissions_.error()};
-  const std::lock_guard lock(mutex_);
-  snapshot.peer = peer_.address();
-  origin_.describe(snapshot);
-  const Instant now = clock_now();
-  snapshot.held_for = now - std::min(now, origin_.held_since());
-  snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
-  health_.describe(snapshot, now);
-  std::vector<ports::Partner> expected;
-  if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
-  for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {
-    LaneSnapshot& lane = snapshot.lanes[at];
-    lane.last_error = lane_error(at);
-    lane.own_lane = partners_.knows(at) || at >= expected.size() ? partners_[at] : expected[at];
-    // The protocol takes a lane that is never dialled for one that fails.
-    if (!lane.own_lane) lane.state = LaneState::idle;
-  }
-  std::swap(snapshot.lanes.front(), snapshot.lanes[peer_.number(protocol::LaneId{0})]);
-  return snapshot;
 }
 
 }  // namespace stile::node

@@ -14,7 +14,7 @@
 #include "node/context.hpp"
 #include "node/issue_times.hpp"
 #include "node/outbound_health.hpp"
-#include "node/peer_lanes.hpp"
+#include "node/peers/peer_lanes.hpp"
 #include "node/submission_queue.hpp"
 #include "node/unwinding.hpp"
 #include "protocol/origin.hpp"
@@ -39,7 +39,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     ~Access();
 
     protocol::Origin* operator->() const { return &outbound_.origin_; }
-    [[nodiscard]] PeerLanes& peer() const { return outbound_.peer_; }
+    [[nodiscard]] PeerLanes& peer_lanes() const { return outbound_.lanes_; }
     /// Whom a dial asks for.
     [[nodiscard]] lanes::Sought sought(protocol::LaneId lane) const;
     /// A node has admitted a dial. If it is taken for the peer, its lanes are followed.
@@ -60,7 +60,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
           static_cast<std::uint16_t>(now.time_since_epoch() / std::chrono::seconds(30) + 1);
       return std::exchange(outbound_.knocked_in_, period) != period;
     }
-    [[nodiscard]] PeerBoard::Key peer_key() const { return outbound_.peer_key_; }
+    [[nodiscard]] Peer& peer() const { return *outbound_.peer_; }
     [[nodiscard]] Standing standing(Instant now) const {
       const protocol::Origin& origin = outbound_.origin_;
       return {.timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.follows_};
@@ -130,9 +130,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   /// Fails it if the peer's other endpoints have shown that its two seconds are over.
   void heed_verdict();
 
-  [[nodiscard]] const Address& peer() const { return peer_.original(); }
-  [[nodiscard]] const lanes::NameDigest& claim() const { return peer_.claim(); }
-  [[nodiscard]] protocol::Incarnation expected() const { return peer_.expected(); }
+  [[nodiscard]] const Address& peer() const { return lanes_.original(); }
+  [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
+  [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
@@ -158,14 +158,18 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool ingest(Instant now);
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool take(Command& command);
+  void issue(const protocol::Request& request);
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void heed_peer(Instant now);
   void confer(Instant now);
   /// Whose work it has, if that is known.
   [[nodiscard]] protocol::Incarnation owner() const;
   /// That process, or else the pinned one.
   [[nodiscard]] protocol::Incarnation wanted() const;
   void recall_lanes();
+  void borrow_lanes();
+  void turn_to(Layout layout);
   [[nodiscard]] PeerIdentity::Situation situation() const;
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>
@@ -179,24 +183,24 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   const std::shared_ptr<Completions> completions_;
   Instant timer_ = kNever;  // Under the lock.
   [[no_unique_address]] SubmissionQueue submissions_;
-  // These are under the lock. They fill the queue's last cache line, which I/O threads write.
+  // Under the lock. It fills the queue's last cache line, which I/O threads write.
   std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
-  std::uint64_t resets_ = 0;
-  Instant trim_at_ = kNever;
-  std::uint64_t taken_ever_ = 0;
 
   alignas(64) mutable Mutex mutex_;
-  PeerLanes peer_;
-  PeerIdentity identity_{peer_.named()};
+  PeerLanes lanes_;
+  PeerIdentity identity_{lanes_.named()};
   protocol::Origin origin_;
   std::unique_ptr<Stager> stager_;  // From the first request that has a device.
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
   std::size_t taken_ = 0;
+  std::uint64_t resets_ = 0;
+  Instant trim_at_ = kNever;
+  std::uint64_t taken_ever_ = 0;
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   IssueTimes issue_times_;
-  PeerBoard::Key peer_key_ = PeerBoard::key_of(peer_.address());
+  std::shared_ptr<Peer> peer_ = context_->peers.at(lanes_.address());
   Partners partners_;
   OutboundHealth health_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
@@ -207,6 +211,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
   std::atomic<Buffers> buffers_{Buffers::anywhere};
+  bool flooded_ = false;             // Its buffers have grown large since they were last freed.
   bool follows_ = false;             // Another endpoint is its peer's speaker.
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.

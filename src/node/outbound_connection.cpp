@@ -55,7 +55,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     const Instant now = clock_now();
     channel_.own_wait = waited(now);
     if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
-      context_.silent_ports.heard(dialled_, now - channel_.dialled_at, now);
+      origin.peer().ports().heard(dialled_, now - channel_.dial.began_at(), now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) {
       link_->limit_bursts(
@@ -96,31 +96,30 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   if (pulling) turn.bulk_bytes += count;
   const Instant now = clock_now();
   const bool active = link_->take_activity() && !link_->failure();
-  PeerBoard::Key peer{};
-  bool is_answer = false;
   {
     const auto origin = access();
-    peer = origin.peer_key();
     const bool was_up = channel_.is_up();
     const Instant silent_since = origin->silent_since();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
     // A welcome may say that an older connection is being read. One that completes a reset shows
     // other endpoints no more than a handshake does.
-    is_answer = was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
+    const bool is_answer =
+        was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
+    if (active || count > 0) note_heard(origin.peer(), is_answer, now);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();
-  if (active || count > 0) note_heard(peer, is_answer, now);
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
 }
 
-void OutboundConnection::note_heard(PeerBoard::Key peer, bool is_answer, Instant now) {
+void OutboundConnection::note_heard(Peer& peer, bool is_answer, Instant now) {
   const auto age = [&] { return link_->stream().socket().quiet_for(); };
-  if (is_answer) return context_.peers.heard(peer, now, age);
-  context_.peers.greeted(peer, now, age);
+  if (!is_answer) return peer.liveness().greeted(now, age);
+  peer.liveness().heard(now, age);
+  context_.dials.note_heard(peer.dials(), now);
 }
 
 void OutboundConnection::land_replies() {
@@ -140,7 +139,7 @@ void OutboundConnection::detach() {
     report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
   }
   const Outbound::Access origin(*endpoint_);
-  if (channel_.is_extra() || channel_.is_renewal) {
+  if (channel_.is_extra() || channel_.dial.is_renewal()) {
     // Its end is no news of its lane.
   } else if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);

@@ -41,7 +41,7 @@ class OutboundConnection final : public Connection {
   // Carrying its bytes.
   [[nodiscard]] Step write(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);
-  void note_heard(PeerBoard::Key peer, bool is_answer, Instant now);
+  void note_heard(Peer& peer, bool is_answer, Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);

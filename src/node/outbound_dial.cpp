@@ -25,7 +25,7 @@ std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& t
 
 // `all` if there is a link to use, though its handshake may not be over.
 OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Turn& turn) {
-  if (!link_ && !channel_.queued && is_held_back()) return Step::nothing;
+  if (!link_ && !channel_.dial.is_queued() && is_held_back()) return Step::nothing;
   if (!link_) {
     const Step claimed = claim_descriptor();
     if (claimed == Step::nothing) return Step::nothing;
@@ -45,18 +45,19 @@ OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Tur
 
 OutboundConnection::Step OutboundConnection::claim_descriptor() {
   ConnectionCap& cap = *context_.cap;
-  using Need = protocol::OriginChannel::Need;
+  using Need = protocol::Dial::Need;
   Need need{};
   {
     const auto origin = access();
     if (channel_.is_closed()) return Step::closed;
-    need = channel_.need;
+    need = channel_.dial.need();
   }
-  if (need == Need::optional && !channel_.queued && !cap.has_some_to_spare()) return Step::closed;
+  if (need == Need::optional && !channel_.dial.is_queued() && !cap.has_some_to_spare())
+    return Step::closed;
   const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
-  if (granted == channel_.queued) {
+  if (granted == channel_.dial.is_queued()) {
     const auto origin = access();
-    channel_.set_queued(!granted, clock_now());
+    channel_.dial.set_queued(!granted, clock_now());
     if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
   }
   return granted ? Step::all : Step::nothing;
@@ -71,7 +72,7 @@ bool OutboundConnection::dial() {
     const auto origin = access();
     if (channel_.is_closed()) return false;
     sought = origin.sought(channel_.lane);
-    redirects_ = origin.peer().redirects();
+    redirects_ = origin.peer_lanes().redirects();
     connecting_ = !channel_.is_extra();
     origin.pair(*own);
     const ports::Partner partner = origin.partner(channel_.lane);
@@ -79,7 +80,7 @@ bool OutboundConnection::dial() {
       origin.note_lane_error(channel_.lane, "this node is not on its network");
       return false;
     }
-    path = {.lane = *partner, .peer = origin.peer().name()};
+    path = {.lane = *partner, .peer = origin.peer_lanes().name()};
     // Within one machine a loan saves a whole copy. Between machines it has been seen to cost more.
     if (context_.zero_copy == ZeroCopy::automatic) {
       using Lending = protocol::Origin::Lending;
@@ -93,7 +94,7 @@ bool OutboundConnection::dial() {
     if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
   }
   if (is_cut_off()) return false;
-  if (channel_.spare && !context_.redials.admit(clock_now())) return false;
+  if (channel_.dial.is_spare() && !context_.dials.admit_spare(clock_now())) return false;
   // Nothing is lost if an extra stream is deaf.
   if (departure.on_trial && !channel_.is_extra()) {
     on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
@@ -122,12 +123,11 @@ bool OutboundConnection::is_held_back() {
   const auto origin = access();
   if (channel_.is_closed()) return false;
   const Instant now = clock_now();
-  const bool paced = channel_.is_rival || channel_.need == protocol::OriginChannel::Need::long_shot;
-  const bool held = paced && !context_.silent_ports.admit(origin.peer().socket(channel_.lane), now);
-  const bool released = std::exchange(channel_.held_back, held) && !held;
-  if (channel_.awaits_thread || (released && channel_.returning))
-    origin->handle_dialling(channel_, now);
-  if (released) channel_.dialled_at = now;
+  const bool paced =
+      channel_.dial.is_rival() || channel_.dial.need() == protocol::Dial::Need::long_shot;
+  const bool held =
+      paced && !origin.peer().ports().admit(origin.peer_lanes().socket(channel_.lane), now);
+  origin->handle_dialling(channel_, now, held);
   return held;
 }
 
@@ -135,7 +135,7 @@ void OutboundConnection::note_connected() {
   const auto origin = access();
   const Instant now = clock_now();
   origin->handle_connected(channel_, now);
-  context_.silent_ports.connected(dialled_, now - channel_.dialled_at, now);
+  origin.peer().ports().connected(dialled_, now - channel_.dial.began_at(), now);
 }
 
 // A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a
@@ -145,10 +145,10 @@ void OutboundConnection::knock_at_fallbacks() {
   std::vector<std::pair<ports::Departure, SocketAddress>> doors;
   {
     const auto origin = access();
-    const std::vector<bool> fallbacks = origin.peer().fallbacks();
+    const std::vector<bool> fallbacks = origin.peer_lanes().fallbacks();
     for (std::size_t at = 0; at < fallbacks.size(); ++at) {
       const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
-      const SocketAddress& to = origin.peer().socket(lane);
+      const SocketAddress& to = origin.peer_lanes().socket(lane);
       const ports::Partner partner = origin.partner(lane);
       if (!fallbacks[at] || to.is_loopback() || !partner) continue;
       const bool has_port = *partner < own->ports.size();
@@ -178,14 +178,14 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
-    note_heard(origin.peer_key(), false, clock_now());
+    note_heard(origin.peer(), false, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;
     moved_ = has_moved(origin);
     if (moved_ || !origin.meet(channel_.lane, answerer)) return false;
     channel_.proved = protocol::Incarnation{answerer.address.incarnation};
-    path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer().name()};
+    path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer_lanes().name()};
   }
   link_->identify(path);
   return true;
@@ -194,8 +194,8 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
 // Left as it is, a connection that was made as a fallback's might be taken for a fabric
 // lane's, or two lanes keep to one card. After a redirect, only a new handshake tells the lanes.
 bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
-  return origin.peer().socket(channel_.lane) != dialled_ ||
-         origin.peer().redirects() != redirects_ ||
+  return origin.peer_lanes().socket(channel_.lane) != dialled_ ||
+         origin.peer_lanes().redirects() != redirects_ ||
          (spell_ && origin.partner(channel_.lane) != spell_->lane);
 }
 

@@ -33,7 +33,7 @@ void OutboundHealth::note_change(const protocol::OriginChannel& channel, const C
 
 void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::string_view error,
                                   Instant now) {
-  if (channel.is_extra() || channel.is_renewal) return;
+  if (channel.is_extra() || channel.dial.is_renewal()) return;
   const unsigned index = protocol::raw(channel.lane);
   Lane& lane = lanes_[index];
   const bool in_use = lane.state != LaneState::idle;
@@ -45,7 +45,8 @@ void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::s
   } else if (works(lane.state)) {
     lane.state = LaneState::idle;
     tell(index, LaneEvent::closed);
-  } else if (channel.handshake == Duration::zero() && now - channel.dialled_at >= kUnanswered) {
+  } else if (channel.dial.took() == Duration::zero() &&
+             now - channel.dial.began_at() >= kUnanswered) {
     lane.generation = channel.generation;
     note_down(index, "no answer");
   }

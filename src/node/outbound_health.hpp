@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "node/lane_news.hpp"
-#include "node/partners.hpp"
-#include "node/peer_lanes.hpp"
+#include "node/peers/partners.hpp"
+#include "node/peers/peer_lanes.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::node {

@@ -6,6 +6,7 @@
 // Commands are numbered as they are accepted, and retire in that order. Of those that have
 // not retired, at most `depth` are requests outside `oversized_`, the one batch that may be
 // larger than the queue. So memory is bounded by the depth and by one array of the caller's.
+// All of a node's queues together are bounded by its QueueBudget.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +20,7 @@
 
 #include "node/calls/request_copies.hpp"
 #include "node/mutex.hpp"
+#include "node/peers/queue_budget.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
@@ -35,7 +37,7 @@ struct Command {
 
 class SubmissionQueue {
  public:
-  explicit SubmissionQueue(std::size_t depth) : depth_(depth) {}
+  SubmissionQueue(std::size_t depth, QueueBudget& budget) : depth_(depth), budget_(budget) {}
 
   /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue's
   /// reader has to be told. If they are accepted, it keeps the `copy` until they have retired.
@@ -79,7 +81,10 @@ class SubmissionQueue {
     attended_ = true;
   }
 
-  void set_retired(std::uint64_t total) { retired_.store(total, std::memory_order_release); }
+  void set_retired(std::uint64_t total) {
+    if (total >= repay_at_.load(std::memory_order_relaxed)) repay(total);
+    retired_.store(total, std::memory_order_release);
+  }
 
   /// How many have been accepted, ever.
   [[nodiscard]] std::uint64_t resets() const {
@@ -164,10 +169,37 @@ class SubmissionQueue {
                   "fence() was called on an endpoint with soft refusals; reset() to go on");
     }
     if (copy != nullptr && !has_room_for_a_copy()) return fail(Errc::try_again);
-    if (has_room(kind, count)) return {};
+    if (has_room(kind, count) && shares_lacking(count) == 0) return {};
     // The I/O threads' figure is looked at only when the stale one says no.
     retired_seen_ = retired_.load(std::memory_order_relaxed);
-    return has_room(kind, count) ? Status() : fail(Errc::try_again);
+    return has_room(kind, count) && borrow(kind, count) ? Status() : fail(Errc::try_again);
+  }
+
+  [[nodiscard]] static std::size_t shares_for(std::uint64_t commands) {
+    return (std::max<std::uint64_t>(commands, 1) - 1) / QueueBudget::kShare;
+  }
+  [[nodiscard]] std::size_t shares_lacking(std::size_t count) const {
+    return std::max(shares_for(accepted_ - retired_seen_ + count), borrowed_) - borrowed_;
+  }
+
+  // A caller that is told to try again waits for a completion, so it must have one to come. And the
+  // transfer layer, whose endpoints are soft, has a window of its own.
+  [[nodiscard]] bool borrow(Command::Kind kind, std::size_t count) {
+    const std::size_t shares = shares_lacking(count);
+    if (shares == 0) return true;
+    const bool regardless = kind != Command::Kind::request || accepted_ == retired_seen_ || soft_;
+    if (!budget_.borrow(shares, regardless)) return false;
+    borrowed_ += shares;
+    repay_at_.store(0, std::memory_order_relaxed);
+    return true;
+  }
+
+  void repay(std::uint64_t retired) {
+    const std::lock_guard lock(mutex_);
+    const std::size_t kept = std::min(borrowed_, shares_for(accepted_ - retired));
+    if (kept < borrowed_) budget_.repay(std::exchange(borrowed_, kept) - kept);
+    repay_at_.store(kept == 0 ? UINT64_MAX : accepted_ - kept * QueueBudget::kShare,
+                    std::memory_order_relaxed);
   }
 
   [[nodiscard]] bool has_room_for_a_copy() {
@@ -230,6 +262,9 @@ class SubmissionQueue {
   std::atomic<bool> fenced_{false};
   alignas(64) std::atomic<std::uint64_t> retired_{0};
   std::unique_ptr<RequestCopies> copies_;  // Under the lock. Whoever uses it reads that too.
+  std::atomic<std::uint64_t> repay_at_{UINT64_MAX};  // So many retired may free a share.
+  QueueBudget& budget_;
+  std::size_t borrowed_ = 0;  // Shares of it. Under the lock.
 };
 
 }  // namespace stile::node

@@ -1,13 +1,12 @@
 #include "node/sweeper.hpp"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <map>
 #include <tuple>
 #include <utility>
 
 #include "node/session.hpp"
+#include "values/heap.hpp"
 
 namespace stile::node {
 namespace {
@@ -16,16 +15,7 @@ namespace {
 /// stranger. It gets a little longer than TCP's keep-alive gives one that has vanished.
 constexpr std::chrono::minutes kBenefitOfDoubt{10};
 
-/// It is the application's heap too, and trimming it takes milliseconds, so it is done only for
-/// much.
 constexpr std::size_t kWorthTrimmingBytes = 16 << 20;
-
-/// glibc gives the system back only what is free at the very top of a heap, unless it is asked.
-void trim_heap() {
-#ifdef __GLIBC__
-  ::malloc_trim(0);
-#endif
-}
 
 }  // namespace
 
@@ -107,7 +97,7 @@ void Sweeper::let_go(std::shared_ptr<Session> session) {
   session.reset();
   if (freed_bytes_ < kWorthTrimmingBytes) return;
   freed_bytes_ = 0;
-  trim_heap();
+  values::trim_heap();
 }
 
 }  // namespace stile::node

@@ -203,8 +203,13 @@ void add_lane_states(Families& all, const Snapshot& snapshot) {
     for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
       for (const LaneState state : possible) {
         const auto is_in_state = [&](const auto& peer) {
-          return std::ranges::any_of(
-              peer.second, [&](const auto* each) { return has_lane(*each, lane, state); });
+          const auto has = [&](LaneState wanted) {
+            return std::ranges::any_of(
+                peer.second, [&](const auto* each) { return has_lane(*each, lane, wanted); });
+          };
+          // Endpoints with little work each use a lane of their own choice.
+          return has(state) &&
+                 (state != LaneState::idle || std::ranges::count_if(possible, has) == 1);
         };
         add(states, std::ranges::count_if(peers, is_in_state),
             lane_labels(snapshot.ports, lane,

@@ -16,8 +16,7 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
       debts_(debts),
       queue_(tuning.piece_bytes, counters_),
       paths_(fallbacks),
-      dialer_(paths_, counters_, raw(id)),
-      rationer_(paths_, dialer_, raw(id)),
+      dialer_(paths_, clock_, counters_, raw(id)),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
@@ -27,7 +26,10 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
 void Origin::issue(const Request& request) {
   // The target may forget an endpoint that has no connection. With everything
   // settled there is nothing for it to remember, so do not ask it to.
-  if (!queue_.waiting() && !failure_ && !paths_.any_up()) begin_era();
+  if (!queue_.waiting() && !failure_ && !paths_.any_up()) {
+    begin_era();
+    dialer_.narrow();
+  }
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
   make_room_for_completion(request.tagged);
   const Sequence first = queue_.tail();
@@ -55,6 +57,7 @@ void Origin::reset(OptionalTag tag) {
   queue_.reset(tag);
   completions_owed_ += tag ? 1 : 0;
   begin_era();
+  dialer_.widen();
 }
 
 void Origin::make_room_for_completion(bool tagged) {
@@ -128,7 +131,7 @@ void Origin::hang_up_all() {
   paths_.hang_up_all();
   streams_.close_all();
   streams_.set_backlog(false, {});
-  dialer_.forget_failures();
+  dialer_.start_afresh();
   detector_.forget_clock();
   clock_.forget_target();
 }
@@ -140,7 +143,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   if (has_a_write_out()) doubt_ = {incarnation_, lease_.expires_at()};
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
-  if (rest == Errc::peer_failed) rationer_.set_given_up(true);
+  if (rest == Errc::peer_failed) dialer_.handle_peer_failed();
   queue_.fail(failure.code, rest);
   hang_up_all();
   deadline_ = kNever;
@@ -149,6 +152,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
 void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
+  const bool widens = !dialer_.is_wide() && unsent_bytes_ + flight_bytes() > tuning_.bundle_bytes;
+  if (widens) dialer_.widen();
   if (queue_.waiting() && deadline_ == kNever) {
     if (now - known_at_ >= tuning_.session_trusted || queue_.floor() == rejected_)
       doubt_session(now);
@@ -158,6 +163,8 @@ void Origin::handle_issued(Instant now) {
     detector_.handle_progress();
     pace_lanes(now);
     set_deadline(now);
+    tend_lanes(now);
+  } else if (queue_.waiting() && widens) {
     tend_lanes(now);
   }
   follow_backlog(now);
@@ -177,7 +184,7 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
   dialer_.lose(channel, now);
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it, whichever end hung up.
-    if (channel.greeted_at != kNever) paths_.probe_all(now);
+    if (channel.dial.greeted_at() != kNever) paths_.probe_all(now);
     tend_lanes(now);
   }
   follow_up();
@@ -205,7 +212,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     clock_.excuse(held_up, now);
   }
   excuse_delay_in_asking(now);
-  excuse_delay_in_returning(late, now);
+  dialer_.excuse_delay_in_returning(late, now);
   // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
   bool unread = false;
   for (const auto& channel : paths_.channels()) {
@@ -222,7 +229,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     fail_unanswered();
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
-    dialer_.observe_timer(late, clock_.due_at() - now);
+    dialer_.observe_timer(late, now);
     pace_lanes(now);
     if (is_resting() ? now - clock_.since() >= kLapse
                      : now - stuck_since() >= detector_.probe_timeout()) {
@@ -249,15 +256,19 @@ Duration Origin::take_time_in_a_buffer(Instant now) {
   return longest;
 }
 
-void Origin::handle_dialling(OriginChannel& channel, Instant now) {
-  if (queue_.waiting()) excuse_delay_in_asking(now);
-  if (queue_.waiting() && channel.returning && !channel.held_back) {
-    excuse_delay_in_returning(0ns, now);
-    clock_.end_slow_return(now);
-  }
-  channel.awaits_thread = false;
-  if (channel.turn == OriginChannel::Turn::glance) channel.dialled_at = now;
-  if (std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
+void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back) {
+  const Dial& dial = channel.dial;
+  const bool asks =
+      dial.awaits_thread() || (dial.is_held_back() && !held_back && dial.is_returning());
+  if (asks && queue_.waiting()) excuse_delay_in_asking(now);
+  dialer_.handle_dialling(channel, held_back, asks && queue_.waiting(), now);
+  if (asks && std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
+}
+
+bool Origin::is_unheard(Instant now) const {
+  const auto has_failed = [](const Path& lane) { return lane.redials.have_failed(); };
+  return is_in_doubt(now) &&
+         (now - clock_.since() >= kLapse || std::ranges::any_of(paths_.lanes(), has_failed));
 }
 
 // While a lane that works has been asked nothing, or none works and none has been dialled, the
@@ -267,26 +278,13 @@ void Origin::excuse_delay_in_asking(Instant now) {
   const auto is_asked = [](const Path& path) {
     return path.works() && (path.current->blocked || path.current->owed_since() != kNever);
   };
+  const auto awaits_thread = [](const auto& each) { return each->dial.awaits_thread(); };
   const bool is_ours = std::ranges::any_of(paths_.lanes(), &Path::works)
                            ? std::ranges::none_of(paths_.all(), is_asked)
-                           : std::ranges::any_of(paths_.channels(), &OriginChannel::awaits_thread);
+                           : std::ranges::any_of(paths_.channels(), awaits_thread);
   if (!is_ours) return clock_.handle_asked();
   STILE_RARE("origin: is itself slow to ask");
   clock_.excuse_delay_in_asking(detector_.probe_timeout(), now);
-}
-
-// A port has come back, and we are `late` to learn of it, or our dial to it has yet to leave.
-void Origin::excuse_delay_in_returning(Duration late, Instant now) {
-  if (late > kLapse && std::ranges::any_of(paths_.lanes(), &Path::beckons))
-    clock_.begin_slow_return(now);
-  for (const auto& channel : paths_.channels()) {
-    if (!channel->returning || channel->has_connected()) continue;
-    // One that was held back has been woken by the news.
-    if (!channel->awaits_thread && !channel->held_back) continue;
-    if (late > kLapse || (channel->awaits_thread && now - channel->dialled_at > kLapse))
-      clock_.begin_slow_return(now);
-    clock_.continue_slow_return(now);
-  }
 }
 
 void Origin::tend_lanes(Instant now, Duration late) {
@@ -296,20 +294,14 @@ void Origin::tend_lanes(Instant now, Duration late) {
     streams_.close_all();
   }
   // No news comes of a peer that is heard.
-  if (!is_in_doubt(now)) scouts().forget_news();
+  if (!is_in_doubt(now)) dialer_.forget_news();
   if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
-  std::optional<Instant> next = rationer_.tend({.now = now,
-                                                .waiting_since = stuck_since(),
-                                                .silent_since = clock_.since_but_for_stops(),
-                                                .due_at = clock_.due_at(),
-                                                .late = late});
-  if (!next) {
-    dialer_.tend(now, stuck_since(), detector_.probe_timeout());
-    next = scouts().send(now);
-  }
-  scouts().recall(now);
+  const Instant next = dialer_.tend({.now = now,
+                                     .waiting_since = stuck_since(),
+                                     .probe_timeout = detector_.probe_timeout(),
+                                     .late = late});
   // There is no timer before handle_issued().
-  if (deadline_ != kNever) deadline_ = std::min(deadline_, *next);
+  if (deadline_ != kNever) deadline_ = std::min(deadline_, next);
 }
 
 void Origin::set_deadline(Instant now) {
@@ -362,25 +354,21 @@ void Origin::disconnect() {
   if (idle()) hang_up_all();
 }
 
-// It dials again after a moment, or it would take back the descriptors that it has freed.
 void Origin::yield(Instant now) {
   if (!queue_.waiting()) return disconnect();
-  for (const auto& channel : paths_.channels()) {
-    if (!channel->is_closed()) paths_.hang_up(*channel);
-  }
-  for (Path& lane : paths_.lanes()) lane.retry_at = now + kShortestBackoff;
+  dialer_.yield(now);
 }
 
 Usage Origin::usage() const {
   Usage usage{.used_at = idle() ? clock_.since() : kNever};
-  if (queue_.waiting()) usage.unheard_from = rationer_.unheard_from(clock_.since());
+  if (queue_.waiting()) usage.unheard_from = dialer_.unheard_from(clock_.since());
   usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   for (const auto& channel : paths_.channels()) {
-    usage.connections += channel->is_closed() || channel->queued ? 0 : 1;
-    usage.is_kept_waiting |= channel->queued && channel->turn == OriginChannel::Turn::promising;
+    usage.connections += channel->is_closed() || channel->dial.is_queued() ? 0 : 1;
+    usage.is_kept_waiting |= channel->dial.is_kept_waiting();
     if (!channel->is_up()) continue;
     ++usage.established;
-    const Instant up_at = channel->dialled_at + channel->handshake;
+    const Instant up_at = channel->dial.began_at() + channel->dial.took();
     if (channel->answered && progress_at_ > up_at)
       usage.served_since = std::min(usage.served_since, up_at);
   }
@@ -389,7 +377,7 @@ Usage Origin::usage() const {
 
 void Origin::trim() {
   if (idle()) {
-    dialer_.hang_up_leftovers();
+    dialer_.trim();
     streams_.close_all();
     paths_.trim();
     room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
@@ -438,7 +426,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     const OriginChannel* channel = lane.current;
     out.generation = raw(channel != nullptr ? channel->generation : lane.generation);
     if (channel == nullptr) {
-      out.state = lane.failures > 0 ? LaneState::down : LaneState::idle;
+      out.state = lane.redials.have_failed() ? LaneState::down : LaneState::idle;
     } else if (!channel->is_up()) {
       out.state = LaneState::connecting;
     } else {

@@ -21,14 +21,12 @@
 
 #include "protocol/credit.hpp"
 #include "protocol/debts.hpp"
+#include "protocol/dialer/dialer.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/fence_timer.hpp"
 #include "protocol/lease.hpp"
-#include "protocol/multipath/dialer.hpp"
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
-#include "protocol/multipath/rationer.hpp"
-#include "protocol/multipath/scouts.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -96,6 +94,8 @@ class Origin {
   void abandon() noexcept;
   /// In place of issue() or flush(), once it has failed and is idle. Returns the outcome.
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
+  /// After issue(): every fabric lane is to be dialled, though one would carry the work.
+  void widen() { dialer_.widen(); }
   void handle_issued(Instant now);
 
   // For a driver that stages requests for a device, by the queue's calls for that.
@@ -108,16 +108,16 @@ class Origin {
   /// After any of that.
   void handle_staged() { follow_up(); }
 
-  /// A new channel that `awaits_thread` has had its turn, or one that is `returning` is no longer
-  /// `held_back`.
-  void handle_dialling(OriginChannel& channel, Instant now);
+  /// A dial that awaited its thread, or was held back, has had a turn. It leaves now, unless it is
+  /// `held_back` because enough others are trying that port.
+  void handle_dialling(OriginChannel& channel, Instant now, bool held_back = false);
   /// TCP has connected. It need not be said of an extra stream.
   void handle_connected(OriginChannel& channel, Instant now) {
-    scouts().handle_connected(channel, now);
+    dialer_.handle_connected(channel, now);
   }
   /// For each lane, just before handle_timeout(), while it is_in_doubt().
   void handle_news(LaneId lane, const PortNews& news, Instant now) {
-    scouts().handle_news(lane, news, now);
+    dialer_.handle_news(lane, news, now);
   }
 
   /// What to write next, or nothing. If something, end_write() must follow, with
@@ -197,6 +197,8 @@ class Origin {
   [[nodiscard]] bool is_in_doubt(Instant now) const {
     return queue_.waiting() && (now - clock_.since() >= kLapse || !paths_.any_up());
   }
+  /// The same, and it is more than a first dial that is under way.
+  [[nodiscard]] bool is_unheard(Instant now) const;
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - stuck_since() >= kLapse;
@@ -216,7 +218,10 @@ class Origin {
   void yield(Instant now);
   [[nodiscard]] Usage usage() const;
   /// It takes effect when the lanes are next tended, which is soon while work waits.
-  void set_ration(Ration ration) { rationer_.set_ration(ration); }
+  void set_ration(Ration ration) { dialer_.set_ration(ration); }
+  /// Likewise. While the peer is unheard, its lanes are redialled one at a time, up to so far
+  /// apart. Each is still tried every 400 ms, and as often as ever just before the deadline.
+  void set_redial_gap(Duration gap) { dialer_.set_redial_gap(gap); }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
@@ -238,10 +243,8 @@ class Origin {
   void confirm_session(Instant asked_at);
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
-  [[nodiscard]] Scouts scouts() { return {paths_, dialer_, clock_}; }
   void tend_lanes(Instant now, Duration late = {});
   void excuse_delay_in_asking(Instant now);
-  void excuse_delay_in_returning(Duration late, Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
@@ -330,8 +333,8 @@ class Origin {
   Counters counters_;
   EndpointQueue queue_;
   PathSet paths_;
+  PeerClock clock_;
   Dialer dialer_;
-  Rationer rationer_;
   LossDetector detector_{paths_, tuning_};
   ExtraStreams streams_{paths_, tuning_, counters_};
   SlowLaneAlarm alarm_;
@@ -371,8 +374,7 @@ class Origin {
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
-  [[no_unique_address]] PeerClock clock_;
-  Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
+  Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
   bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.

@@ -8,6 +8,7 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
+#include "protocol/dialer/dial.hpp"
 #include "protocol/ids.hpp"
 #include "protocol/peer_clock.hpp"
 #include "protocol/ring.hpp"
@@ -35,9 +36,8 @@ struct Flight {
   [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
 };
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `spare`, `urgent`, `need`, `is_rival`,
-/// `is_renewal`, `returning`, `welcomed` and `copies`, and own `proved`,
-/// `own_wait`, `route`, `queued`, `held_back` and `driver`. The rest is the protocol's.
+/// Drivers read `lane`, `stream`, `generation`, `state`, `dial`, `welcomed` and `copies`, and own
+/// `proved`, `own_wait`, `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -56,21 +56,6 @@ struct OriginChannel {
     silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
-  /// What its dial is worth to a node that is short of descriptors.
-  enum class Need : std::uint8_t {
-    usual,
-    long_shot,  ///< The peer has been asked before, and has not answered.
-    optional,   ///< Another lane has the work.
-  };
-
-  /// How long TCP is given to connect, where lanes take turns.
-  enum class Turn : std::uint8_t {
-    none,
-    glance,     ///< Its lane's round trip.
-    full,       ///< Enough for a lane that is longer than was thought.
-    promising,  ///< The same, and it does not give way: its port has just answered another dial.
-  };
-
   /// A bulk put of the frame being written.
   struct Payload {
     Sequence sequence{};
@@ -81,32 +66,18 @@ struct OriginChannel {
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   Generation generation{};
   State state = State::dialling;
-  bool spare = false;   ///< Its lane has failed and another works, so dialling it can wait.
-  bool urgent = false;  ///< No lane has been heard from lately, so the deadline may hang on it.
-  Need need = Need::usual;
-  Turn turn = Turn::none;
-  bool returning = false;      ///< Its lane has shown the first sign of life in a silence.
-  bool in_backlog = false;     ///< It has connected, and the target is getting to earlier dials.
-  bool held_back = false;      ///< Its dial has not left, since enough others are trying that port.
-  bool queued = false;         ///< Its dial waits for a descriptor.
-  bool is_rival = false;       ///< When it was dialled.
-  bool awaits_thread = false;  ///< A driver that cannot dial it at once sets this.
+  bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
+  std::uint32_t debts_seen = 0;  ///< None of the node's first so many debts is unpaid on it.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
   /// For so long, what the peer has said may have waited for our thread.
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
+  Dial dial;
   void* driver = nullptr;
-  Incarnation proved{};   ///< The one that its handshake has proved.
-  bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
-  /// It only takes a later deadline to the target, which hangs up on reading its hello.
-  bool is_renewal = false;
-  std::uint32_t debts_seen = 0;  ///< None of the node's first so many debts is unpaid on it.
+  Incarnation proved{};  ///< The one that its handshake has proved.
 
   // Health.
-  Instant dialled_at{};
-  Instant greeted_at = kNever;
-  Duration handshake{};  ///< From dialling to the welcome.
-  Instant heard_at{};    ///< At first, when TCP connected, if the driver has said.
+  Instant heard_at{};  ///< At first, when TCP connected, if the driver has said.
   PeerClock::Arrivals arrivals;
   Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
   Instant drained_at{};         ///< When its socket, having been full, last took more.
@@ -156,12 +127,6 @@ struct OriginChannel {
   std::uint32_t frames_due = 256;
   std::uint32_t questions_seen = 0;
 
-  /// Time in the queue is not the peer's doing.
-  void set_queued(bool waits, Instant now) {
-    queued = waits;
-    dialled_at = now;
-  }
-
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
   /// As far as the driver has said.
@@ -170,12 +135,12 @@ struct OriginChannel {
   }
   /// When it was dialled, connected or said hello. Each step is a round trip from the next.
   [[nodiscard]] Instant last_step() const {
-    return state != State::dialling ? greeted_at : std::max(dialled_at, heard_at);
+    return state != State::dialling ? dial.greeted_at() : std::max(dial.began_at(), heard_at);
   }
   /// Since when it has left a hello or a probe unanswered, or never. Until the socket has been
   /// offered the probe, or is full, the delay is our own.
   [[nodiscard]] Instant mute_since() const {
-    if (!is_up()) return dialled_at;
+    if (!is_up()) return dial.began_at();
     return std::max({blocked ? probe_wanted_at : probe_sent_at, heard_at, advanced_at});
   }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }

@@ -118,7 +118,7 @@ void Origin::renew_lease(LaneId lane, Instant now) {
     if (!channel->flights.empty()) since = std::min(since, channel->flights.front().composed_at);
   }
   lease_.allow_for(now - std::min(now, since), now);
-  paths_.add_channel(lane, Generation::none, now).is_renewal = true;
+  dialer_.dial_renewal(lane, now);
 }
 
 }  // namespace stile::protocol

@@ -116,7 +116,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   settle(now);
   pace_lanes(now);
   follow_up(&channel);
-  if (!queue_.waiting()) rationer_.handle_idle(now);
+  if (!queue_.waiting()) dialer_.handle_idle(now);
 }
 
 bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now) {
@@ -144,7 +144,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   const auto welcome = wire::exactly<wire::Welcome>(body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   if (!LeaseGrantor::is_plausible(welcome->clock)) return false;
-  if (channel.is_renewal) {
+  if (channel.dial.is_renewal()) {
     paths_.hang_up(channel);  // It has no place in its lane, whatever the target says.
     return true;
   }
@@ -168,14 +168,13 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   channel.welcomed = true;
   check_owner();
   lease_.handle_clock(welcome->clock, now);
-  clock_.handle_welcome(welcome->clock, channel.greeted_at, now);
+  clock_.handle_welcome(welcome->clock, channel.dial.greeted_at(), now);
   session_ = welcome->session;
-  confirm_session(channel.greeted_at);
+  confirm_session(channel.dial.greeted_at());
   room_.opening_bytes = welcome->opening_bytes;
   paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
   const bool completes_reset = queue_.is_resetting();
   if (completes_reset) acknowledge_reset(now);
-  rationer_.set_given_up(false);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
   // the target had no room for. So fall back on the flush, which needs none.
@@ -185,7 +184,8 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   channel.arrivals = {.latest = now, .earlier = now};
   dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
-  if (now - clock_.since() >= kLapse && queue_.waiting()) paths_.probe_all(now);
+  if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting())
+    paths_.probe_all(now);
   // A target that is still working through our bytes is alive. A reset's completion is progress.
   if ((channel.is_closed() && busy) || completes_reset) clock_.restart(now);
   return true;
@@ -207,7 +207,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   lease_.handle_clock(ack.clock, now);
   if (lease_.needs_renewal(ack.running_out != 0, now)) renew_lease(channel.lane, now);
   room_ = ack.room;
-  rationer_.set_target_crowded(ack.crowded != 0);
+  dialer_.set_target_crowded(ack.crowded != 0);
   streams_.set_target_spare_threads(ack.spare_threads);
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {

@@ -154,7 +154,7 @@ bool Origin::is_resting() const {
 // Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only
 // keep more threads awake.
 void Origin::follow_backlog(Instant now) {
-  const std::uint64_t bytes = rationer_.keeps_to_one_lane() ? 0 : unsent_bytes_ + flight_bytes();
+  const std::uint64_t bytes = dialer_.keeps_to_one_lane() ? 0 : unsent_bytes_ + flight_bytes();
   const std::size_t block_bytes = tuning_.opening_bytes + tuning_.piece_bytes;
   if (has_backlog() && bytes > 2 * block_bytes) streams_.set_backlog(true, now);
   if (bytes <= block_bytes || !queue_.waiting()) streams_.set_backlog(false, now);
@@ -204,7 +204,7 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
   if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
-  channel.greeted_at = std::min(channel.greeted_at, now);
+  channel.dial.note_write(now);
   if (!channel.flights.empty()) {
     channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
   }
@@ -289,7 +289,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   // The deadline may hang on this connection's first answer. A full queue lets small packets in and
   // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
   // replies. A lane's first connection is not held up, since on a busy node each wait is long.
-  if (channel.is_rival && !channel.answered && channel.probe_composed_at != kNever &&
+  if (channel.dial.is_rival() && !channel.answered && channel.probe_composed_at != kNever &&
       channel.output.size() > probe_bytes && channel.flights.back().bytes > wire::kMaxInlineBytes &&
       now - clock_.since() >= kLongestDoubt) {
     STILE_RARE("origin: a first probe goes alone");
@@ -305,7 +305,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 }
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
-  if (!channel.is_renewal && !scouts().handle_opening(channel, now)) return;
+  if (!dialer_.handle_opening(channel, now)) return;
   const Debts::Statement owed = debts_.statement(channel.proved);
   channel.debts_seen = owed.count;
   const OriginChannel* other = paths_.other(channel);
@@ -515,7 +515,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,
                    .flush = flush,
-                   .one_lane = rationer_.keeps_to_one_lane(),
+                   .one_lane = dialer_.keeps_to_one_lane(),
                    .credit = credit_.asks(),
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});

@@ -13,6 +13,7 @@
 
 #include "stile/error.hpp"
 #include "stile/process_local.hpp"
+#include "values/descriptors.hpp"
 #include "values/fork.hpp"
 
 namespace stile::values {
@@ -45,6 +46,12 @@ class File {
     set_close_on_fork(hold, file.descriptor_, true);
     file.owner_.emplace();
     return file;
+  }
+
+  /// The same, for sockets of which there may be thousands.
+  template <typename Make>
+  [[nodiscard]] static File one_of_many(const Make& make) {
+    return closed_on_fork([&] { return open_out_of_the_way(make); });
   }
 
   explicit operator bool() const { return get() >= 0; }

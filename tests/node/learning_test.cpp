@@ -63,6 +63,15 @@ TEST_P(GivenOneLane, TheFirstWorkGoesOverItAndIsCountedUnderItsRealNumber) {
   EXPECT_EQ(first.peer, target.address().lanes[0].socket);
 }
 
+TEST_P(GivenOneLane, ThatIsOutItsWorkGoesByTheLanesThatItsNodeKnowsForTheHandlesOwner) {
+  ASSERT_EQ(ping(), Errc::ok);
+  target.inject({.action = FaultAction::drop, .lane = GetParam()});
+  Endpoint later = origin.connect(only(target.address(), GetParam()));
+  must(later.add(target.at(kCounter), 5, Tag{}));
+  EXPECT_EQ(next().code, Errc::ok);
+  EXPECT_EQ(target.counter(kCounter), 5U);
+}
+
 TEST_P(GivenOneLane, LosingItFailsNothingNotEvenAfterAReset) {
   Handoffs handoffs(endpoint, origin.completions(), target, {});
   ASSERT_EQ(ping(), Errc::ok);

@@ -25,7 +25,9 @@ class Memory : public testing::Test {
 
   /// Each peer has a slot of its own, behind the counter.
   void hand_off(std::size_t peer, ConstBytes block) {
-    must(endpoints[peer].put(block, region.handle().at((1 + peer) * kSlotBytes)));
+    auto slot = region.handle().at((1 + peer) * kSlotBytes);
+    slot.owner = 0;  // So that every lane is dialled, however small the block.
+    must(endpoints[peer].put(block, slot));
     endpoints[peer].fence();
     must(endpoints[peer].fetch_add(region.handle().at(0), 1, Tag{}));
   }

@@ -1,4 +1,4 @@
-#include "node/partners.hpp"
+#include "node/peers/partners.hpp"
 
 #include <gtest/gtest.h>
 

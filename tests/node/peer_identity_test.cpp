@@ -1,5 +1,5 @@
 // Who may answer a dial, by where an endpoint's three lanes lead.
-#include "node/peer_identity.hpp"
+#include "node/peers/peer_identity.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // How many of a crowd's rivals are really dialled.
-#include "node/silent_ports.hpp"
+#include "node/peers/silent_ports.hpp"
 
 #include <gtest/gtest.h>
 

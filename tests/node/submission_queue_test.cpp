@@ -35,7 +35,8 @@ class Submissions : public testing::Test {
     });
   }
 
-  SubmissionQueue queue_{100};
+  QueueBudget budget_{QueueBudget::operations_for(100)};
+  SubmissionQueue queue_{100, budget_};
 };
 
 TEST_F(Submissions, ALongBatchKeepsItsPlaceAndItsFenceAndIsTakenInPages) {

@@ -145,7 +145,7 @@ TEST(HandshakesAlone, DoNotPutOffTheDeadlineHoweverSlowTheyAre) {
     rig.advance(1ms);
     OriginEnd& newest = rig.lane(0);
     if (newest.is_closed() || newest.channel->is_up()) continue;
-    if (rig.now - newest.channel->dialled_at >= 50ms) rig.tell(newest, forge::welcome());
+    if (rig.now - newest.channel->dial.began_at() >= 50ms) rig.tell(newest, forge::welcome());
   }
   EXPECT_EQ(rig.now - began, kPeerDeadline);
 }

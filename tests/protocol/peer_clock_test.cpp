@@ -191,11 +191,12 @@ class LateReturn : public Silence {
     origin.handle_timeout(now, busy);
     const std::size_t known = ends.size();
     run();
-    for (std::size_t at = known; at < ends.size(); ++at) ends[at].channel->awaits_thread = true;
+    for (std::size_t at = known; at < ends.size(); ++at) ends[at].channel->dial.await_thread();
   }
   void dial_all() {
     for (OriginEnd& end : ends) {
-      if (!end.is_closed() && end.channel->awaits_thread) origin.handle_dialling(*end.channel, now);
+      if (!end.is_closed() && end.channel->dial.awaits_thread())
+        origin.handle_dialling(*end.channel, now);
     }
   }
 };
@@ -210,7 +211,8 @@ TEST_F(LateReturn, LeavesTimeForAHandshakeOnceOurOwnDialHasLeft) {
 
 TEST_F(LateReturn, WhichOneThatIsHeldBackHasNot) {
   for (OriginEnd& end : ends) {
-    if (!end.is_closed() && end.channel->awaits_thread) end.channel->held_back = true;
+    if (!end.is_closed() && end.channel->dial.awaits_thread())
+      origin.handle_dialling(*end.channel, now, /*held_back=*/true);
   }
   dial_all();
   tick_after(600ms);
@@ -318,7 +320,7 @@ TEST(OwnDelayInDialling, IsNotHeldAgainstThePeerEitherButOnlyOnce) {
   rig.challenged = false;
   rig.add(1);
   rig.send();
-  for (OriginEnd& end : rig.ends) end.channel->awaits_thread = true;
+  for (OriginEnd& end : rig.ends) end.channel->dial.await_thread();
   rig.advance(700ms);
   rig.origin.handle_dialling(*rig.ends.front().channel, rig.now);
   const Instant dialled = rig.now;

@@ -204,7 +204,7 @@ class RationedAmongMuteLanes : public RationedFirstContact {
     while (dials(kFallback) == 0 && !origin.failure()) {
       for (const OriginEnd& end : ends) {
         if (!end.is_closed() && !end.channel->has_connected() &&
-            now - end.channel->dialled_at >= kRoundTrip) {
+            now - end.channel->dial.began_at() >= kRoundTrip) {
           origin.handle_connected(*end.channel, now);
           turns.push_back(end.lane);
         }

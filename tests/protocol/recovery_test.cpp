@@ -54,7 +54,7 @@ class LongLanes : public NetworkRig {
       if (end.is_closed() || end.channel->state != OriginChannel::State::dialling) continue;
       const Link& link = links.at(end.lane);
       end.stalled |= link.stalled;
-      const Duration age = from.now - end.channel->dialled_at;
+      const Duration age = from.now - end.channel->dial.began_at();
       if (end.stalled || age < 2 * link.delay) continue;
       if (end.channel->heard_at == Instant{}) from.origin.handle_connected(*end.channel, from.now);
       end.challenged = age >= 4 * link.delay;
@@ -307,7 +307,7 @@ TEST_P(OneOfACrowd, DialsAtOnceWhenThePortHasComeBack) {
   another_connects();
   wait_until(1100ms + kSlowestTick + kStep);
   EXPECT_EQ(dials(kLane), before + 1);
-  EXPECT_TRUE(lane(kLane).channel->returning);
+  EXPECT_TRUE(lane(kLane).channel->dial.is_returning());
 }
 
 TEST_P(OneOfACrowd, FinishesItsHandshakeIfTheTargetHasSpokenToAnotherInTime) {
@@ -359,7 +359,7 @@ TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
   wait_until(1050ms);
   the_target_speaks_to_another(50ms);
   wait_until(1100ms);
-  ASSERT_TRUE(waiting.channel->in_backlog);
+  ASSERT_TRUE(waiting.channel->dial.is_in_backlog());
   EXPECT_FALSE(fallback.is_closed());
 }
 

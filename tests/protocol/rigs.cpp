@@ -82,6 +82,7 @@ const Buffer& OriginRig::get(unsigned from_slot, std::size_t length, std::uint64
 }
 
 void OriginRig::send() {
+  if (dials_every_lane) origin.widen();
   origin.handle_issued(now);
   run();
 }

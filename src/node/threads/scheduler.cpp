@@ -1,12 +1,11 @@
 #include "node/threads/scheduler.hpp"
 
-#include <fcntl.h>
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <mutex>
 #include <new>
 #include <utility>
+
+#include "values/descriptors.hpp"
 
 namespace stile::node {
 namespace {
@@ -18,16 +17,6 @@ constexpr float kLightLoad = 0.25F;
 constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
 
-// Once a process has threads, each doubling of its table stops all that want a
-// descriptor for 15 to 30 ms. Better now than when a thousand peers connect.
-void grow_descriptor_table() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const auto highest = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 8192) - 1);
-  const values::File any(::open("/", O_PATH | O_CLOEXEC));
-  const values::File copy(::fcntl(any.get(), F_DUPFD_CLOEXEC, highest));
-}
-
 }  // namespace
 
 Scheduler::Scheduler() {
@@ -35,7 +24,7 @@ Scheduler::Scheduler() {
 }
 
 Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Duration busy_poll) {
-  grow_descriptor_table();
+  values::grow_descriptor_table(8192);  // Better now than when a thousand peers connect.
   {
     const std::lock_guard lock(mutex_);
     most_threads_ = most_threads;

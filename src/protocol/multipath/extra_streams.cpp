@@ -77,7 +77,7 @@ void ExtraStreams::fit(Instant now) {
   std::size_t kept = 0;
   for (Path& stream : paths_.extra_streams()) {
     if (stream.current == nullptr) continue;
-    const bool hangs = !stream.is_up() && now - stream.current->dialled_at > kAskAgain;
+    const bool hangs = !stream.is_up() && now - stream.current->dial.began_at() > kAskAgain;
     stream.gone = hangs || kept == wanted || !paths_.carries(paths_[stream.current->lane]);
     kept += stream.gone ? 0 : 1;
   }

@@ -9,13 +9,7 @@ PathSet::PathSet(const std::vector<bool>& fallbacks)
   for (const bool fallback : fallbacks) paths_.push_back({.fallback = fallback});
 }
 
-Dials& PathSet::note_dials(const Path& lane) {
-  if (!dials_) dials_ = std::make_unique<std::array<Dials, kMaxLanes>>();
-  return dials_->at(&lane - paths_.data());
-}
-
 void PathSet::trim() {
-  dials_.reset();
   if (std::ranges::any_of(channels_, &OriginChannel::is_extra)) return;
   paths_.resize(lane_count_);
   paths_.shrink_to_fit();
@@ -26,7 +20,7 @@ OriginChannel& PathSet::add_channel(LaneId lane, Generation generation, Instant 
   OriginChannel& channel = *channels_.emplace_back(std::make_unique<OriginChannel>());
   channel.lane = lane;
   channel.generation = generation;
-  channel.dialled_at = now;
+  channel.dial = Dial(now);
   wake(channel);
   return channel;
 }
@@ -71,17 +65,6 @@ std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
 const OriginChannel* PathSet::other(const OriginChannel& channel) const {
   const Path& path = (*this)[channel];
   return &channel == path.current ? path.rival : path.current;
-}
-
-bool PathSet::is_scout(const OriginChannel& channel) const {
-  const Path& path = (*this)[channel];
-  return !channel.is_closed() && &channel != path.current && &channel != path.rival;
-}
-
-bool PathSet::waits_in_backlog(const Path& lane) const {
-  return std::ranges::any_of(channels_, [&](const auto& channel) {
-    return channel->in_backlog && !channel->is_closed() && &(*this)[*channel] == &lane;
-  });
 }
 
 bool PathSet::any_up() const {

@@ -30,24 +30,18 @@ struct Path {
   std::array<RateEstimator, 2> rates{};
   Pacer pacer{};
   std::uint64_t sent_bytes = 0;
-  Instant retry_at{};                        ///< When the Dialer may dial it again.
-  Instant lost_work_at{};                    ///< By a hedge, or with its connection.
+  Instant lost_work_at{};  ///< By a hedge, or with its connection.
+
+  // The SlowLaneAlarm's.
+  std::uint64_t bytes_before_spell = 0;
+  std::int32_t poor_lead = 0;  ///< In this spell: blocks of which it was worth little, less others.
+
   Generation generation = Generation::none;  ///< The last one dialled.
-  /// The least that TCP has been seen to take, or zero.
-  std::chrono::duration<std::uint16_t, std::ratio<1, 10'000>> connects_in{};
+  [[no_unique_address]] Redials redials{};
+  std::uint8_t poor_spells = 0;  ///< In a row, as the SlowLaneAlarm has counted them.
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
-
-  // The Dialer's.
-  bool lost_connection = false;
-  bool beckons = false;       ///< Its port has come back, and no dial of ours is on its way there.
-  std::uint8_t failures = 0;  ///< In a row, without a stable spell.
-
-  // The SlowLaneAlarm's.
-  std::uint8_t poor_spells = 0;  ///< In a row, in which it was worth little of most blocks.
-  std::int32_t poor_lead = 0;    ///< In this spell: such blocks, less the others.
-  std::uint64_t bytes_before_spell = 0;
 
   RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
@@ -58,12 +52,6 @@ struct Path {
   [[nodiscard]] bool is_sending() const {
     return is_up() && current->owed_bytes(Direction::out) > wire::kMaxInlineBytes;
   }
-};
-
-/// When a lane was last dialled, and when a dial last got through to its port.
-struct Dials {
-  Instant dialled_at{};
-  Instant reached_at{};
 };
 
 class PathSet {
@@ -91,13 +79,8 @@ class PathSet {
   void reserve(std::size_t lanes) { paths_.reserve(lanes + extra_streams().size()); }
   void add_lane() { paths_.emplace(paths_.begin() + lane_count_++); }
   void add_extra_stream() { paths_.emplace_back(); }
-  /// Forgets the lanes' Dials, and frees the places of extra streams if no channel still has one.
+  /// Frees the places of extra streams if no channel still has one.
   void trim();
-
-  [[nodiscard]] Dials dials(const Path& lane) const {
-    return dials_ ? dials_->at(&lane - paths_.data()) : Dials{};
-  }
-  [[nodiscard]] Dials& note_dials(const Path& lane);
 
   // Connections.
   [[nodiscard]] OriginChannel& add_channel(LaneId lane, Generation generation, Instant now);
@@ -113,9 +96,6 @@ class PathSet {
   }
   /// The other connection on this channel's lane, if any.
   [[nodiscard]] const OriginChannel* other(const OriginChannel& channel) const;
-  /// See Scouts.
-  [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
-  [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool any_up() const;
   void wake(OriginChannel& channel);
   [[nodiscard]] OriginChannel* poll_wakeup();
@@ -162,8 +142,7 @@ class PathSet {
  private:
   std::vector<Path> paths_;  // It has a place for every channel, closed ones too.
   std::vector<std::unique_ptr<OriginChannel>> channels_;
-  std::vector<OriginChannel*> wakeups_;                  // It has room for them all.
-  std::unique_ptr<std::array<Dials, kMaxLanes>> dials_;  // Apart, since most endpoints are idle.
+  std::vector<OriginChannel*> wakeups_;  // It has room for them all.
   SequenceSet orphans_;
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;

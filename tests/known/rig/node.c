@@ -232,7 +232,7 @@ int main(int argc, char** argv) {
     if (sscanf(argv[i], "io_threads=%d", &n)) MUST(stile_config_set_io_threads(config, n));
     if (sscanf(argv[i], "max_connections=%d", &n))
       MUST(stile_config_set_max_connections(config, n));
-    if (sscanf(argv[i], "descriptors=%d", &n)) limit.rlim_cur = n;
+    if (sscanf(argv[i], "descriptors=%d", &n)) limit.rlim_cur = limit.rlim_max = n;
     if (sscanf(argv[i], "key=%d", &n)) key.bytes[1] = n;
   }
   MUST(stile_config_set_key(config, &key));

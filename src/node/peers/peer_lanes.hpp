@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
-#include "node/peer_identity.hpp"
+#include "node/peers/peer_identity.hpp"
 #include "node/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
@@ -71,17 +71,15 @@ class PeerLanes {
   }
 
   /// Before the first dial. One lane that was given alone may be tried from each of our ports.
-  /// It is never tried by way of other lanes that its node is known to have had: only an answer
-  /// at that socket shows whose it is now.
+  /// Only an answer at that socket shows whose it is now, so other lanes wait for that, or for a
+  /// handle that says whom the work is for.
   void guess(const PortStates& own);
 
   /// What it was made with. These never change.
   [[nodiscard]] const Address& original() const { return original_; }
   [[nodiscard]] const lanes::NameDigest& claim() const { return claim_; }
   /// The original, or what it was last redirected to. It is what a successor must match.
-  [[nodiscard]] const Address& given() const {
-    return redirected_.lanes.empty() ? original_ : redirected_;
-  }
+  [[nodiscard]] const Address& given() const { return redirected_ ? *redirected_ : original_; }
   /// How often it has been redirected. It wraps.
   [[nodiscard]] std::uint16_t redirects() const { return redirects_; }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
@@ -110,6 +108,11 @@ class PeerLanes {
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
   /// That process is wanted. Gives the layout to adopt, if its own has given way to another's.
   [[nodiscard]] std::optional<Layout> recall(protocol::Incarnation process);
+  /// It was given one lane, and has yet to hear of the others.
+  [[nodiscard]] bool awaits_lanes() const { return follows_ && guessing_; }
+  /// That process is wanted, and has told another endpoint its lanes. Gives the layout to adopt, if
+  /// the one that was given is among them.
+  [[nodiscard]] std::optional<Layout> borrow(protocol::Incarnation process, const Address& told);
   void adopt(Layout&& layout) noexcept;
   /// Of what afresh() gave. If this throws, nothing has changed.
   void adopt(PeerLanes&& fresh);
@@ -130,7 +133,7 @@ class PeerLanes {
                                               const lanes::Answerer& answerer) const;
 
   const Address original_;
-  Address redirected_;  // Mostly empty, which keeps idle endpoints small.
+  std::shared_ptr<const Address> redirected_;  // Mostly null, which keeps idle endpoints small.
   const Purpose purpose_;
   const lanes::NameDigest claim_;
   bool follows_;

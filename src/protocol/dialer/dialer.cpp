@@ -1,4 +1,4 @@
-#include "protocol/multipath/dialer.hpp"
+#include "protocol/dialer/dialer.hpp"
 
 #include <utility>
 
@@ -9,6 +9,12 @@ namespace {
 
 using State = OriginChannel::State;
 
+/// So many acknowledgements have cost many times what the other lanes' handshakes will. From then
+/// on a failover needs none.
+constexpr std::uint8_t kSteadyUse = 64;
+/// Whatever the budget, no lane goes untried for longer.
+constexpr Duration kLongestRedialGap = 400ms;
+
 /// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
 /// work has moved is not missed, and may have a third try, which takes as long as the first two.
 Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
@@ -17,19 +23,14 @@ Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
          std::min(kTimeoutsPerRival * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
 }
 
-/// A redial's welcome does not count, since a path can pass handshakes and nothing else.
-Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
-  if (!channel.answered && channel.dialled_at > waiting_since) return waiting_since;
-  return std::max(waiting_since, channel.heard_at);
-}
-
 /// Whether a rival that has run out of time is the better one to keep. Otherwise a
 /// connection from before an outage would stay, and between slow nodes none of its
 /// rivals would live long enough to finish a handshake.
 bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Instant now) {
   if (rival.state != State::greeting) return false;
   if (current.state == State::dialling) return true;
-  return (current.is_up() ? current.mute_since() : current.greeted_at) <= now - kPeerDeadline / 2;
+  return (current.is_up() ? current.mute_since() : current.dial.greeted_at()) <=
+         now - kPeerDeadline / 2;
 }
 
 }  // namespace
@@ -47,21 +48,36 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
     while (lane.gone && lane.current != nullptr) paths_.hang_up(*lane.current);
   }
   for (const auto& channel : paths_.channels()) {
-    if (paths_.is_scout(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
+    if (is_scout(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
   }
   STILE_RARE_IF(led_by_fallback_, "lanes: the lane given is a fallback");
   choose_carriers(now);
 }
 
-void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
+Instant Dialer::tend(const Times& times) {
+  std::optional<Instant> next = tend_on_ration(times);
+  if (!next) {
+    tend_freely(times);
+    next = send_scouts(times.now);
+  }
+  recall_scouts(times.now);
+  return *next;
+}
+
+void Dialer::tend_freely(const Times& times) {
+  const Instant now = times.now;
+  if (!wide_ && one_lane_will_do(times)) {
+    STILE_RARE("lanes: one lane will do");
+    tend_lane(*first_lane(), now);
+    return choose_carriers(now);
+  }
+  const bool fell_silent = !std::exchange(wide_, true) && fabric_works();
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
+    if (fell_silent && lane.current != nullptr) lane.current->dial.relief_ = true;
   }
-  judge_fabric(now, waiting_since);
-  // Most endpoints never need their fallback, and never open it.
-  const Duration doubt =
-      std::min(std::max(kTimeoutsPerDoubt * probe_timeout, excused_), kLongestDoubt);
-  if (now < fabric_distrusted_until_ || fabric_is_in_doubt(waiting_since, now - doubt)) {
+  judge_fabric(now, times.waiting_since);
+  if (needs_fallback(times)) {
     fallback_needed_at_ = now;
     for (Path& lane : paths_.lanes()) {
       if (lane.fallback) tend_lane(lane, now);
@@ -72,29 +88,25 @@ void Dialer::tend(Instant now, Instant waiting_since, Duration probe_timeout) {
   if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) paths_.probe_all(now);
 }
 
-// Fabric lanes can answer every probe and pass no data, as with a broken MTU. Then the fallback
-// joins in. And until they have delivered something, it does so whenever one of them loses work.
-void Dialer::judge_fabric(Instant now, Instant waiting_since) {
-  bool all_have_tried = true;
-  Instant lost_work_at{};
-  for (const Path& lane : paths_.lanes()) {
-    if (lane.fallback || lane.gone) continue;
-    all_have_tried &= lane.lost_work_at > waiting_since || !lane.works();
-    lost_work_at = std::max(lost_work_at, lane.lost_work_at);
+bool Dialer::one_lane_will_do(const Times& times) const {
+  const auto is_in_use = [](const Path& lane) { return lane.fallback && lane.current != nullptr; };
+  const Path* const lane = first_lane();
+  if (lane == nullptr || given_up_ || times.now < fabric_distrusted_until_ ||
+      std::ranges::any_of(paths_.lanes(), is_in_use))
+    return false;
+  Instant since = times.waiting_since;
+  if (const OriginChannel* const channel = lane->current) {
+    const Dial& dial = channel->dial;
+    since =
+        std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
   }
-  const bool tried = all_have_tried && lost_work_at > waiting_since && fabric_works();
-  if (now - waiting_since >= (tried ? kTcpRecovery : kPeerDeadline)) {
-    STILE_RARE("lanes: the fabric is distrusted");
-    fabric_distrusted_until_ = now + kPeerDeadline;
-    fabric_on_probation_ = true;
-  } else if (fabric_on_probation_) {
-    fabric_distrusted_until_ = std::max(fabric_distrusted_until_, lost_work_at + kPeerDeadline);
-  }
+  return times.now - since < times.probe_timeout;
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
   if (flight.bytes > wire::kMaxInlineBytes && !paths_[channel.lane].fallback)
     fabric_on_probation_ = false;
+  if (!wide_ && ++deliveries_ == kSteadyUse) widen();
 }
 
 void Dialer::tend_lane(Path& lane, Instant now) {
@@ -102,24 +114,48 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   // With no lane up, the dial may be near the head of a slow peer's queue, and the
   // endpoint's own deadline will do.
   if (lane.current != nullptr && !lane.is_up() && paths_.any_up() &&
-      now - lane.current->dialled_at > std::max(kPeerDeadline, excused_)) {
+      now - lane.current->dial.began_at_ > std::max(kPeerDeadline, excused_)) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < lane.retry_at) return;
+  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now)) return;
   if (lane.current == nullptr) {
     lane.current = dial(lane, now);
     return;
   }
   if (!is_time_for_a_rival(lane, now)) return;
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
-    lane.lost_connection |= lane.is_up();
+    lane.redials.lost_connection_ |= lane.is_up();
     paths_.hang_up(*lane.current);
   } else if (lane.rival != nullptr && lane.rival->state != State::dialling) {
     paths_.hang_up(*lane.rival);
   }
   // One that has not said hello goes on as a scout.
   lane.rival = dial(lane, now);
+}
+
+void Dialer::set_redial_gap(Duration gap) {
+  redial_gap_ = std::chrono::floor<decltype(redial_gap_)>(std::min(gap, kLongestRedialGap));
+}
+
+// The lanes take turns. A short outage of a living peer must stay short among any number of dead
+// ones, so no gap is longer than the silence had been before it.
+bool Dialer::is_within_budget(const Path& lane, Instant now) const {
+  const Instant since = clock_.since();
+  const Instant dialled_at = dials(lane).dialled_at;
+  if (redial_gap_ == 0ns || !history_ || lane.redials.beckons_ || dialled_at < since) return true;
+  // Peers that fell silent together are then not all tried together.
+  if (now - dialled_at >= kLongestRedialGap - kLongestRedialGap / 4 * seed_ / UINT8_MAX)
+    return true;
+  if (history_->spoke_at > std::max(since, now - kLongestDial)) return true;
+  Instant latest = dialled_at;
+  for (const Path& other : paths_.lanes()) {
+    const Instant at = dials(other).dialled_at;
+    if (!other.gone && at >= since && at < dialled_at) return false;
+    latest = std::max(latest, at);
+  }
+  STILE_RARE("lanes: redials are on a budget");
+  return now - latest >= std::min<Duration>(redial_gap_, std::max(latest - since, kSlowestTick));
 }
 
 Duration Dialer::longest_timeout() const {
@@ -132,7 +168,7 @@ Duration Dialer::longest_timeout() const {
 
 bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   const Instant since = lane.current->mute_since();
-  if (since == kNever || paths_.waits_in_backlog(lane)) return false;
+  if (since == kNever || waits_in_backlog(lane)) return false;
   const bool heard = hears_the_peer(now);
   // It is to lose its work first, or each new connection might take that, and lose it as well.
   if (heard && lane.works()) return false;
@@ -154,7 +190,8 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   // be behind any queue.
   const Duration queued = std::max(handshake, timeout == 0ns ? kLongestTimeout : timeout);
   const OriginChannel& rival = *lane.rival;
-  const Duration trip = rival.state == State::dialling ? 0ns : rival.last_step() - rival.dialled_at;
+  const Duration trip =
+      rival.state == State::dialling ? 0ns : rival.last_step() - rival.dial.began_at_;
   const Duration welcome =
       with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : trip / 2);
   return now - std::max(since, rival.last_step()) >=
@@ -162,8 +199,8 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
 }
 
 // The last few dials before the deadline go out however slow either end seems to be.
-void Dialer::observe_timer(Duration late, Duration left) {
-  last_chance_ = left <= 4 * kAskAgain;
+void Dialer::observe_timer(Duration late, Instant now) {
+  last_chance_ = clock_.due_at() - now <= 4 * kAskAgain;
   excused_ = last_chance_ || late < kUsualLag ? 0ns : kLagsPerDial * late;
 }
 
@@ -171,18 +208,33 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   lane.generation = successor(lane.generation);
   const LaneId id{static_cast<std::uint8_t>(&lane - paths_.lanes().data())};
   OriginChannel& channel = paths_.add_channel(id, lane.generation, now);
-  channel.spare = !lane.fallback && lane.failures > 0 && lane.current == nullptr && fabric_works();
-  channel.is_rival = lane.current != nullptr;
-  channel.returning = std::exchange(lane.beckons, false);
-  paths_.note_dials(lane).dialled_at = now;
-  channel.urgent = !hears_the_peer(now);
+  channel.dial.spare_ =
+      !lane.fallback && lane.redials.failures_ > 0 && lane.current == nullptr && fabric_works();
+  channel.dial.rival_ = lane.current != nullptr;
+  channel.dial.returning_ = std::exchange(lane.redials.beckons_, false);
+  note_dials(lane).dialled_at = now;
+  channel.dial.urgent_ = !hears_the_peer(now);
   return &channel;
 }
 
+void Dialer::dial_renewal(LaneId lane, Instant now) {
+  paths_.add_channel(lane, Generation::none, now).dial.renewal_ = true;
+}
+
+Dialer::Dials Dialer::dials(const Path& lane) const {
+  return history_ ? history_->lanes.at(&lane - paths_.lanes().data()) : Dials{};
+}
+
+Dialer::Dials& Dialer::note_dials(const Path& lane) {
+  if (!history_) history_ = std::make_unique<History>();
+  return history_->lanes.at(&lane - paths_.lanes().data());
+}
+
 void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now) {
+  given_up_ = false;
   const wire::Verdict verdict = welcome.verdict;
   Path& path = paths_[channel];
-  paths_.observe_rtt(path, now - std::min(now, channel.greeted_at));
+  paths_.observe_rtt(path, now - std::min(now, channel.dial.greeted_at_));
   if (&channel == path.rival && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
@@ -191,34 +243,35 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
     paths_.hang_up(channel);
     return;
   }
-  channel.handshake = now - channel.dialled_at;
+  channel.dial.took_ = now - channel.dial.began_at_;
   if (verdict == wire::Verdict::welcome_but_busy && welcome.put_off != 0) {
     // The target would not read it. Only another handshake can show that it still lives.
-    path.retry_at = now + kAskAgain;
+    path.redials.retry_at_ = now + kAskAgain;
     paths_.hang_up(channel);
     return;
   }
   if (&channel == path.rival && verdict != wire::Verdict::welcome_alone) {
     // The old connection's bytes may be in the same queues that the handshake has met.
-    const Duration rtt = std::max(longest_timeout(), channel.handshake);
+    const Duration rtt = std::max(longest_timeout(), channel.dial.took_);
     const Instant until = may_recover_until(path, rtt, now);
-    if (now < until && (hears_the_peer(now) || path.current->mute_since() > channel.dialled_at)) {
+    if (now < until &&
+        (hears_the_peer(now) || path.current->mute_since() > channel.dial.began_at_)) {
       STILE_RARE("lanes: a rival is too early");
-      path.retry_at = std::min(now + kAskAgain, until);
+      path.redials.retry_at_ = std::min(now + kAskAgain, until);
       paths_.hang_up(channel);
       return;
     }
   }
   if (&channel == path.rival) {
     STILE_RARE("lanes: rival wins");
-    path.lost_connection |= path.is_up();
+    path.redials.lost_connection_ |= path.is_up();
     paths_.hang_up(*path.current);
   } else if (path.rival != nullptr) {
     paths_.hang_up(*path.rival);
   }
   channel.state = State::up;
   channel.slow = path.poor_spells == 2;
-  if (std::exchange(path.lost_connection, false)) {
+  if (std::exchange(path.redials.lost_connection_, false)) {
     ++counters_.lanes_replaced;
     if (path.pacer.is_crowded()) path.pacer.handle_replaced(static_cast<unsigned>(jitter_()), now);
   }
@@ -227,49 +280,43 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
 
 void Dialer::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
-  if (channel.is_extra() || paths_.is_scout(channel)) return paths_.hang_up(channel);
+  if (channel.is_extra() || is_scout(channel)) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
+  widen();
   if (!channel.flights.empty()) lane.lost_work_at = now;
   if (channel.is_up()) {
-    lane.lost_connection = true;
-    if (now - channel.dialled_at >= kStableAfter) lane.failures = 0;
+    lane.redials.lost_connection_ = true;
+    if (now - channel.dial.began_at_ >= kStableAfter) lane.redials.failures_ = 0;
   }
   // The first retry is at once. Jitter keeps a port's many peers out of step.
-  const Duration backoff = std::min(kLongestBackoff, kShortestBackoff * ((1 << lane.failures) / 2));
-  lane.retry_at = now + backoff * (50 + static_cast<int>(jitter_() % 51)) / 100;
-  if (lane.failures < 8) ++lane.failures;
+  const Duration backoff =
+      std::min(kLongestBackoff, kShortestBackoff * ((1 << lane.redials.failures_) / 2));
+  lane.redials.retry_at_ = now + backoff * (50 + static_cast<int>(jitter_() % 51)) / 100;
+  if (lane.redials.failures_ < 8) ++lane.redials.failures_;
   paths_.hang_up(channel);
   choose_carriers(now);
 }
 
-void Dialer::choose_carriers(Instant now) {
-  Duration grace = kFabricGrace;
-  for (const Path& lane : paths_.lanes()) {
-    if (lane.fallback && lane.works()) grace += 2 * lane.current->handshake;
-  }
-  // The fabric was dialled a whole handshake later, and the work does not wait for it.
-  if (led_by_fallback_) grace = {};
-  const bool fabric_will_do = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
-    if (lane.fallback || lane.current == nullptr) return false;
-    if (lane.is_up()) return lane.works();
-    // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
-    // A dial that has been given a rival is not worth waiting for.
-    return lane.failures == 0 && lane.rival == nullptr && now - lane.current->dialled_at < grace;
-  });
-  paths_.use_fallback(!fabric_will_do || now < fabric_distrusted_until_);
-}
-
-void Dialer::forget_failures() {
+void Dialer::start_afresh() {
   for (Path& lane : paths_.lanes()) {
-    lane.failures = 0;
-    lane.retry_at = {};
+    lane.redials.failures_ = 0;
+    lane.redials.retry_at_ = {};
   }
   led_by_fallback_ = last_chance_ = fabric_on_probation_ = false;
 }
 
-void Dialer::hang_up_leftovers() {
+// It dials again after a moment, or it would take back the descriptors that it has freed.
+void Dialer::yield(Instant now) {
   for (const auto& channel : paths_.channels()) {
-    if (paths_.is_scout(*channel)) paths_.hang_up(*channel);
+    if (!channel->is_closed()) paths_.hang_up(*channel);
+  }
+  for (Path& lane : paths_.lanes()) lane.redials.retry_at_ = now + kShortestBackoff;
+}
+
+void Dialer::trim() {
+  history_.reset();
+  for (const auto& channel : paths_.channels()) {
+    if (is_scout(*channel)) paths_.hang_up(*channel);
   }
   for (Path& lane : paths_.lanes()) {
     if (lane.rival != nullptr) paths_.hang_up(*lane.rival);
@@ -278,30 +325,14 @@ void Dialer::hang_up_leftovers() {
   release_fallbacks();
 }
 
-// A slow moment is enough to open one, so in time every endpoint would have one open.
-bool Dialer::release_fallbacks() {
-  if (paths_.fallback_carries() || !fabric_works()) return false;
-  bool was_up = false;
-  for (Path& lane : paths_.lanes()) {
-    while (lane.fallback && lane.current != nullptr && lane.current->flights.empty()) {
-      STILE_RARE("lanes: fallback released");
-      was_up |= lane.is_up();
-      paths_.hang_up(*lane.current);
-    }
-  }
-  return was_up;
+bool Dialer::is_scout(const OriginChannel& channel) const {
+  const Path& path = paths_[channel];
+  return !channel.is_closed() && &channel != path.current && &channel != path.rival;
 }
 
-bool Dialer::fabric_works() const {
-  return std::ranges::any_of(paths_.lanes(),
-                             [](const Path& lane) { return !lane.fallback && lane.works(); });
-}
-
-bool Dialer::fabric_is_in_doubt(Instant waiting_since, Instant quiet_before) const {
-  return std::ranges::none_of(paths_.lanes(), [&](const Path& lane) {
-    return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
-           (lane.is_up() || lane.failures == 0) &&
-           quiet_since(*lane.current, waiting_since) > quiet_before;
+bool Dialer::waits_in_backlog(const Path& lane) const {
+  return std::ranges::any_of(paths_.channels(), [&](const auto& channel) {
+    return channel->dial.in_backlog_ && !channel->is_closed() && &paths_[*channel] == &lane;
   });
 }
 

@@ -1,14 +1,22 @@
-#include "protocol/multipath/rationer.hpp"
-
+// How the Dialer tends the lanes while either node is short of descriptors.
+//
+// Left alone, a busy endpoint has a connection on every fabric lane, and two on every lane while it
+// hears nothing. On a ration it keeps to one lane that answers, and if none does, its lanes take
+// turns with the few connections that it is allowed. That costs bandwidth, and makes a failover
+// take kLongestDoubt or more.
+//
+// Most turns are glances, which last a round trip, so that every lane is tried often however many
+// there are. Between rounds of them one lane has a full turn, in case it is longer than it seems.
 #include <functional>
 #include <tuple>
 #include <utility>
 
+#include "protocol/dialer/dialer.hpp"
+
 namespace stile::protocol {
 namespace {
 
-using Need = OriginChannel::Need;
-using Turn = OriginChannel::Turn;
+using Need = Dial::Need;
 
 /// Time for a peer at the longest round trip to speak on a new connection.
 constexpr Duration kTurn = 5 * kLongestRtt / 2;
@@ -28,24 +36,25 @@ bool is_promising(const Path& lane, Instant now) {
          now - time_for_a_trip(lane, kLongestDoubt);
 }
 
-/// Or the longest there is, if nothing is known. An answer may have waited for the target.
-Duration time_to_connect(const Path& lane) {
-  const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : Duration::max();
-  return lane.connects_in > 0ns ? std::min<Duration>(lane.connects_in, trip) : trip;
-}
-
-/// It has no dial under way, and is not resting after a failure.
-bool may_dial(const Path& lane, Instant now) {
-  const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
-  return !lane.gone && !dialling && now >= lane.retry_at;
-}
-
 }  // namespace
+
+// Or the longest there is, if nothing is known. An answer may have waited for the target.
+Duration Dialer::least_time_to_connect(const Path& lane) {
+  const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : Duration::max();
+  return lane.redials.connects_in_ > 0ns ? std::min<Duration>(lane.redials.connects_in_, trip)
+                                         : trip;
+}
+
+// It has no dial under way, and is not resting after a failure.
+bool Dialer::may_dial(const Path& lane, Instant now) {
+  const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
+  return !lane.gone && !dialling && now >= lane.redials.retry_at_;
+}
 
 // Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
 // But while the fabric is distrusted, answers do not tell which lane passes work. Each has a turn.
 template <typename Test>
-Path* Rationer::best_lane(Kind kind, const Test& test) const {
+Path* Dialer::best_lane(Kind kind, const Test& test) const {
   const std::span<Path> lanes = paths_.lanes();
   const auto demerits = [&](const Path& lane) {
     const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
@@ -60,13 +69,20 @@ Path* Rationer::best_lane(Kind kind, const Test& test) const {
   return best;
 }
 
-const Path* Rationer::heard_lane(Kind kind, Instant now) const {
+Path* Dialer::first_lane() const {
+  Path* const in_use = best_lane(
+      Kind::fabric, [](const Path& lane) { return !lane.fallback && lane.current != nullptr; });
+  if (in_use != nullptr) return in_use;
+  return best_lane(Kind::fabric, [](const Path& lane) { return !lane.fallback; });
+}
+
+const Path* Dialer::heard_lane(Kind kind, Instant now) const {
   return best_lane(
       kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
 }
 
 // No answer can come sooner than by the shortest lane.
-Instant Rationer::unheard_from(Instant quiet_since) const {
+Instant Dialer::unheard_from(Instant quiet_since) const {
   if (given_up_) return quiet_since;
   Duration wait = Duration::max();
   for (const Path& lane : paths_.lanes()) {
@@ -76,27 +92,28 @@ Instant Rationer::unheard_from(Instant quiet_since) const {
 }
 
 // Otherwise each of a crowd that has one operation to make would go on dialling all its lanes.
-void Rationer::handle_idle(Instant now) {
+void Dialer::handle_idle(Instant now) {
   if (!keeps_to_one_lane()) return;
   const Path* heard = heard_lane(Kind::fabric, now);
   if (heard != nullptr && !heard->fallback) keep_to(*heard, now);
 }
 
-std::optional<Instant> Rationer::tend(const Times& times) {
+std::optional<Instant> Dialer::tend_on_ration(const Times& times) {
   const Instant now = times.now;
   paths_.keep_to(std::nullopt);
   if (waits_in_line(times)) return kNever;
   // A ration may begin in the middle of a silence.
-  if (!keeps_to_one_lane() && (own_.while_unheard == 0 || now < unheard_from(times.waiting_since)))
+  if (!keeps_to_one_lane() &&
+      (ration_.while_unheard == 0 || now < unheard_from(times.waiting_since)))
     begin_round(seed_);
-  if (!keeps_to_one_lane() && own_.while_unheard == 0) return std::nullopt;
+  if (!keeps_to_one_lane() && ration_.while_unheard == 0) return std::nullopt;
 
-  dialer_.judge_fabric(now, times.waiting_since);
-  const Kind kind = dialer_.distrusts_fabric(now) ? Kind::fallback : Kind::fabric;
+  judge_fabric(now, times.waiting_since);
+  const Kind kind = now < fabric_distrusted_until_ ? Kind::fallback : Kind::fabric;
   const Path* heard = heard_lane(kind, now);
   Instant next = kNever;
   if (heard == nullptr && now >= unheard_from(times.waiting_since)) {
-    const std::size_t most = own_.while_unheard;
+    const std::size_t most = ration_.while_unheard;
     if (most == 0 || most >= 2 * paths_.lanes().size()) return std::nullopt;
     next = take_turns(most, worth_keeping(most, kind), Kind::any, times);
   } else if (!keeps_to_one_lane()) {
@@ -127,19 +144,20 @@ std::optional<Instant> Rationer::tend(const Times& times) {
       next = take_turns(2, heard->current, kind, times);
     }
   }
-  dialer_.choose_carriers(now);
+  choose_carriers(now);
   return next;
 }
 
 // A target that is full takes those in its backlogs in turn. One place there is enough: each more
 // would take a descriptor when its turn came, and make everybody wait longer.
-bool Rationer::waits_in_line(const Times& times) {
-  const bool is_full = target_crowded_ && times.now < times.due_at - kTcpRecovery;
-  if (!is_full && std::ranges::none_of(paths_.channels(), &OriginChannel::in_backlog)) return false;
+bool Dialer::waits_in_line(const Times& times) {
+  const bool is_full = target_crowded_ && times.now < clock_.due_at() - kTcpRecovery;
+  const auto in_backlog = [](const auto& channel) { return channel->dial.in_backlog_; };
+  if (!is_full && std::ranges::none_of(paths_.channels(), in_backlog)) return false;
   const auto place_on = [&](const Path& lane) -> const OriginChannel* {
     for (const auto& channel : paths_.channels()) {
       const bool waits = channel->state == OriginChannel::State::dialling &&
-                         (channel->in_backlog || (is_full && channel->has_connected()));
+                         (channel->dial.in_backlog_ || (is_full && channel->has_connected()));
       if (waits && &paths_[*channel] == &lane) return channel.get();
     }
     return nullptr;
@@ -159,24 +177,25 @@ bool Rationer::waits_in_line(const Times& times) {
   return true;
 }
 
-std::size_t Rationer::preferred_lane() const {
+std::size_t Dialer::preferred_lane() const {
   return seed_ %
          std::max<std::size_t>(std::ranges::count(paths_.lanes(), false, &Path::fallback), 1);
 }
 
 // A dial must not lose its place in the line for a descriptor. And the peer may only be slow, so
 // one connection waits for it if there is another to try with.
-const OriginChannel* Rationer::worth_keeping(std::size_t most, Kind kind) const {
+const OriginChannel* Dialer::worth_keeping(std::size_t most, Kind kind) const {
   const Path* up = most > 1 ? best_lane(kind, std::mem_fn(&Path::is_up)) : nullptr;
   if (up != nullptr) return up->current;
   for (const auto& channel : paths_.channels()) {
-    if (channel->queued && !channel->is_closed() && !channel->is_extra()) return channel.get();
+    if (channel->dial.queued_ && !channel->is_closed() && !channel->is_extra())
+      return channel.get();
   }
   return nullptr;
 }
 
 // The others go once their work is done. One that would be a better choice is asked first.
-void Rationer::keep_to(const Path& lane, Instant now) {
+void Dialer::keep_to(const Path& lane, Instant now) {
   const Path* better = best_lane(lane.fallback ? Kind::fallback : Kind::fabric,
                                  [&](const Path& each) { return is_promising(each, now); });
   for (Path& other : paths_.lanes()) {
@@ -191,26 +210,26 @@ void Rationer::keep_to(const Path& lane, Instant now) {
 }
 
 // A lane that has never been reached is taken for as short as the shortest that has.
-Duration Rationer::glance_time(const Path& lane) const {
-  Duration trip = time_to_connect(lane);
+Duration Dialer::glance_time(const Path& lane) const {
+  Duration trip = least_time_to_connect(lane);
   if (trip == Duration::max()) {
-    for (const Path& each : paths_.lanes()) trip = std::min(trip, time_to_connect(each));
+    for (const Path& each : paths_.lanes()) trip = std::min(trip, least_time_to_connect(each));
   }
   if (trip == Duration::max()) trip = kShortestTurn;
   return std::min(with_margin(std::max(trip, lane.rtt.smoothed())), kTcpRecovery) + kShortestTurn;
 }
 
 // From then on there are only glances, and time for two rounds of them.
-Instant Rationer::last_rounds_from(Instant due_at) const {
+Instant Dialer::last_rounds_from() const {
   Duration round{};
   for (const Path& lane : paths_.lanes()) round += lane.gone ? 0ns : glance_time(lane);
-  return due_at - std::min(2 * round, kTcpRecovery);
+  return clock_.due_at() - std::min(2 * round, kTcpRecovery);
 }
 
 // Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
 // peer has proved slow. No turn is shorter than the lane's round trip.
-Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Times& times) const {
-  if (channel.queued || channel.in_backlog) return kNever;
+Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times& times) const {
+  if (channel.dial.queued_ || channel.dial.in_backlog_) return kNever;
   const Path& lane = paths_[channel];
   const Duration turn = time_for_a_trip(lane, kTurn);
   if (channel.answered) {
@@ -219,34 +238,34 @@ Instant Rationer::end_of_turn(const OriginChannel& channel, Kind kind, const Tim
   }
   if (channel.has_connected()) {
     const Instant step_at = std::max(channel.last_step(), channel.heard_at);
-    const Duration took = step_at - channel.dialled_at;
-    const bool greeted = channel.greeted_at != kNever;
+    const Duration took = step_at - channel.dial.began_at_;
+    const bool greeted = channel.dial.greeted_at_ != kNever;
     return step_at + std::clamp(greeted ? 2 * took : with_margin(took), turn, kTcpRecovery);
   }
   // Word that it has connected waits for our thread, as our timer has.
-  const Instant glanced_at = channel.dialled_at + glance_time(lane) + 2 * times.late;
-  if (channel.turn == Turn::glance)
-    return channel.awaits_thread ? channel.dialled_at + turn : glanced_at;
+  const Instant glanced_at = channel.dial.began_at_ + glance_time(lane) + 2 * times.late;
+  if (channel.dial.turn_ == Turn::glance)
+    return channel.dial.awaits_thread_ ? channel.dial.began_at_ + turn : glanced_at;
   // A lane that is far off would leave no time for the rest, unless its turn comes early.
   const bool has_met = paths_.min_rtt() > 0ns;
   const Duration early = has_met ? kTcpRecovery : kLongestDial;
-  const bool is_early =
-      given_up_ || kind != Kind::any || channel.dialled_at < times.due_at - kPeerDeadline + early;
+  const bool is_early = given_up_ || kind != Kind::any ||
+                        channel.dial.began_at_ < clock_.due_at() - kPeerDeadline + early;
   // Or its port has answered another dial, and all the peer's lanes may be as far off.
-  const bool promising = channel.turn == Turn::promising && !channel.held_back;
+  const bool promising = channel.dial.turn_ == Turn::promising && !channel.dial.held_back_;
   const bool is_long = !lane.is_measured() && (is_early || (promising && !has_met));
-  const Instant end = channel.dialled_at + (is_long ? kLongestDial : turn);
+  const Instant end = channel.dial.began_at_ + (is_long ? kLongestDial : turn);
   if (kind != Kind::any || promising) return end;
-  return std::min(end, std::max(glanced_at, last_rounds_from(times.due_at)));
+  return std::min(end, std::max(glanced_at, last_rounds_from()));
 }
 
-Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind,
-                             const Times& times) {
+Instant Dialer::take_turns(std::size_t most, const OriginChannel* kept, Kind kind,
+                           const Times& times) {
   const Instant now = times.now;
   const auto takes_turns = [&](const auto& channel) {
     return !channel->is_closed() && !channel->is_extra() && channel.get() != kept;
   };
-  if (kind == Kind::any) make_way(times);
+  if (kind == Kind::any) make_way();
   std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
@@ -268,14 +287,14 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
     Path& lane = paths_[*channel];
     if (count > most || !is_of(kind, lane) || now >= end_of_turn(*channel, kind, times)) {
       // Lanes that connect and lead nowhere must not keep the fallback from its turns.
-      if (channel->turn == Turn::glance && channel->has_connected()) {
+      if (channel->dial.turn_ == Turn::glance && channel->has_connected()) {
         fabric_turns_ =
             static_cast<std::uint8_t>(lane.fallback ? 0 : std::min(fabric_turns_ + 1, 2));
         fallback_is_next_ = fabric_turns_ == 2 &&
                             best_lane(Kind::fallback, std::mem_fn(&Path::fallback)) != nullptr;
       }
       if (kind == Kind::fallback && !channel->flights.empty()) lane.lost_work_at = now;
-      lane.lost_connection |= channel->is_up();
+      lane.redials.lost_connection_ |= channel->is_up();
       paths_.hang_up(*channel);
       --count;
     } else if (channel->is_up()) {
@@ -284,69 +303,67 @@ Instant Rationer::take_turns(std::size_t most, const OriginChannel* kept, Kind k
   }
   for (; count < most; ++count) {
     OriginChannel* const channel =
-        kind == Kind::any ? dial_any(times) : dial_next(kind, turns_.fabric, now);
+        kind == Kind::any ? dial_any(now) : dial_next(kind, turns_.fabric, now);
     if (channel == nullptr) break;
     // The fabric can wait while the fallback has the work, but not the other way round.
-    channel->need = kind == Kind::fabric ? Need::optional : Need::long_shot;
+    channel->dial.need_ = kind == Kind::fabric ? Need::optional : Need::long_shot;
   }
   Instant next = kNever;
   for (const auto& channel : paths_.channels()) {
     if (!takes_turns(channel)) continue;
     // Its turn may begin later than it was made.
-    const Instant end = channel->awaits_thread ? now + glance_time(paths_[*channel])
-                                               : end_of_turn(*channel, kind, times);
+    const Instant end = channel->dial.awaits_thread_ ? now + glance_time(paths_[*channel])
+                                                     : end_of_turn(*channel, kind, times);
     next = std::min(next, std::max(end, now + kUsualLag));
   }
   return next;
 }
 
 // We have connected by it in this silence.
-bool Rationer::led_nowhere(const Path& lane, const Times& times) const {
-  return paths_.dials(lane).reached_at > times.silent_since;
+bool Dialer::led_nowhere(const Path& lane) const {
+  return dials(lane).reached_at > clock_.since_but_for_stops();
 }
 
 // A lane whose port has come back takes the turn of those that nothing speaks for. But one that has
 // led nowhere can wait for a glance to end.
-void Rationer::make_way(const Times& times) {
-  if (std::ranges::none_of(paths_.lanes(), &Path::beckons)) return;
-  const bool hurry = std::ranges::any_of(
-      paths_.lanes(), [&](const Path& lane) { return lane.beckons && !led_nowhere(lane, times); });
+void Dialer::make_way() {
+  if (!any_beckons()) return;
+  const bool hurry = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
+    return lane.redials.beckons_ && !led_nowhere(lane);
+  });
   for (const auto& channel : paths_.channels()) {
-    if (channel->has_connected() || channel->turn == Turn::promising) continue;
-    if (hurry || channel->turn != Turn::glance) paths_.hang_up(*channel);
+    if (channel->has_connected() || channel->dial.turn_ == Turn::promising) continue;
+    if (hurry || channel->dial.turn_ != Turn::glance) paths_.hang_up(*channel);
   }
 }
 
 // A port that passes handshakes and nothing else beckons again every second, for as long as other
 // endpoints dial it, and a few such would take every turn. So before a lane that has led nowhere
 // goes first again, each that has not connected has a glance.
-OriginChannel* Rationer::dial_for_news(const Times& times) {
-  const Instant now = times.now;
+OriginChannel* Dialer::dial_for_news(Instant now) {
   Instant reached_at{};
-  for (const Path& lane : paths_.lanes())
-    reached_at = std::max(reached_at, paths_.dials(lane).reached_at);
+  for (const Path& lane : paths_.lanes()) reached_at = std::max(reached_at, dials(lane).reached_at);
   // What ails one fabric lane is likely to ail the others.
-  const Kind first = reached_at > times.silent_since ? Kind::fallback : Kind::any;
+  const Kind first = reached_at > clock_.since_but_for_stops() ? Kind::fallback : Kind::any;
   const auto demerits = [&](const Path& lane) {
-    return led_nowhere(lane, times) ? 2 : is_of(first, lane) ? 0 : 1;
+    return led_nowhere(lane) ? 2 : is_of(first, lane) ? 0 : 1;
   };
   Path* best = nullptr;
   for (Path& lane : paths_.lanes()) {
-    if (!lane.beckons || !may_dial(lane, now)) continue;
+    if (!lane.redials.beckons_ || !may_dial(lane, now)) continue;
     if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
   }
   if (best == nullptr) return nullptr;
-  if (!led_nowhere(*best, times)) return dial(*best, Turn::promising, now);
+  if (!led_nowhere(*best)) return dial(*best, Turn::promising, now);
   for (Path& lane : paths_.lanes()) {
-    const bool passed_over =
-        !led_nowhere(lane, times) && paths_.dials(lane).dialled_at < reached_at;
+    const bool passed_over = !led_nowhere(lane) && dials(lane).dialled_at < reached_at;
     if (passed_over && may_dial(lane, now)) return dial(lane, Turn::glance, now);
   }
   return dial(*best, Turn::promising, now);
 }
 
-void Rationer::begin_round(std::size_t first_lane) {
-  glances_.fabric = static_cast<std::uint8_t>(first_lane);
+void Dialer::begin_round(std::size_t from_lane) {
+  glances_.fabric = static_cast<std::uint8_t>(from_lane);
   glances_left_ = static_cast<std::uint8_t>(paths_.lanes().size());
   shift_ = 0;
   fabric_turns_ = 2;
@@ -356,17 +373,16 @@ void Rationer::begin_round(std::size_t first_lane) {
 // A round of glances, one for each lane, and then one full turn. Every third of those is a
 // fallback's, and so is the first, since it is the likeliest to be long. In the first round the
 // fallbacks come last. After that their place varies, so that a crowd is always trying every port.
-OriginChannel* Rationer::dial_any(const Times& times) {
-  const Instant now = times.now;
-  if (OriginChannel* const channel = dial_for_news(times)) return channel;
+OriginChannel* Dialer::dial_any(Instant now) {
+  if (OriginChannel* const channel = dial_for_news(now)) return channel;
   const auto lanes = static_cast<std::uint8_t>(paths_.lanes().size());
   if (glances_left_ == 0) shift_ = seed_;
-  if (glances_left_ == 0 && now >= last_rounds_from(times.due_at)) glances_left_ = lanes;
+  if (glances_left_ == 0 && now >= last_rounds_from()) glances_left_ = lanes;
   if (!std::exchange(fallback_is_next_, false) && glances_left_ > 0) {
     const int place = (--glances_left_ + shift_) % lanes;
     const bool fallback = place < std::ranges::count(paths_.lanes(), true, &Path::fallback);
     OriginChannel* const channel = dial_either(fallback, glances_, now);
-    if (channel != nullptr) channel->turn = Turn::glance;
+    if (channel != nullptr) channel->dial.turn_ = Turn::glance;
     return channel;
   }
   if (glances_left_ == 0) glances_left_ = lanes;
@@ -375,13 +391,13 @@ OriginChannel* Rationer::dial_any(const Times& times) {
   return dial_either(fallback, turns_, now);
 }
 
-OriginChannel* Rationer::dial_either(bool fallback, Rota& rota, Instant now) {
+OriginChannel* Dialer::dial_either(bool fallback, Rota& rota, Instant now) {
   OriginChannel* channel = fallback ? dial_next(Kind::fallback, rota.fallback, now) : nullptr;
   if (channel == nullptr) channel = dial_next(Kind::fabric, rota.fabric, now);
   return channel != nullptr ? channel : dial_next(Kind::fallback, rota.fallback, now);
 }
 
-OriginChannel* Rationer::dial_next(Kind kind, std::uint8_t& next, Instant now) {
+OriginChannel* Dialer::dial_next(Kind kind, std::uint8_t& next, Instant now) {
   const std::span<Path> lanes = paths_.lanes();
   for (std::size_t step = 0; step < lanes.size(); ++step) {
     const std::size_t at = (next + step) % lanes.size();
@@ -392,10 +408,10 @@ OriginChannel* Rationer::dial_next(Kind kind, std::uint8_t& next, Instant now) {
   return nullptr;
 }
 
-OriginChannel* Rationer::dial(Path& lane, Turn turn, Instant now) {
-  OriginChannel* const channel = dialer_.dial(lane, now);
+OriginChannel* Dialer::dial(Path& lane, Turn turn, Instant now) {
+  OriginChannel* const channel = dial(lane, now);
   (lane.current == nullptr ? lane.current : lane.rival) = channel;
-  channel->turn = turn;
+  channel->dial.turn_ = turn;
   return channel;
 }
 

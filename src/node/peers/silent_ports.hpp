@@ -1,4 +1,4 @@
-// What a node knows of the ports that its endpoints have been dialling in vain.
+// Those ports of one peer that its endpoints have been dialling in vain.
 //
 // Each endpoint dials a silent lane afresh every 150 ms. With thousands of them that would take the
 // whole thread, and their deadlines would wait behind it. But a few dials tell as much as all. So
@@ -6,13 +6,12 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <mutex>
 #include <utility>
+#include <vector>
 
-#include "lanes/seal.hpp"
 #include "node/mutex.hpp"
-#include "protocol/multipath/port_news.hpp"
+#include "protocol/dialer/port_news.hpp"
 #include "protocol/tuning.hpp"
 #include "stile/address.hpp"
 
@@ -23,8 +22,8 @@ class SilentPorts {
   /// Whether a dial may go that follows others which were not answered.
   [[nodiscard]] bool admit(const SocketAddress& to, Instant now) {
     const std::lock_guard lock(mutex_);
-    Port& port = place_of(to);
-    if (port.address != to) port = {.address = to};
+    Port* const known = find(to);
+    Port& port = known != nullptr ? *known : ports_.emplace_back(Port{.address = to});
     if (now - port.next_at > protocol::kStableAfter) port.unanswered_since = now;
     if (port.next_at > now && now - port.unanswered_since >= protocol::kLapse) return false;
     port.next_at = std::clamp(port.next_at, now - kBurst * kInterval, now) + kInterval;
@@ -34,32 +33,32 @@ class SilentPorts {
   /// TCP has connected, so long after the dial.
   void connected(const SocketAddress& to, Duration took, Instant now) {
     const std::lock_guard lock(mutex_);
-    Port& port = place_of(to);
-    if (port.address != to) return;
+    Port* const port = find(to);
+    if (port == nullptr) return;
     // The kernel of a process that is stopped goes on connecting.
-    if (now - std::exchange(port.connected_at, now) <= protocol::kLongestDoubt) return;
-    port.next_at = {};
-    port.news.back_at = now;
-    port.news.round_trip = took;
+    if (now - std::exchange(port->connected_at, now) <= protocol::kLongestDoubt) return;
+    port->next_at = {};
+    port->news.back_at = now;
+    port->news.round_trip = took;
   }
 
   /// That port has spoken on a new connection, so long after the dial.
   void heard(const SocketAddress& from, Duration took, Instant now) {
     const std::lock_guard lock(mutex_);
-    Port& port = place_of(from);
-    if (port.address != from) return;
-    port.next_at = {};
-    port.news.spoke_at = now;
-    port.news.time_to_speak = took;
+    Port* const port = find(from);
+    if (port == nullptr) return;
+    port->next_at = {};
+    port->news.spoke_at = now;
+    port->news.time_to_speak = took;
     // The dial may have been lost at first.
-    Duration& trip = port.news.round_trip;
+    Duration& trip = port->news.round_trip;
     if (took > trip) trip = std::min(trip, took - trip);
   }
 
   [[nodiscard]] protocol::PortNews news_of(const SocketAddress& address) {
     const std::lock_guard lock(mutex_);
-    const Port& port = place_of(address);
-    return port.address == address ? port.news : protocol::PortNews{};
+    const Port* const port = find(address);
+    return port != nullptr ? port->news : protocol::PortNews{};
   }
 
  private:
@@ -74,14 +73,13 @@ class SilentPorts {
     protocol::PortNews news{};
   };
 
-  /// Ports that share a place are forgotten, and so go unlimited.
-  Port& place_of(const SocketAddress& address) {
-    const std::uint64_t hash = lanes::checksum(std::as_bytes(std::span(address.ip))) + address.port;
-    return ports_.at(hash % ports_.size());
+  Port* find(const SocketAddress& address) {
+    const auto found = std::ranges::find(ports_, address, &Port::address);
+    return found != ports_.end() ? &*found : nullptr;
   }
 
   Mutex mutex_;
-  std::array<Port, 256> ports_{};
+  std::vector<Port> ports_;  // Empty for a peer that has always answered.
 };
 
 }  // namespace stile::node

@@ -1,4 +1,4 @@
-#include "node/herald.hpp"
+#include "node/peers/herald.hpp"
 
 #include "node/outbound.hpp"
 
@@ -13,7 +13,7 @@ constexpr Duration kTurn = std::chrono::milliseconds(10);
 }  // namespace
 
 void Herald::handle_failure(Instant now) {
-  wanted_until_ = now + PeerBoard::kSpread + PeerBoard::kGrace + 2 * kBetweenRounds;
+  wanted_until_ = now + Liveness::kSpread + Liveness::kGrace + 2 * kBetweenRounds;
   set_timer(now + kBetweenRounds);
 }
 

@@ -1,4 +1,4 @@
-#include "node/peer_identity.hpp"
+#include "node/peers/peer_identity.hpp"
 
 #include <algorithm>
 #include <bit>

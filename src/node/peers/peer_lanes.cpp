@@ -1,4 +1,4 @@
-#include "node/peer_lanes.hpp"
+#include "node/peers/peer_lanes.hpp"
 
 #include <algorithm>
 
@@ -64,7 +64,7 @@ void PeerLanes::guess(const PortStates& own) {
 }
 
 void PeerLanes::adopt(PeerLanes&& fresh) {
-  redirected_ = Address(fresh.given());
+  redirected_ = std::make_shared<const Address>(fresh.given());
   ++redirects_;
   follows_ = fresh.follows_;
   guessing_ = fresh.guessing_;
@@ -167,6 +167,16 @@ std::optional<Layout> PeerLanes::recall(protocol::Incarnation process) {
   turn_to(process);
   alias_ = former.alias;
   return std::move(former.layout);
+}
+
+std::optional<Layout> PeerLanes::borrow(protocol::Incarnation process, const Address& told) {
+  if (!has(told, first())) return std::nullopt;
+  if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
+  Layout layout{told, place_of(first(), told), first()};
+  layout.address.incarnation = raw(process);
+  turn_to(process);
+  guessing_ = false;
+  return layout;
 }
 
 std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answerer) {

@@ -1,4 +1,4 @@
-// The chore that takes a PeerBoard's verdicts to the endpoints. Left to their own turns, the last
+// The chore that takes the verdict on a peer to its endpoints. Left to their own turns, the last
 // would wait behind the hang-ups and resets of the first.
 #pragma once
 

@@ -1,0 +1,35 @@
+# One object for a peer, and one budget of dials
+
+**Problem.** What endpoints shared lay in hashed tables of 512 peers and 256 ports. Among 4,096 peers every place had a living peer in it, so no verdict was
+passed on, and silent ports evicted each other. And nothing bounded the node's dials: 256 dead peers, each owed a byte, were dialled 27,000 times a second, and
+a living one kept a quarter of its rate.
+
+## The Peer
+
+`Peers::at(lanes)` gives the one `Peer` that endpoints with those lanes share: liveness, silent ports, and its part in the budget. It goes with its last endpoint.
+
+- **It is keyed by lanes, not by incarnation.** A dead peer that was never met has no known process, and one endpoint's silence says nothing of another that has other lanes to try.
+  `Peers::find(incarnation)` is a second index, filled by handshakes. It is how a new endpoint with one dead lane finds the others.
+- **Debts stay in their ring.** A debt must outlive every endpoint, and be recorded when memory has run out. An evicted one only raises the node's cutoff.
+- **Round trips and rates stay with each endpoint.** Sharing them would help only a second endpoint to the same peer, and the cold case is the first.
+- **The grades of a match stay.** Each of the six is still read by a rule that has a scene in tests/ports, and calls have since come to depend on them.
+
+## The budget
+
+| Option | Why not, or what it gave |
+|---|---|
+| A token bucket for all redials | Not built. A living peer that refuses for 50 ms would wait behind 1,024 dead lanes, for up to 2 s |
+| Turning dials down in the node, as for spare lanes | Not built. Each still costs a task, and the simulator would not see it |
+| **Count the unheard peers, and tell each dialer its gap** | 3,800 dials a second, and the living peer kept 94% of its rate (one run, on a busy machine) |
+
+Peers are counted, not endpoints, so a crowd of endpoints to one peer behaves as before. The gap never exceeds the silence so far, so a short outage at most doubles.
+
+It is not a hard cap. Promise 6 needs each lane tried at the last moment, and the simulator holds that a lane which is sound for 600 ms is found. So a dead peer still costs about 45 dials in its two seconds,
+where it cost over 300. Sending only one scout for each lane would save a quarter of those, but 1,024 of them fall due together and make the timers late, and a scout that is late is never sent.
+
+After a split, each peer would be found up to 400 ms late. So the first that answers lifts the budget for 40 ms, at most once a second.
+
+## Tests renamed
+
+`APeerBoard.*` is `APeer.*`, with the same scenes and assertions. `RedialPace.AFewDialAtOnceAndTheRestTwoAMillisecond` is `TheDialBudget.LetsAFewSpareLanesDialAtOnceAndTheRestTwoAMillisecond`.
+A quarter of the simulator's seeds now run with a gap, under the same checkers.

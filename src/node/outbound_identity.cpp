@@ -1,0 +1,139 @@
+// Whom an endpoint wants, who may answer it, and at which lanes.
+#include <fmt/format.h>
+
+#include "node/outbound.hpp"
+
+namespace stile::node {
+namespace {
+
+const Address& address_of(const Layout& layout) {
+  return layout.address;
+}
+
+const Address& address_of(const PeerLanes& lanes) {
+  return lanes.address();
+}
+
+}  // namespace
+
+// By LaneId. The order that counts is the peer's own.
+std::vector<ports::Partner> Outbound::pairing(const PortStates& own) const {
+  auto partners = ports::pair_lanes(own.ports, lanes_.address());
+  if (!partners.empty()) std::swap(partners.front(), partners[lanes_.number(protocol::LaneId{0})]);
+  return partners;
+}
+
+protocol::Incarnation Outbound::owner() const {
+  const protocol::Incarnation named = origin_.wanted();
+  return named != protocol::Incarnation::unknown ? named : lanes_.sole_owner();
+}
+
+protocol::Incarnation Outbound::wanted() const {
+  return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
+}
+
+// A successor's lanes need not lead to the process that it replaced.
+void Outbound::recall_lanes() {
+  if (origin_.failure()) return;
+  if (auto layout = lanes_.recall(wanted())) turn_to(std::move(*layout));
+}
+
+void Outbound::turn_to(Layout layout) {
+  adopt(std::move(layout));
+  identity_.note_other_lanes();
+  origin_.set_successor_answered(false);
+}
+
+// The one lane that was given is silent. It may have passed to another node, so the lanes that it
+// came with are of use only for work that names their process.
+void Outbound::borrow_lanes() {
+  if (!lanes_.awaits_lanes()) return;
+  const auto known = context_->peers.find(wanted());
+  if (!known) return;
+  if (auto layout = lanes_.borrow(wanted(), known->lanes())) turn_to(std::move(*layout));
+}
+
+PeerIdentity::Situation Outbound::situation() const {
+  const Instant now = clock_now();
+  unsigned lanes = 0;
+  for (unsigned at = 0; at < lanes_.address().lanes.size(); ++at) {
+    if (!partners_.knows(at) || partners_[at]) lanes |= 1U << at;
+  }
+  return {.owner = owner(),
+          .is_bound = origin_.is_bound(),
+          .is_resetting = origin_.is_resetting(),
+          .is_patient = lanes_.sole_owner() != protocol::Incarnation::unknown,
+          .lanes = lanes,
+          .silent_since = origin_.idle() ? now : origin_.silent_since(),
+          .excused_for = origin_.idle() ? Duration()
+                                        : origin_.silent_since() - origin_.silent_since_unexcused(),
+          .now = now};
+}
+
+lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
+  return peer_lanes().sought(lane, outbound_.wanted());
+}
+
+bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
+  using Verdict = PeerIdentity::Verdict;
+  const protocol::Incarnation who{answerer.address.incarnation};
+  const Match match = peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
+  const bool is_new = who != outbound_.identity_.pin();
+  const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
+  outbound_.origin_.set_successor_answered(
+      outbound_.identity_.has_candidate(outbound_.situation()));
+  if (verdict == Verdict::accept) {
+    if (is_new && outbound_.identity_.is_presumed() && !peer_lanes().is_as_given(lane, answerer))
+      outbound_.origin_.presume(who);
+    if (auto layout = peer_lanes().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
+    if (answerer.recognition == lanes::Recognition::advertised &&
+        answerer.address == peer().lanes())
+      outbound_.context_->peers.note_process(peer(), who);
+    return true;
+  }
+  const auto& told = answerer.address.lanes;
+  const SocketAddress& name = told.empty() ? peer_lanes().socket(lane) : told.front().socket;
+  const std::string other = Address{{{name}}, raw(who)}.to_string();
+  note_lane_error(lane,
+                  match == Match::unconfirmed
+                      ? fmt::format("a relay leads to {}, which is not known to be the peer", other)
+                      : fmt::format("another node, {}, answers at this port", other));
+  if (verdict == Verdict::replaced) outbound_.origin_.handle_replaced();
+  return false;
+}
+
+void Outbound::Access::note_refusal(protocol::LaneId lane) const {
+  outbound_.identity_.note_refusal(lane, outbound_.situation());
+  outbound_.origin_.set_successor_answered(
+      outbound_.identity_.has_candidate(outbound_.situation()));
+}
+
+template <typename Lanes>
+void Outbound::adopt(Lanes lanes) {
+  // All the room first, so that they all agree on the lanes even if memory runs out.
+  const std::vector<bool> fallbacks = lanes.fallbacks();
+  health_.grow(fallbacks.size());
+  origin_.reserve_lanes(fallbacks.size());
+  auto peer = context_->peers.at(address_of(lanes));
+  lanes_.adopt(std::move(lanes));
+  peer_ = std::move(peer);
+  origin_.handle_lanes(fallbacks, clock_now());
+  partners_.update(pairing(*context_->ports.states()), origin_);
+}
+
+// To the protocol it is as when a handshake tells of other lanes. Every connection closes before it
+// writes again.
+Status Outbound::redirect(const Address& peer) {
+  const Access origin(*this);
+  if (closed_) return fail(Errc::closed);
+  PeerLanes lanes = lanes_.afresh(peer);
+  lanes.guess(*context_->ports.states());
+  adopt(std::move(lanes));
+  identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
+  origin_.vouch_for(identity_.pin());
+  origin_.set_successor_answered(false);
+  lane_errors_.clear();
+  return {};
+}
+
+}  // namespace stile::node

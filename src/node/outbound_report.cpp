@@ -1,0 +1,115 @@
+// What an endpoint tells its caller and its operator: errors, counters and snapshots.
+#include <fmt/format.h>
+
+#include <new>
+
+#include "node/devices/stager.hpp"
+#include "node/outbound.hpp"
+
+namespace stile::node {
+namespace {
+
+bool is_atomic(protocol::wire::Opcode opcode) {
+  return opcode == protocol::wire::Opcode::atomic || opcode == protocol::wire::Opcode::fetch;
+}
+
+std::string_view noun(protocol::wire::Opcode opcode) {
+  if (opcode == protocol::wire::Opcode::put) return "a put";
+  if (protocol::wire::is_call(opcode)) return "a call";
+  return opcode == protocol::wire::Opcode::get ? "a get" : "an atomic";
+}
+
+}  // namespace
+
+void Outbound::Access::note_lane_error(protocol::LaneId lane,
+                                       std::string_view message) const noexcept {
+  std::vector<std::string>& errors = outbound_.lane_errors_;
+  const std::size_t at = protocol::raw(lane);
+  try {
+    errors.resize(std::max(errors.size(), at + 1));
+    errors[at] = message;
+  } catch (const std::bad_alloc&) {
+    if (at < errors.size()) errors[at].clear();
+    static_assert(kMaxLanes <= 16);
+    outbound_.starved_lanes_ |= 1U << at;
+  }
+}
+
+std::string_view Outbound::lane_error(std::size_t lane) const {
+  if (lane < lane_errors_.size() && !lane_errors_[lane].empty()) return lane_errors_[lane];
+  return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
+}
+
+Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
+  const bool is_ours = !failure.rejected || failure.rejected->at.key == RegionKey{0};
+  if (failure.code == Errc::device_failed && is_ours && stager_) return stager_->failure();
+  std::string message = fmt::format("peer {}", lanes_.name().to_string());
+  if (const auto& request = failure.rejected) {
+    message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
+                           request->length, request->at.offset);
+  }
+  message += fmt::format(": {}", stile::describe(failure.code));
+  if (failure.code == Errc::peer_restarted && origin_.last_met() == protocol::Incarnation::unknown)
+    message += "; the process that its address names has been replaced, so resolve() it again";
+  if (failure.unsent && failure.code == Errc::peer_restarted) {
+    message +=
+        "; it was not sent, since the node that answers has only some of the peer's lanes: connect "
+        "to the peer's present address, or first issue work with one of its handles";
+  } else if (failure.unsent) {
+    message +=
+        "; it was not sent, since its handle is of another process: get the peer's present handle, "
+        "and reset the endpoint";
+  }
+  if (failure.code == Errc::access_denied && failure.rejected &&
+      is_atomic(failure.rejected->opcode))
+    message += "; no region on a GPU takes atomics";
+  if (failure.code == Errc::peer_failed) {
+    for (unsigned lane = 0; lane < lanes_.address().lanes.size(); ++lane) {
+      const std::string_view error = lane_error(raw(lanes_.lane(lane)));
+      message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
+    }
+  }
+  return {failure.code, std::move(message)};
+} catch (const std::bad_alloc&) {
+  return Error(failure.code);
+}
+
+protocol::Incarnation Outbound::last_met() const {
+  const std::lock_guard lock(mutex_);
+  return origin_.last_met();
+}
+
+Counters Outbound::counters() const {
+  const std::lock_guard lock(mutex_);
+  return origin_.counters();
+}
+
+void Outbound::add_to(Snapshot& totals) const {
+  const std::lock_guard lock(mutex_);
+  partners_.add_sent_bytes(origin_, totals.lanes);
+  origin_.add_to(totals);
+}
+
+EndpointSnapshot Outbound::describe() const {
+  EndpointSnapshot snapshot{.error = submissions_.error()};
+  const std::lock_guard lock(mutex_);
+  snapshot.peer = lanes_.address();
+  origin_.describe(snapshot);
+  const Instant now = clock_now();
+  snapshot.held_for = now - std::min(now, origin_.held_since());
+  snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
+  health_.describe(snapshot, now);
+  std::vector<ports::Partner> expected;
+  if (!partners_.knows(snapshot.lanes.size() - 1)) expected = pairing(*context_->ports.states());
+  for (std::size_t at = 0; at < snapshot.lanes.size(); ++at) {
+    LaneSnapshot& lane = snapshot.lanes[at];
+    lane.last_error = lane_error(at);
+    lane.own_lane = partners_.knows(at) || at >= expected.size() ? partners_[at] : expected[at];
+    // The protocol takes a lane that is never dialled for one that fails.
+    if (!lane.own_lane) lane.state = LaneState::idle;
+  }
+  std::swap(snapshot.lanes.front(), snapshot.lanes[lanes_.number(protocol::LaneId{0})]);
+  return snapshot;
+}
+
+}  // namespace stile::node

@@ -1,0 +1,73 @@
+// What a node knows of each of its peers, once for all the endpoints that it has to that peer.
+//
+// Endpoints have the same Peer if they have the same lanes to try: only then does one's silence say
+// anything of another's. A Peer lasts for as long as one of them does.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "node/peers/dial_budget.hpp"
+#include "node/peers/liveness.hpp"
+#include "node/peers/silent_ports.hpp"
+#include "protocol/ids.hpp"
+#include "stile/address.hpp"
+
+namespace stile::node {
+
+class Peers;
+
+/// Any thread may use it, with an endpoint's lock held or not.
+class Peer : public std::enable_shared_from_this<Peer> {
+ public:
+  Peer(Peers& all, const Address& lanes) : all_(all), lanes_{lanes.lanes} {}
+  Peer(const Peer&) = delete;
+  Peer& operator=(const Peer&) = delete;
+  ~Peer();
+
+  [[nodiscard]] const Address& lanes() const { return lanes_; }
+  [[nodiscard]] Liveness& liveness() { return liveness_; }
+  [[nodiscard]] SilentPorts& ports() { return ports_; }
+  [[nodiscard]] DialBudget::Member& dials() { return dials_; }
+
+ private:
+  friend class Peers;
+
+  Peers& all_;
+  const Address lanes_;
+  protocol::Incarnation process_{};  // Under the lock of `all_`.
+  Liveness liveness_;
+  SilentPorts ports_;
+  DialBudget::Member dials_;
+};
+
+/// It must outlive them.
+class Peers {
+ public:
+  /// The one with just these lanes, which is made if there is none.
+  [[nodiscard]] std::shared_ptr<Peer> at(const Address& lanes);
+
+  /// That process has said in a handshake that these are its lanes, and we can reach them directly.
+  void note_process(Peer& peer, protocol::Incarnation process);
+  /// The one of which that was last noted, or null.
+  [[nodiscard]] std::shared_ptr<Peer> find(protocol::Incarnation process) const;
+
+  [[nodiscard]] std::size_t size() const;
+
+ private:
+  friend class Peer;
+
+  struct ByLanes {
+    bool operator()(const Address* a, const Address* b) const;
+  };
+
+  void forget(const Peer& peer) noexcept;
+
+  mutable std::mutex mutex_;
+  // A Peer leaves these as it is destroyed, and so may be found here with no owner left.
+  std::map<const Address*, Peer*, ByLanes> by_lanes_;
+  std::map<protocol::Incarnation, Peer*> by_process_;
+};
+
+}  // namespace stile::node

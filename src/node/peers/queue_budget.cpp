@@ -1,0 +1,41 @@
+#include "node/peers/queue_budget.hpp"
+
+#include "values/heap.hpp"
+
+namespace stile::node {
+namespace {
+
+/// Some 30 MiB.
+constexpr std::size_t kWorthTrimming = (std::size_t{1} << 18U) / QueueBudget::kShare;
+/// By then the endpoints have freed their buffers.
+constexpr Duration kTrimAfter = std::chrono::milliseconds(1500);
+
+}  // namespace
+
+bool QueueBudget::borrow(std::size_t shares, bool regardless) {
+  std::size_t lent = lent_.load();
+  do {
+    if (lent + shares > most_ && !regardless) return false;
+  } while (!lent_.compare_exchange_weak(lent, lent + shares));
+  if (lent + shares > peak_) peak_ = lent + shares;
+  return true;
+}
+
+// Once a trim is called for, it waits for the rest of the backlog to go, but not for new ones.
+void QueueBudget::repay(std::size_t shares) {
+  const std::size_t lent = lent_ -= shares;
+  const bool is_due = trim_at_.load() != kNever;
+  if (is_due ? lent >= least_ : lent + kWorthTrimming > peak_) return;
+  peak_ = least_ = lent;
+  const Instant at = clock_now() + kTrimAfter;
+  if (trim_at_.exchange(at) == kNever) set_timer(at);
+}
+
+Task::Next QueueBudget::run(std::uint32_t /*events*/) {
+  Instant at = trim_at_;
+  if (clock_now() < at || !trim_at_.compare_exchange_strong(at, kNever)) return {.at = at};
+  values::trim_heap();
+  return {};
+}
+
+}  // namespace stile::node

@@ -1,0 +1,210 @@
+// Which lanes to dial, which connections to replace, and when the fallback takes over.
+//
+// An endpoint begins with one fabric lane, and *widens* to all of them for bulk, for a silence or a
+// failure, or once it is in steady use (journal/one-lane-first.md).
+//
+// A lane has a current connection and, while that one is mute, a rival. Whichever answers first
+// stays. So a slow peer is never hung up on for being slow, and a dead path is still tried afresh
+// several times a second.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <random>
+
+#include "protocol/dialer/port_news.hpp"
+#include "protocol/multipath/path_set.hpp"
+#include "protocol/peer_clock.hpp"
+#include "protocol/usage.hpp"
+#include "protocol/wire.hpp"
+
+namespace stile::protocol {
+
+class Dialer {
+ public:
+  /// `seed` chooses the lane that it prefers, so that many endpoints spread over all.
+  Dialer(PathSet& paths, PeerClock& clock, Counters& counters, std::uint64_t seed)
+      : paths_(paths),
+        clock_(clock),
+        counters_(counters),
+        jitter_(static_cast<std::uint32_t>(seed)),
+        seed_(static_cast<std::uint8_t>(seed)) {}
+
+  struct Times {
+    Instant now;
+    Instant waiting_since;
+    Duration probe_timeout;
+    Duration late;  ///< Our timer.
+  };
+  /// Dials, redials and hangs up. Only called while work waits: idle lanes are silent. Returns
+  /// when it has to be called again, or never if the usual ticks will do.
+  [[nodiscard]] Instant tend(const Times& times);
+  /// Our own timer was so `late`. Until the next call, silence is put down to that.
+  void observe_timer(Duration late, Instant now);
+
+  // These take effect when it next tends.
+  void widen() { wide_ = true; }
+  /// Only with no connection, and no work.
+  void narrow() {
+    wide_ = false;
+    deliveries_ = 0;
+  }
+  [[nodiscard]] bool is_wide() const { return wide_; }
+  /// As in Origin.
+  void set_redial_gap(Duration gap);
+  void set_ration(Ration own) { ration_ = own; }
+  /// As the target last said.
+  void set_target_crowded(bool crowded) { target_crowded_ = crowded; }
+  /// Until the next welcome, new work gets no benefit of the doubt.
+  void handle_peer_failed() { given_up_ = true; }
+
+  /// As in Origin::handle_lanes().
+  void reshape(const std::vector<bool>& fallbacks, Instant now);
+  /// A connection that only takes a later deadline to the target.
+  void dial_renewal(LaneId lane, Instant now);
+
+  // The steps of a dial. The first three are as in Origin.
+  void handle_dialling(OriginChannel& channel, bool held_back, bool work_waits, Instant now);
+  void handle_connected(OriginChannel& channel, Instant now);
+  void handle_news(LaneId id, const PortNews& news, Instant now);
+  /// The target has spoken. False if the channel is not needed, and has been hung up.
+  [[nodiscard]] bool handle_opening(OriginChannel& channel, Instant now);
+  void handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now);
+  void forget_news();
+  /// A port has come back, and we are `late` to learn of it, or our dial to it has yet to leave.
+  void excuse_delay_in_returning(Duration late, Instant now);
+
+  /// A flight that had not been sent before has been settled.
+  void handle_delivered(const OriginChannel& channel, const Flight& flight);
+  /// An answer has come, and no work waits.
+  void handle_idle(Instant now);
+  /// Gives the connection up as failed.
+  void lose(OriginChannel& channel, Instant now);
+  /// After a lane has fallen silent, or has answered.
+  void choose_carriers(Instant now);
+
+  /// After PathSet::hang_up_all().
+  void start_afresh();
+  /// Hangs up, so that another endpoint may have the descriptors.
+  void yield(Instant now);
+  /// For an idle endpoint, whose lanes nobody tends: gives up rivals, connections
+  /// that are half made, and a fallback that is not needed.
+  void trim();
+
+  /// Either node is short of descriptors.
+  [[nodiscard]] bool keeps_to_one_lane() const { return ration_.one_lane || target_crowded_; }
+  [[nodiscard]] Instant unheard_from(Instant quiet_since) const;
+
+ private:
+  using Turn = Dial::Turn;
+  /// When a lane was last dialled, and when a dial last got through to its port.
+  struct Dials {
+    Instant dialled_at{};
+    Instant reached_at{};
+  };
+  struct History {
+    std::array<Dials, kMaxLanes> lanes{};
+    Instant spoke_at{};  ///< The target, in any handshake.
+  };
+
+  // dialer.cpp: with descriptors enough.
+  void tend_freely(const Times& times);
+  [[nodiscard]] bool one_lane_will_do(const Times& times) const;
+  void tend_lane(Path& lane, Instant now);
+  [[nodiscard]] bool is_within_budget(const Path& lane, Instant now) const;
+  [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
+  [[nodiscard]] Duration longest_timeout() const;
+  /// It is a scout, unless the caller makes it the lane's current connection or its rival.
+  [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
+  [[nodiscard]] Dials dials(const Path& lane) const;
+  [[nodiscard]] Dials& note_dials(const Path& lane);
+  [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
+  [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
+  [[nodiscard]] bool hears_the_peer(Instant now) const;
+
+  // fallback.cpp: when the fabric will not do.
+  [[nodiscard]] bool needs_fallback(const Times& times) const;
+  void judge_fabric(Instant now, Instant waiting_since);
+  /// True if one of them was up.
+  bool release_fallbacks();
+  [[nodiscard]] bool fabric_works() const;
+  [[nodiscard]] bool fabric_is_in_doubt(Instant waiting_since, Instant quiet_before) const;
+
+  // scouts.cpp: while the two seconds run out.
+  /// Those that are due. Returns when the next will be, or never.
+  [[nodiscard]] Instant send_scouts(Instant now);
+  void recall_scouts(Instant now);
+  [[nodiscard]] Instant next_scout_at(const Path& lane) const;
+  [[nodiscard]] bool is_first_sign(const Path& lane, Instant now) const;
+  [[nodiscard]] bool any_beckons() const;
+  [[nodiscard]] bool find_place(OriginChannel& scout);
+  void wait_for(const OriginChannel& channel, Instant until, Duration round_trip, Instant now);
+
+  // ration.cpp: short of descriptors.
+  enum class Kind : std::uint8_t { fabric, fallback, any };
+  /// Where to look for the next lane of each kind.
+  struct Rota {
+    std::uint8_t fabric = 0;
+    std::uint8_t fallback = 0;
+  };
+  /// Returns when the next turn ends, or nothing if the ration does not bind.
+  [[nodiscard]] std::optional<Instant> tend_on_ration(const Times& times);
+  [[nodiscard]] static bool is_of(Kind kind, const Path& lane) {
+    return kind == Kind::any || lane.fallback == (kind == Kind::fallback);
+  }
+  [[nodiscard]] static Duration least_time_to_connect(const Path& lane);
+  [[nodiscard]] static bool may_dial(const Path& lane, Instant now);
+  template <typename Test>
+  [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
+  /// The fabric lane that it has, or else the one to begin with.
+  [[nodiscard]] Path* first_lane() const;
+  [[nodiscard]] const Path* heard_lane(Kind kind, Instant now) const;
+  [[nodiscard]] bool waits_in_line(const Times& times);
+  [[nodiscard]] std::size_t preferred_lane() const;
+  [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
+  void keep_to(const Path& lane, Instant now);
+  [[nodiscard]] Duration glance_time(const Path& lane) const;
+  [[nodiscard]] Instant last_rounds_from() const;
+  [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, Kind kind,
+                                    const Times& times) const;
+  Instant take_turns(std::size_t most, const OriginChannel* kept, Kind kind, const Times& times);
+  [[nodiscard]] bool led_nowhere(const Path& lane) const;
+  void make_way();
+  OriginChannel* dial_for_news(Instant now);
+  void begin_round(std::size_t from_lane);
+  OriginChannel* dial_any(Instant now);
+  OriginChannel* dial_either(bool fallback, Rota& rota, Instant now);
+  OriginChannel* dial_next(Kind kind, std::uint8_t& next, Instant now);
+  OriginChannel* dial(Path& lane, Turn turn, Instant now);
+
+  PathSet& paths_;
+  PeerClock& clock_;
+  Counters& counters_;
+  std::unique_ptr<History> history_;  // Apart, since most endpoints are idle.
+  std::minstd_rand jitter_;
+  Duration excused_{};
+  Instant fallback_needed_at_{};
+  Instant fabric_distrusted_until_{};
+  std::chrono::duration<std::uint16_t, std::milli> redial_gap_{};
+  const std::uint8_t seed_;
+  std::uint8_t deliveries_ = 0;  // By its one lane.
+  bool wide_ = false;
+  bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
+  bool last_chance_ = false;
+  bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
+
+  // The ration.
+  Ration ration_;
+  bool target_crowded_ = false;
+  bool given_up_ = false;
+  std::optional<LaneId> last_heard_;
+  Rota glances_;
+  Rota turns_;
+  std::uint8_t glances_left_ = 0;  // In this round.
+  std::uint8_t shift_ = 0;         // Of the fallbacks' place in a round.
+  std::uint8_t fabric_turns_ = 2;  // Full ones, in a row.
+  bool fallback_is_next_ = false;
+};
+
+}  // namespace stile::protocol

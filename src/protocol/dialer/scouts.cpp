@@ -1,0 +1,218 @@
+// How the Dialer finds a lane that comes back while the two seconds are running out.
+//
+// A scout is a dial that has no place in its lane until the target speaks on it. So any number can
+// be under way, and none is hung up to make room for the next. They leave closer and closer
+// together as the last moment nears at which one can succeed, and at once if the port has answered
+// another endpoint. The first handshake that finds a lane back is then waited for.
+#include <utility>
+
+#include "protocol/dialer/dialer.hpp"
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using State = OriginChannel::State;
+
+/// A dial that left so shortly before the last moment is the last.
+constexpr Duration kCloseEnough = 8ms;
+
+/// What a connection has `seen` may have had a wait for a thread in it.
+Duration round_trip(const Path& lane, Duration seen) {
+  return lane.is_measured() ? std::min(seen, lane.rtt.least_ever()) : seen;
+}
+
+Duration time_to_connect(const OriginChannel& channel) {
+  return channel.has_connected() ? channel.heard_at - channel.dial.began_at() : 0ns;
+}
+
+}  // namespace
+
+// The target speaks two round trips after a dial. If the round trip is unknown, halving the time
+// that is left makes sure, whatever it is, that TCP connects before the deadline.
+Instant Dialer::next_scout_at(const Path& lane) const {
+  const Duration trip = lane.rtt.least_ever();
+  const Instant last_moment = clock_.due_at() - 2 * trip;
+  const Duration gap = last_moment - dials(lane).dialled_at;
+  if (gap < kCloseEnough) return kNever;
+  const Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
+  if (!lane.is_up()) return due;
+  const Instant since = lane.current->mute_since();
+  return since == kNever ? kNever : std::max(due, since + with_margin(trip));
+}
+
+Instant Dialer::send_scouts(Instant now) {
+  Instant next = kNever;
+  for (Path& lane : paths_.lanes()) {
+    if (lane.gone || waits_in_backlog(lane)) continue;
+    if (lane.redials.beckons_ || (now >= next_scout_at(lane) && now < clock_.due_at())) {
+      STILE_RARE("lanes: a scout is sent");
+      OriginChannel& scout = *dial(lane, now);
+      scout.dial.need_ = Dial::Need::long_shot;
+    }
+    if (const Instant due = next_scout_at(lane); due > now) next = std::min(next, due);
+  }
+  return next;
+}
+
+void Dialer::recall_scouts(Instant now) {
+  for (const auto& channel : paths_.channels()) {
+    if (!is_scout(*channel) || channel->dial.in_backlog_) continue;
+    const Path& lane = paths_[*channel];
+    const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
+    const Duration wait = channel->dial.renewal_
+                              ? kLeaseTerm
+                              : std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
+    const bool too_old =
+        now - channel->last_step() >= (channel->dial.returning_ ? wait + kLapse : wait);
+    if (too_old || (channel->dial.held_back_ && channel->dial.began_at_ < dials(lane).dialled_at))
+      paths_.hang_up(*channel);
+  }
+}
+
+// A lane that keeps passing handshakes and nothing else has not come back.
+bool Dialer::is_first_sign(const Path& lane, Instant now) const {
+  return dials(lane).reached_at <= std::max(clock_.since(), now - kStableAfter);
+}
+
+// Two round trips are left of a handshake in which the target has spoken. A lane's return may have
+// been seen a round trip before that, and by another endpoint.
+void Dialer::wait_for(const OriginChannel& channel, Instant until, Duration round_trip,
+                      Instant now) {
+  const Duration needed =
+      with_margin((channel.dial.returning_ ? 3 : 2) * round_trip) + kSlowestTick;
+  clock_.wait_for_handshake(until, std::max(needed, kUsualOvertime), now);
+}
+
+void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_waits, Instant now) {
+  const bool released = std::exchange(channel.dial.held_back_, held_back) && !held_back;
+  if (work_waits && channel.dial.returning_ && !held_back) {
+    excuse_delay_in_returning(0ns, now);
+    clock_.end_slow_return(now);
+  }
+  const bool waited = std::exchange(channel.dial.awaits_thread_, false);
+  if (released || (waited && channel.dial.turn_ == Turn::glance)) channel.dial.began_at_ = now;
+}
+
+void Dialer::handle_connected(OriginChannel& channel, Instant now) {
+  if (channel.state != State::dialling) return;
+  Path& lane = paths_[channel.lane];
+  channel.heard_at = now;
+  channel.dial.returning_ |= is_first_sign(lane, now);
+  // Nothing told the last moment of such a lane. The kernel of a process that is stopped would have
+  // connected before.
+  if (!lane.is_measured() && std::ranges::all_of(paths_.lanes(), [&](const Path& each) {
+        return dials(each).reached_at <= clock_.since();
+      })) {
+    const Duration trip = time_to_connect(channel);
+    clock_.wait_for_handshake(now + with_margin(trip) + kUsualLag, kUsualOvertime, now);
+  }
+  note_dials(lane).reached_at = now;
+}
+
+bool Dialer::handle_opening(OriginChannel& channel, Instant now) {
+  if (channel.dial.renewal_) return true;
+  Path& lane = paths_[channel.lane];
+  channel.dial.returning_ |= is_first_sign(lane, now);
+  channel.dial.in_backlog_ = false;
+  note_dials(lane).reached_at = now;
+  history_->spoke_at = now;
+  // Either step may have been held up, and a relay connects at once however far off the target is.
+  Duration trip{};
+  Duration most = Duration::max();
+  if (channel.has_connected()) {
+    const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
+    const auto seen =
+        std::chrono::ceil<decltype(lane.redials.connects_in_)>(std::min(shorter, kStableAfter));
+    // We may have been stopped in both.
+    const bool telling = shorter < kLapse || clock_.since_but_for_stops() == clock_.since();
+    if (telling && (lane.redials.connects_in_ == 0ns || seen < lane.redials.connects_in_))
+      lane.redials.connects_in_ = seen;
+    trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
+    // If our stops are enough to explain it, it says nothing, and the lane is given as long as any
+    // that has never been measured. Or the wait would be four times as long as we were stopped.
+    if (!lane.is_measured() && shorter <= clock_.since() - clock_.since_but_for_stops())
+      most = with_margin(2 * kLongestDial);
+  }
+  const Duration took = std::max(now - channel.dial.began_at_, 2 * trip);
+  // When a lane comes back, a crowd's handshakes all come at once.
+  const Duration expected = 3 * took / 2 + (channel.dial.returning_ ? kUsualOvertime : kUsualLag);
+  wait_for(channel, now + std::min(expected, most), trip, now);
+  clock_.handle_opening(channel.own_wait, now);
+  if (!is_scout(channel) || find_place(channel)) return true;
+  paths_.hang_up(channel);
+  return false;
+}
+
+// It has had two round trips, in which what was asked before it left should have been answered.
+bool Dialer::find_place(OriginChannel& scout) {
+  Path& lane = paths_[scout];
+  if (lane.is_up() && lane.current->mute_since() > scout.dial.began_at_) return false;
+  if (lane.rival != nullptr) {
+    if (lane.rival->state == State::greeting && lane.rival->dial.greeted_at_ > scout.dial.began_at_)
+      return false;
+    paths_.hang_up(*lane.rival);
+  }
+  STILE_RARE("lanes: a scout finds its lane");
+  (lane.current == nullptr ? lane.current : lane.rival) = &scout;
+  // The target takes no hello but the newest.
+  scout.generation = lane.generation = successor(lane.generation);
+  return true;
+}
+
+void Dialer::forget_news() {
+  for (Path& lane : paths_.lanes()) lane.redials.beckons_ = false;
+  for (const auto& channel : paths_.channels()) channel->dial.in_backlog_ = false;
+}
+
+void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
+  Path& lane = paths_[id];
+  lane.redials.beckons_ = false;
+  for (const auto& channel : paths_.channels()) channel->dial.in_backlog_ &= channel->lane != id;
+  if (lane.gone || now - clock_.since() < kLongestDoubt) return;
+  const bool fresh = now - std::max(news.back_at, news.spoke_at) < kLapse;
+  bool returns = fresh && is_first_sign(lane, now);
+  for (const auto& channel : paths_.channels()) {
+    if (channel->lane != id || channel->state != State::dialling || channel->is_extra()) continue;
+    const bool has_left = !channel->dial.held_back_ && !channel->dial.queued_;
+    const bool in_time = !has_left || channel->dial.began_at_ >= news.back_at - news.round_trip;
+    if (fresh && (in_time || channel->has_connected())) {
+      channel->dial.turn_ = Turn::promising;
+      if (channel->dial.held_back_) paths_.wake(*channel);
+      channel->dial.returning_ |= std::exchange(returns, false);
+    }
+    // To dial again would be to go to the back of the line.
+    channel->dial.in_backlog_ =
+        channel->has_connected() && now - news.spoke_at < kLongestTimeout &&
+        news.spoke_at > channel->heard_at &&
+        news.spoke_at - news.time_to_speak < channel->dial.began_at_ + kSlowestTick;
+    if (news.spoke_at <= clock_.since()) continue;
+    Instant from = news.spoke_at;
+    if (channel->dial.returning_) from = std::max(from, channel->dial.began_at_) + kUsualOvertime;
+    wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
+  }
+  // A connection that has no rival yet may be about to answer.
+  const bool doubted = lane.current == nullptr || lane.rival != nullptr;
+  lane.redials.beckons_ = returns && (doubted || now - clock_.since() >= kTcpRecovery);
+  if (lane.redials.beckons_ && news.spoke_at > now - kLapse)
+    clock_.wait_for_handshake(now + kSlowestTick + 3 * news.time_to_speak / 2, kUsualOvertime, now);
+}
+
+void Dialer::excuse_delay_in_returning(Duration late, Instant now) {
+  if (late > kLapse && any_beckons()) clock_.begin_slow_return(now);
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->dial.returning_ || channel->has_connected()) continue;
+    // One that was held back has been woken by the news.
+    if (!channel->dial.awaits_thread_ && !channel->dial.held_back_) continue;
+    if (late > kLapse || (channel->dial.awaits_thread_ && now - channel->dial.began_at_ > kLapse))
+      clock_.begin_slow_return(now);
+    clock_.continue_slow_return(now);
+  }
+}
+
+bool Dialer::any_beckons() const {
+  return std::ranges::any_of(paths_.lanes(),
+                             [](const Path& lane) { return lane.redials.beckons_; });
+}
+
+}  // namespace stile::protocol
