@@ -102,7 +102,8 @@ def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monke
     assert by_fabric.text.count("10.8.0.2") == 4
     assert_that_it_is_reached(Near("fd00::2"), Near("fd00::2:12346"), "fd00::2")
     for members, host in (("127.0.0.1", "127.0.0.1"), ("10.8.0.2;etcd://fd00::2:2379", "10.9.0.2")):
-        with _setup.start_node("localhost:12345", _setup.open_etcd(f"etcd://{members}")) as node:
+        etcd = _setup.open_etcd(f"etcd://{members}")
+        with _setup.start_node("localhost:12345", etcd, "") as node:
             assert hosts_of(node) == {host}
 
     (tmp_path / "open.toml").write_text("insecure = true")
