@@ -28,8 +28,8 @@ stile_handle stile_grant_handle(const stile_grant* grant) {
   return grant != nullptr ? to_c(grant->grant.handle()) : stile_handle{};
 }
 
-void stile_grant_revoke(stile_grant* grant) {
-  if (grant != nullptr) grant->grant.revoke();
+stile_status stile_grant_revoke(stile_grant* grant) {
+  return grant != nullptr ? report(grant->grant.revoke()) : STILE_OK;
 }
 
 void stile_grant_free(stile_grant* grant) {

@@ -51,8 +51,8 @@ stile_status stile_region_wait_until(const stile_region* region, uint64_t offset
   });
 }
 
-void stile_region_revoke(stile_region* region) {
-  if (region != nullptr) region->region.revoke();
+stile_status stile_region_revoke(stile_region* region) {
+  return region != nullptr ? report(region->region.revoke()) : STILE_OK;
 }
 
 void stile_region_free(stile_region* region) {

@@ -52,6 +52,7 @@ Status start(decltype(&Transfers::push) call, Transfers& transfers, const char* 
     return fail(Errc::invalid_argument, "a notification is NULL, but its size is not 0");
   }
   if (given != nullptr && given->deadline_ns != 0) options.deadline = timeout(given->deadline_ns);
+  if (given != nullptr) options.after = given->after;
 
   auto object = std::make_unique<stile_transfer>();  // First, so that a failure starts nothing.
   return Address::parse(peer)

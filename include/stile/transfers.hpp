@@ -42,11 +42,15 @@ struct TransferOptions {
   bool ticketed = false;
   /// Such a pull, which must be done, and have begun after the write that this push is for.
   const Transfer* opening = nullptr;
+  /// A CUevent or cudaEvent_t, for a transfer with pages on a GPU. It starts once that has fired,
+  /// and so does its deadline. The event must have been recorded, outside any graph's capture, and
+  /// must last until the transfer is done. To record it again puts the start off.
+  void* after = nullptr;
 };
 
 enum class TransferState : std::uint8_t {
   moving,
-  held,      ///< Its pages have landed, and the peer has no room for its notification yet.
+  held,      ///< By its event, or since the peer has no room for its notification yet.
   retrying,  ///< The peer is silent, and the deadline has not passed.
   done,
 };

@@ -49,6 +49,12 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   const bool goes_round = extras.urgent && first.has_transfers();
   Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
   const Instant now = clock_now();
+  if (extras.after != nullptr) {
+    return events_.add(job, feeder, extras.after).map([&] {
+      job->state.count_in(tally_->transfers);
+      doorbell_.ring();
+    });
+  }
   job->state.count_in(tally_->transfers);
   feeder.add(job, now);
   feed_from_caller(feeder, now);
@@ -57,6 +63,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
 
 void Dispatcher::cancel(Job& job) {
   const std::lock_guard lock(mutex_);
+  events_.cancel(job);
   if (Feeder* const feeder = job.feeder) {
     feeder->cancel(job);
     feed_from_caller(*feeder, clock_now());
@@ -65,6 +72,7 @@ void Dispatcher::cancel(Job& job) {
 
 void Dispatcher::abandon(Job& job) {
   const std::lock_guard lock(mutex_);
+  events_.cancel(job);
   if (Feeder* const feeder = job.feeder) {
     feeder->abandon(job);
     feed_from_caller(*feeder, clock_now());
@@ -105,6 +113,7 @@ void Dispatcher::quiesce(Duration grace) {
   std::vector<Transfer> barriers;
   {
     const std::lock_guard lock(mutex_);
+    events_.cancel_all();
     barriers.reserve(feeders_.size());
     const Instant now = clock_now();
     for (auto& [key, feeder] : feeders_) {
@@ -121,6 +130,7 @@ void Dispatcher::close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
+    events_.close(clock_now());
     for (auto& [key, feeder] : feeders_) feeder.close();
     feeders_.clear();
   }
@@ -156,8 +166,10 @@ void Dispatcher::run() {
     std::unique_lock lock(mutex_);
     if (closed_) return;
     const bool more = handle_completions();
+    while (Feeder* const feeder = events_.release_one(clock_now()))
+      feed_from_caller(*feeder, clock_now());
     Feeders lapsed = handle_timeouts();
-    const Instant wake_at = wake_at_;
+    const Instant wake_at = std::min(wake_at_, events_.deadline());
     lock.unlock();
     lapsed.clear();  // Closing an endpoint can wait for the node's threads.
     if (!more) doorbell_.wait(seen, wake_at - clock_now());

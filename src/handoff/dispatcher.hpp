@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "handoff/event_waits.hpp"
 #include "handoff/feeder.hpp"
 #include "stile/node.hpp"
 
@@ -16,6 +17,7 @@ struct Extras {
   bool urgent = false;
   bool ticketed = false;
   Job* opening = nullptr;
+  void* after = nullptr;
 };
 
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the
@@ -58,6 +60,7 @@ class Dispatcher {
   std::mutex mutex_;
   Feeder::Shared shared_;
   Feeders feeders_;
+  EventWaits events_{doorbell_};
   Instant wake_at_ = kNever;  // No feeder's deadline is earlier.
   bool closed_ = false;
   bool has_driver_ = false;

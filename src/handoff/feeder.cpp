@@ -29,6 +29,11 @@ void for_each(JobList<MemberHook>& jobs, const Visit& visit) {
   for (auto next = jobs.begin(); next != jobs.end();) visit(*next++);
 }
 
+/// As when a GPU's pages have been freed under their transfer.
+bool is_about_memory(const Error& refusal) {
+  return refusal.code() == Errc::invalid_argument || refusal.code() == Errc::device_failed;
+}
+
 /// An endpoint's own words would tell the caller to reset it.
 std::string_view meaning(Errc code) {
   switch (code) {
@@ -132,6 +137,11 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
     }
     if (accepted) return true;
     issued_.pop_back();
+    if (issued.kind == Kind::pages && is_about_memory(accepted.error()) && !endpoint_.error()) {
+      issued.job->error = accepted.error();
+      advance(*issued.job);
+      return true;
+    }
     // Whether its queue is full or an error has stuck, a completion will bring us back.
     if (before > 0) return false;
     const bool was_a_reset = std::exchange(state_, State::broken) == State::broken;
@@ -179,6 +189,7 @@ Status Feeder::send_pages(Job& job, Tag tag) {
       std::min(kBatchWeight, tickets != nullptr ? tickets->room() : UINT64_MAX);
   Batch batch;
   Status accepted;
+  endpoint_.assume(job.pages.device() ? Buffers::anywhere : Buffers::on_host);
   if (job.is_push()) {
     batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
     const bool is_last = batch.bytes == job.unfed_bytes();

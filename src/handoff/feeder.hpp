@@ -49,6 +49,12 @@ class Feeder {
 
   // Call feed() after each of these.
   void add(std::shared_ptr<Job> job, Instant now) noexcept;
+  /// It does not lapse between these two.
+  void expect_one() noexcept { ++expected_; }
+  void add_expected(std::shared_ptr<Job> job, Instant now) noexcept {
+    --expected_;
+    add(std::move(job), now);
+  }
   void cancel(Job& job) noexcept;
   void abandon(Job& job) noexcept;
   /// Abandons every transfer. Gives a job, or null, that is done once none of their pushes can
@@ -78,7 +84,7 @@ class Feeder {
     Instant at{};
   };
 
-  [[nodiscard]] bool is_idle() const { return jobs_.empty() && issued_.empty(); }
+  [[nodiscard]] bool is_idle() const { return jobs_.empty() && issued_.empty() && expected_ == 0; }
 
   template <typename Call>
   bool issue(const Issued& issued, const Call& call) noexcept;
@@ -108,6 +114,7 @@ class Feeder {
   bool writes_in_doubt_ = false;
 
   JobList<MemberHook> jobs_;
+  std::size_t expected_ = 0;
   Backlog backlog_;
   JobList<QueueHook> paused_;  // Before they ask again for a ticket.
   Instant paused_until_ = kNever;

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
+
+#include "memory/locator.hpp"
 
 namespace stile::handoff {
 
@@ -72,7 +75,23 @@ Result<PageMap> PageMap::make(Direction direction, Pages from, Pages to) {
     return refuse(fmt::format("the local pages have {} bytes, and the remote ones {}",
                               local.size_bytes(), remote.size_bytes()));
   }
+  if (const Status found = map.find_device(); !found) return tl::unexpected(found.error());
   return map;
+}
+
+// A pool lies in one allocation, so one question does for all its pages.
+Status PageMap::find_device() {
+  const memory::Driver* const driver = memory::Driver::if_expected();
+  if (driver == nullptr) return {};
+  memory::Locator locator(driver);
+  for (const Pages::Group& group : local_.groups_) {
+    const std::uint64_t first = group.base + (group.offsets ? group.offsets->front() : 0);
+    const auto device =
+        locator.device_of({std::bit_cast<const std::byte*>(first), group.slice_bytes});
+    if (!device) return tl::unexpected(device.error());
+    if (!device_) device_ = *device;
+  }
+  return {};
 }
 
 template <typename Operation>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "stile/endpoint.hpp"
@@ -29,6 +30,8 @@ class PageMap {
   [[nodiscard]] std::uint64_t size_bytes() const { return local_.size_bytes(); }
   /// The process that has the remote pages, or 0 if their handles do not say.
   [[nodiscard]] std::uint64_t owner() const { return remote_.owner_; }
+  /// The first GPU that has any of the local pages.
+  [[nodiscard]] std::optional<int> device() const { return device_; }
 
   /// Replaces `out` with the puts or gets from byte `position` on, for `owner` alone, until they
   /// have that weight. Only here are indices and strides multiplied out.
@@ -39,7 +42,10 @@ class PageMap {
  private:
   class Cursor;
 
+  [[nodiscard]] Status find_device();
+
   Direction direction_ = Direction::push;
+  std::optional<int> device_;
   Pages local_;
   Pages remote_;
 };

@@ -32,9 +32,8 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   job->pages = std::move(*pages);
   job->deadline = options.deadline;
   if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
-  return dispatcher->submit(peer, job, {options.urgent, options.ticketed, opening}).map([&] {
-    return Transfer(std::move(job));
-  });
+  return dispatcher->submit(peer, job, {options.urgent, options.ticketed, opening, options.after})
+      .map([&] { return Transfer(std::move(job)); });
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "stile/device.hpp"
+
 namespace stile::memory {
 namespace {
 
@@ -78,3 +80,7 @@ Result<const Locator::Mapping*> Locator::mapping_at(cuda::Address address) {
 }
 
 }  // namespace stile::memory
+
+stile::Result<std::optional<int>> stile::device_of(std::span<const std::byte> memory) {
+  return memory::Locator().device_of(memory);
+}

@@ -6,7 +6,9 @@ namespace stile::test::stand_in {
 extern "C" {
 
 int cuInit(unsigned) {
-  Call().machine.initialized = true;
+  const Call call;
+  call.machine.initialized = true;
+  if (call.machine.devices.empty()) call.machine.devices.emplace_back();
   return kOk;
 }
 

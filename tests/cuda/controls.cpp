@@ -37,4 +37,13 @@ std::vector<std::string> take_misuses() {
   return std::exchange(Call().machine.misuses, {});
 }
 
+// For tests in other languages.
+extern "C" int stand_in_add_device() {
+  return add_device();
+}
+
+extern "C" void stand_in_set_health(int device, int health) {
+  set_health(device, static_cast<Health>(health));
+}
+
 }  // namespace stile::test::stand_in

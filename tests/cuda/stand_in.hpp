@@ -15,7 +15,7 @@
 
 namespace stile::test::stand_in {
 
-/// Its ordinal. There are none at first, and a test that breaks one leaves it broken.
+/// Its ordinal. cuInit() makes one if there is none. A test that breaks one leaves it broken.
 [[nodiscard]] int add_device();
 
 enum class Health : std::uint8_t {

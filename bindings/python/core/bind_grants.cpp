@@ -24,10 +24,11 @@ void bind_grants(py::module_& module) {
   py::class_<OwnedGrant>(module, "Grant")
       .def("handle", [](const OwnedGrant& self) { return self->handle().to_string(); })
       .def("revoke", [](const OwnedGrant& self) {
-        if (self.closed() || self->try_revoke()) return;
+        if (self.closed()) return true;
         Grant& grant = *self;
-        const Unlocked unlocked;
-        grant.revoke();
+        std::optional<Unlocked> unlocked;
+        if (!grant.try_revoke()) unlocked.emplace();
+        return grant.revoke().has_value();
       });
 }
 

@@ -38,11 +38,19 @@ class OwnedRegion {
     return make_grant(region_, ranges, rights);
   }
 
-  void revoke() {
-    if (region_.closed()) return;
-    region_.close()->revoke();
+  /// False if a GPU that has hung may yet write to it.
+  bool revoke() {
+    if (region_.closed()) return true;
+    if (memory_.device) {  // That can take seconds.
+      const std::shared_ptr<Region> region = region_.share();
+      const Unlocked unlocked;
+      region->revoke();
+    }
+    if (region_.closed()) return true;
+    const bool quiet = region_.close()->revoke().has_value();
     bell_.close();
     const Memory released = std::exchange(memory_, {});
+    return quiet;
   }
 
  private:

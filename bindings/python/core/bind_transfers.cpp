@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "bindings.hpp"
 #include "memory.hpp"
 #include "stile/transfers.hpp"
@@ -136,10 +138,10 @@ struct NodeTransfers {
 
 void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& transfer,
            std::string_view peer, PagePairs& pairs, py::object held, bool pull,
-           const std::optional<std::string_view>& notify, double deadline_s) {
+           const std::optional<std::string_view>& notify, double deadline_s, std::uintptr_t event) {
   constexpr double kCenturyS = 3.2e9;
   const Address address = must(Address::parse(peer));
-  TransferOptions options;
+  TransferOptions options{.after = std::bit_cast<void*>(event)};
   options.deadline = from_seconds(deadline_s > 0 ? std::min(deadline_s, kCenturyS) : 0);
   if (notify) options.notify = std::as_bytes(std::span(*notify));
   Transfers& transfers = self->transfers;

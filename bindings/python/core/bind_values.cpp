@@ -93,6 +93,18 @@ Memory memory_at(std::uintptr_t address, std::size_t size_bytes, bool read_only)
   return memory;
 }
 
+Memory memory_of_array(py::handle array, std::uintptr_t address, std::size_t size_bytes,
+                       bool read_only,
+                       const std::vector<std::pair<std::int64_t, std::int64_t>>& strides_and_sizes,
+                       std::int64_t item_bytes, bool any_order) {
+  if (size_bytes == 0) return {};
+  std::vector<Axis> axes;
+  axes.reserve(strides_and_sizes.size());
+  for (const auto& [stride, size] : strides_and_sizes) axes.push_back({stride, size});
+  require_dense(std::move(axes), item_bytes, any_order);
+  return Memory{Memory::at(address, size_bytes).bytes, read_only}.owned_by(array.ptr());
+}
+
 void bind_memory(py::module_& module) {
   module.def("has_buffer",
              [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
@@ -113,6 +125,9 @@ void bind_memory(py::module_& module) {
                     return Memory::of_tensor(capsule.ptr(), any_order, known_writable);
                   })
       .def_static("at", &memory_at)
+      .def_static("of_array", &memory_of_array)
+      .def("located", &Memory::located)
+      .def_readonly("device", &Memory::device)
       .def("begins_in",
            [](const Memory& self, py::handle object) { return self.begins_in(object.ptr()); })
       .def_static("mapped", &Memory::mapped)

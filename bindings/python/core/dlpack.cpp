@@ -97,12 +97,11 @@ Memory Memory::of_tensor(PyObject* capsule, bool any_order, bool known_writable)
   const std::uint64_t flags = contents->flags.value_or(known_writable ? 0 : Versioned::kReadOnly);
   std::size_t element_bits = std::size_t{tensor.type_bits} * tensor.type_lanes;
   if ((flags & Versioned::kPaddedToBytes) != 0) element_bits = (element_bits + 7) / 8 * 8;
-  // A capsule that nobody has claimed keeps its tensor alive, and frees it in the end.
-  const std::shared_ptr<PyObject> owner(
-      Py_NewRef(capsule), [](PyObject* held) { park_if_exiting([held] { Py_DECREF(held); }); });
   // What was written to a copy would be lost.
   const bool read_only = (flags & (Versioned::kReadOnly | Versioned::kCopied)) != 0;
-  return {{tensor.data + tensor.offset_bytes, (elements * element_bits + 7) / 8}, read_only, owner};
+  const std::span bytes(tensor.data + tensor.offset_bytes, (elements * element_bits + 7) / 8);
+  // A capsule that nobody has claimed keeps its tensor alive, and frees it in the end.
+  return Memory{bytes, read_only}.owned_by(capsule);
 }
 
 }  // namespace stile::python

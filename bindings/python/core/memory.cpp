@@ -10,6 +10,7 @@
 
 #include "failure.hpp"
 #include "interpreter.hpp"
+#include "stile/device.hpp"
 
 namespace stile::python {
 namespace {
@@ -89,6 +90,18 @@ Memory Memory::at(std::uintptr_t address, std::size_t size_bytes) {
   return {{reinterpret_cast<std::byte*>(address), size_bytes}};
 }
 
+Memory Memory::owned_by(PyObject* object) const {
+  const std::shared_ptr<PyObject> kept(
+      Py_NewRef(object), [](PyObject* held) { park_if_exiting([held] { Py_DECREF(held); }); });
+  return {bytes, read_only, kept, device};
+}
+
+Memory Memory::located() const {
+  const auto found = device_of(bytes);
+  if (!found) throw Failure(found.error());
+  return {bytes, read_only, owner, *found};
+}
+
 bool Memory::ends_are_readable() const {
   const auto is_readable = [](std::byte& byte) {
     std::byte copy{};
@@ -114,7 +127,7 @@ bool Memory::begins_in(PyObject* object) const {
 Memory Memory::keeping(const Memory& other) const {
   // The second is let go of first, so that this one's finalizer may close what it rests on.
   using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
-  return {bytes, read_only, std::make_shared<Owners>(owner, other.owner)};
+  return {bytes, read_only, std::make_shared<Owners>(owner, other.owner), device};
 }
 
 std::span<std::byte> Memory::part(std::uint64_t offset, std::uint64_t size_bytes) const {

@@ -6,23 +6,34 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 namespace stile::python {
+
+struct Axis {
+  std::int64_t stride = 0;
+  std::int64_t size = 0;
+};
 
 /// Copy and destroy it only with the interpreter's lock. Destroying it can run any Python code.
 struct Memory {
   std::span<std::byte> bytes;
   bool read_only = false;
   std::shared_ptr<const void> owner;
+  std::optional<int> device{};  ///< Once located() has found it on a GPU.
 
   /// From an object with the buffer protocol, which cannot be resized or closed meanwhile.
   /// With `any_order`, its axes may be permuted.
   [[nodiscard]] static Memory of_buffer(PyObject* object, bool any_order = false);
-  /// From what `__dlpack__()` returned for a tensor in host memory. A capsule that cannot say
+  /// From what `__dlpack__()` returned. A capsule that cannot say
   /// whether it may be written is read-only, unless `known_writable`.
   [[nodiscard]] static Memory of_tensor(PyObject* capsule, bool any_order, bool known_writable);
+  /// The same bytes, and `object` is kept for as long.
+  [[nodiscard]] Memory owned_by(PyObject* object) const;
+  /// The same, with its `device` if it has one.
+  [[nodiscard]] Memory located() const;
   /// New, and zeroed. It is at `hint` if that is free.
   [[nodiscard]] static Memory mapped(std::uintptr_t hint, std::size_t size_bytes);
   /// The caller answers for it.
@@ -36,11 +47,6 @@ struct Memory {
   [[nodiscard]] Memory keeping(const Memory& other) const;
   /// Throws unless all of the part is inside.
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
-};
-
-struct Axis {
-  std::int64_t stride = 0;
-  std::int64_t size = 0;
 };
 
 /// Throws unless the elements, each `element` units of stride long, leave no gap and do not

@@ -10,7 +10,7 @@ from typing import Any, Literal
 from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
-from ._memory import Buffer, borrow
+from ._memory import Buffer, borrow, borrow_from_host
 from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
 from ._work import EndpointWork
@@ -186,7 +186,7 @@ class Endpoint(Closing):
         It arrives after everything issued before it, and never if any of that fails. While the
         peer has no room it waits, with all that is issued after it, and does not fail.
         """
-        return self._issue(self._core.notify, borrow(data, writable=False))
+        return self._issue(self._core.notify, borrow_from_host(data))
 
     def fence(self) -> None:
         """Nothing issued after this is visible at the peer before everything issued before it."""

@@ -31,7 +31,7 @@ class InvalidArgument(Error, ValueError):
 
 
 class NotHostMemory(InvalidArgument):
-    """The memory is on a GPU or another device. Stage it through host memory."""
+    """The memory is on a device that is not CUDA's. Stage it through host memory."""
 
 
 class Closed(Error):

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from ._closing import Closing
 from ._core import GrantRanges
 from ._core import Region as CoreRegion
-from ._errors import OutOfBounds
+from ._errors import DeviceFailed, OutOfBounds
 from ._values import RegionHandle, Rights, expect
 
 _RANGES_AT_ONCE = 2048
@@ -38,9 +38,12 @@ class Grant(Closing):
         """Once this returns, no byte is written or read under this handle: peers get BadKey.
 
         It does not wait for the network. The region and other grants go on.
+        It raises DeviceFailed if a GPU that has hung may yet finish a copy.
         """
-        self._core.revoke()
+        quiet = self._core.revoke()
         self._live.discard(self)
+        if not quiet:
+            raise DeviceFailed("the grant is revoked, but its GPU has hung, and may yet write to it")
 
     def close(self) -> None:
         """The same as `revoke()`."""

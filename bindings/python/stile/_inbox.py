@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Iterator
 from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._config import Path
+from ._cuda import DeviceView
 from ._errors import Closed, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._parent import Parent, expect_node
@@ -44,10 +45,15 @@ class Block(Owner):
         self._released = False
 
     @property
-    def data(self) -> memoryview:
-        """Its bytes, in place. After the release, both this and the view raise a ValueError."""
+    def data(self) -> Buffer:
+        """A memoryview of its bytes. After the release, both this and the view raise a ValueError.
+
+        On a GPU it is an object with `__cuda_array_interface__`, which keeps the slot as arrays do.
+        """
         if self._view is None:
-            self._view = memoryview(self._core.memory())  # type: ignore[arg-type]
+            if (memory := self._core.memory()).device is not None:
+                return DeviceView(memory)
+            self._view = memoryview(memory)  # type: ignore[arg-type]
         return self._view
 
     def release(self) -> None:

@@ -6,12 +6,15 @@ import operator
 import sys
 from typing import Any, TypeAlias
 
-from . import _core, _tensors
-from ._errors import InvalidArgument
+from . import _core, _cuda, _tensors
+from ._errors import InvalidArgument, NotHostMemory
 from ._mappings import mapping_under
 
 Buffer: TypeAlias = Any
-"""Contiguous host memory: anything with the buffer protocol, a DLPack tensor or a torch storage."""
+"""Contiguous memory, of the host or of a CUDA device.
+
+Anything with the buffer protocol, DLPack or `__cuda_array_interface__`, or a torch storage.
+"""
 
 
 def memory_at(address: int, size_bytes: int, *, read_only: bool = False) -> memoryview:
@@ -23,10 +26,20 @@ def memory_at(address: int, size_bytes: int, *, read_only: bool = False) -> memo
     return memoryview(memory)
 
 
-def borrow(buffer: Buffer, *, writable: bool, any_order: bool = False) -> _core.Memory:
+def borrow_from_host(buffer: Buffer) -> _core.Memory:
+    """For a message, which the CPU copies."""
+    if (memory := borrow(buffer, writable=False)).device is not None:
+        raise NotHostMemory("a notification cannot be on a GPU")
+    return memory
+
+
+def borrow(
+    buffer: Buffer, *, writable: bool, any_order: bool = False, wait: bool = True
+) -> _core.Memory:
     """The result keeps `buffer` alive.
 
     With `any_order` its axes may be permuted, which suits callers that go by offsets into memory.
+    With `wait`, the kernels that torch has queued for a tensor on a GPU are finished first.
     """
     if _core.has_buffer(buffer):
         memory = _core.Memory.of_buffer(buffer, any_order)
@@ -34,13 +47,14 @@ def borrow(buffer: Buffer, *, writable: bool, any_order: bool = False) -> _core.
             if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
                 raise InvalidArgument("the array holds Python objects, not plain data")
             memory = _with_its_owners(memory, buffer)
-    elif _tensors.is_tensor(buffer):
-        memory = _borrow_tensor(buffer, any_order)
-    elif hasattr(buffer, "__cuda_array_interface__"):
-        raise _tensors.on_device(buffer)
+    elif _tensors.is_tensor(buffer) and not _is_cuda_array(buffer):
+        memory = _borrow_tensor(buffer, any_order, wait)
+    elif _is_cuda_array(buffer):
+        memory = _on_its_device(_cuda.memory_of(buffer, any_order), buffer)
+        _cuda.finish_stream(buffer.__cuda_array_interface__.get("stream"))
     else:
         raise TypeError(
-            "expected memory, such as bytes, a NumPy array or a CPU tensor, "
+            "expected memory, such as bytes, a NumPy array or a tensor, "
             f"not {type(buffer).__name__}"
         )
     if writable and memory.read_only:
@@ -50,6 +64,11 @@ def borrow(buffer: Buffer, *, writable: bool, any_order: bool = False) -> _core.
             "it can be the source of a put, or be registered with Rights.READ alone"
         )
     return memory
+
+
+def _is_cuda_array(buffer: Buffer) -> bool:
+    """Unlike an older DLPack capsule, that interface says whether it may be written."""
+    return not _tensors.is_of_torch(buffer) and hasattr(buffer, "__cuda_array_interface__")
 
 
 def _holds_objects(buffer: Buffer) -> bool:
@@ -129,9 +148,22 @@ def _is_of_ctypes(buffer: Buffer) -> bool:
     return hasattr(buffer, "_b_base_")
 
 
-def _borrow_tensor(tensor: Any, any_order: bool) -> _core.Memory:
-    capsule = _tensors.export(tensor)
+def _on_its_device(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
+    if (memory := memory.located()).device is None and memory.size_bytes > 0:
+        raise _tensors.on_device(buffer)
+    return memory
+
+
+def _borrow_tensor(tensor: Any, any_order: bool, wait: bool) -> _core.Memory:
+    capsule, is_cuda = _tensors.export(tensor)
     of_torch = _tensors.is_of_torch(tensor) or _tensors.is_of_torch(tensor, "UntypedStorage")
+    if is_cuda:
+        memory = _on_its_device(_core.Memory.of_tensor(capsule, any_order, of_torch), tensor)
+        if not of_torch:
+            _cuda.finish_stream(_cuda.LEGACY_STREAM)  # Its maker has put that behind its own.
+        elif wait and memory.device is not None:
+            _cuda.finish_torch(memory.device)
+        return memory
     array = None if of_torch else _array_behind(capsule)
     # torch has no read-only tensors, and NumPy puts none in a capsule that cannot say so.
     memory = _core.Memory.of_tensor(capsule, any_order, of_torch or array is not None)

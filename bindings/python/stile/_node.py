@@ -109,6 +109,7 @@ class Node(Parent):
         *,
         notify: Buffer | None = None,
         deadline: float = 2,
+        after: object = None,
     ) -> Transfer:
         """Writes each (local, remote) of `pages` to the peer, as one transfer. Returns at once.
 
@@ -118,8 +119,11 @@ class Node(Parent):
         `notify` is up to 4 KiB for the peer's `notifications`, sent once every page has landed.
         `deadline` is for how many seconds the peer may be silent: two or more. Until then what it
         has not confirmed is sent again, to the same process only.
+
+        With pages on a GPU, it starts once the CUDA event `after` has fired: one of torch or CuPy,
+        or a handle. By default that is when torch's current stream has done what it has now.
         """
-        return _transfer.start(self, to_address(peer), pages, notify, deadline, pull=False)
+        return _transfer.start(self, to_address(peer), pages, notify, deadline, after, pull=False)
 
     def pull(
         self,
@@ -128,9 +132,10 @@ class Node(Parent):
         *,
         notify: Buffer | None = None,
         deadline: float = 2,
+        after: object = None,
     ) -> Transfer:
         """As `push()`, but it fills each `local` from its `remote`."""
-        return _transfer.start(self, to_address(peer), pages, notify, deadline, pull=True)
+        return _transfer.start(self, to_address(peer), pages, notify, deadline, after, pull=True)
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""

@@ -61,7 +61,7 @@ class PagePool:
         stride = page if stride_bytes is None else _size("stride_bytes", stride_bytes)
         whole: _core.Memory | RegionHandle = memory
         if not isinstance(memory, RegionHandle):
-            whole = borrow(memory, writable=False, any_order=True)
+            whole = borrow(memory, writable=False, any_order=True, wait=False)
         try:
             room = _size("the memory's size", whole.size_bytes) - offset
             size = room if count is None else (_size("count", count) - 1) * stride + page

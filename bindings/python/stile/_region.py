@@ -10,7 +10,7 @@ from ._config import Path
 from ._core import Bell
 from ._core import Region as CoreRegion
 from ._core import SharedRegion as CoreSharedRegion
-from ._errors import Closed, Timeout
+from ._errors import Closed, DeviceFailed, Timeout
 from ._grant import Grant
 from ._memory import Buffer, borrow
 from ._parent import Parent
@@ -89,15 +89,21 @@ class Region(_Counters):
         """Once this returns, the memory is never touched under this handle or a grant's again.
 
         Not even a put that is half received goes on. It does not wait for the network.
+        It raises DeviceFailed if a GPU that has hung may yet finish a copy.
         """
-        self._core.revoke()
+        if not self._revoke():
+            raise DeviceFailed("the region is revoked, but its GPU has hung, and may yet write to it")
+
+    def _revoke(self) -> bool:
+        quiet = self._core.revoke()
         self._grants.clear()
         self._bell = None
         self._node._dependents.discard(self)
+        return quiet
 
     def close(self) -> None:
-        """The same as `revoke()`."""
-        self.revoke()
+        """The same as `revoke()`, but it raises nothing."""
+        self._revoke()
 
     def __repr__(self) -> str:
         return f"<stile.Region of {self._handle.size_bytes} bytes>"

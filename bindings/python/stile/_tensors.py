@@ -3,10 +3,13 @@
 import sys
 from typing import Any
 
+from . import _cuda
 from ._errors import InvalidArgument, NotHostMemory
 
 # DLPack's numbers for ordinary memory, and for host memory that CUDA or ROCm has pinned.
 _HOST_DEVICES = (1, 3, 11)
+# Those for a CUDA device's memory, and for what CUDA manages.
+_CUDA_DEVICES = (2, 13)
 
 
 def is_tensor(buffer: object) -> bool:
@@ -17,25 +20,30 @@ def is_of_torch(buffer: object, kind: str = "Tensor") -> bool:
     return isinstance(buffer, getattr(sys.modules.get("torch"), kind, ()))
 
 
-def export(tensor: Any) -> object:
-    """Raises unless it is in host memory, and can be used in place."""
+def export(tensor: Any) -> tuple[object, bool]:
+    """Its capsule, and whether that is CUDA's. Raises unless it can be used in place."""
     try:
         if is_of_torch(tensor, "UntypedStorage"):
             torch = sys.modules["torch"]
             tensor = torch.empty(0, dtype=torch.uint8, device=tensor.device).set_(tensor)
-        if tensor.__dlpack_device__()[0] in _HOST_DEVICES:
-            return newest_capsule(_plain(tensor) if is_of_torch(tensor) else tensor)
+        kind = tensor.__dlpack_device__()[0]
+        is_cuda = kind in _CUDA_DEVICES and _cuda.driver() is not None
+        if is_cuda or kind in _HOST_DEVICES:
+            if not is_of_torch(tensor):
+                return newest_capsule(tensor), is_cuda
+            # With -1 it orders none of its streams: we follow its current one.
+            return newest_capsule(_plain(tensor), **({"stream": -1} if is_cuda else {})), is_cuda
     except (BufferError, RuntimeError, ValueError) as refusal:
         raise InvalidArgument(f"the tensor will not lend its memory: {refusal}") from refusal
     raise on_device(tensor)
 
 
-def newest_capsule(tensor: Any) -> object:
+def newest_capsule(tensor: Any, **how: int) -> object:
     """Only one of DLPack 1 can say whether its memory may be written."""
     try:
-        return tensor.__dlpack__(max_version=(1, 0), copy=False)
+        return tensor.__dlpack__(max_version=(1, 0), copy=False, **how)
     except TypeError:
-        return tensor.__dlpack__()
+        return tensor.__dlpack__(**how)
 
 
 def _plain(tensor: Any) -> Any:
@@ -58,6 +66,6 @@ def _is_broadcast(tensor: Any) -> bool:
 
 def on_device(buffer: object) -> NotHostMemory:
     return NotHostMemory(
-        f"this {type(buffer).__name__} is on a GPU or another device, and Stile moves host "
-        "memory only; copy it to a CPU buffer (pinned, if you like) and pass that"
+        f"this {type(buffer).__name__} is neither in host memory nor on a GPU of this process's "
+        "CUDA driver; copy it to a CPU buffer (pinned, if you like) and pass that"
     )

@@ -6,10 +6,10 @@ import enum
 from collections.abc import Generator, Iterable
 from typing import Any, TypeAlias
 
-from . import _core, _waiting
+from . import _core, _cuda, _waiting
 from ._closing import Owner
 from ._errors import Timeout
-from ._memory import Buffer, borrow
+from ._memory import Buffer, borrow, borrow_from_host
 from ._pages import Pages
 from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
@@ -25,8 +25,8 @@ _CHUNK = 1024
 class TransferState(enum.Enum):
     """What a transfer is doing.
 
-    It is HELD while the peer has no room for its notification, and RETRYING while the peer is
-    silent and the deadline has not passed.
+    It is HELD while it waits for its event or the peer has no room for its notification, and
+    RETRYING while the peer is silent and the deadline has not passed.
     """
 
     MOVING = 0
@@ -43,7 +43,7 @@ class _TransferWork(DroppableWork):
     core: _core.PageTransfer
 
     def __init__(self, node: Parent, peer: Address):
-        self.held: list[_core.Memory | None] = []
+        self.held: list[object] = []
         super().__init__(node, peer, _core.PageTransfer())
 
     def wait(self, seconds: float) -> bool:
@@ -134,26 +134,35 @@ def start(
     pages: PagePairs,
     notify: Buffer | None,
     deadline: float,
+    after: object,
     *,
     pull: bool,
 ) -> Transfer:
     """If this raises, it has started nothing, unless the exception is a signal handler's."""
     if notify is not None and type(notify) is not bytes:
-        notify = bytes(memoryview(borrow(notify, writable=False)))  # type: ignore[arg-type]
+        notify = bytes(memoryview(borrow_from_host(notify)))  # type: ignore[arg-type]
     how = pull, notify, float(deadline)
     transfer = Transfer(node, peer)  # First, so that a MemoryError has started nothing.
     work, pairs = transfer._work, _core.PagePairs()
+    devices = set()
     try:
         for local, remote in pages:
             there = remote._pages if isinstance(remote, Pages) else expect(RemoteAddress, remote)
             if isinstance(local, Pages):
-                work.held.append(local._memory)
+                work.held.append(memory := local._memory)
                 pairs.add(local._pages, there)
             else:
-                work.held.append(borrow(local, writable=pull))
-                pairs.add(work.held[-1], there)
-        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how)
+                work.held.append(memory := borrow(local, writable=pull, wait=False))
+                pairs.add(memory, there)
+            if memory is not None and (device := memory.device) is not None:
+                devices.add(device)
+        if after is None and devices:
+            after = _cuda.event_after_torch(devices)
+        work.held.append(after)
+        event = _cuda.handle_of(after)
+        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, event)
     except BaseException:
+        memory = None
         if work.core.wait(0):
             work.let_go()  # A traceback must not keep the caller from closing its memory.
         raise

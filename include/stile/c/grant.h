@@ -25,8 +25,8 @@ stile_status stile_region_grant(const stile_region* region, const stile_range* r
 stile_handle stile_grant_handle(const stile_grant* grant);
 
 /// Once this returns, no byte is written or read under this key. It waits for this grant's own
-/// copies that are under way, never for the network.
-void stile_grant_revoke(stile_grant* grant);
+/// copies that are under way, never for the network. It fails only as stile_region_revoke() does.
+stile_status stile_grant_revoke(stile_grant* grant);
 
 /// Revokes it first.
 void stile_grant_free(stile_grant* grant);

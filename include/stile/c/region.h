@@ -57,8 +57,9 @@ stile_status stile_region_wait_until(const stile_region* region, uint64_t offset
                                      int64_t timeout_ns);
 
 /// Once this returns, the memory is never touched under this key again. It waits
-/// for copies that are under way, never for the network.
-void stile_region_revoke(stile_region* region);
+/// for copies that are under way, never for the network. It gives STILE_OK, or
+/// STILE_DEVICE_FAILED if a GPU that has hung may yet finish a copy.
+stile_status stile_region_revoke(stile_region* region);
 
 /// Revokes it first. The memory stays the caller's.
 void stile_region_free(stile_region* region);

@@ -63,6 +63,9 @@ typedef struct stile_transfer_options {
   size_t notify_bytes;
   /// For how long the peer may be silent: two seconds or more. 0 is two seconds.
   int64_t deadline_ns;
+  /// Unless NULL, a recorded CUevent or cudaEvent_t, for a transfer with pages on a GPU. It starts
+  /// once that has fired. The event must last until the transfer is done.
+  void* after;
 } stile_transfer_options;
 
 /// It may outlive its stile_transfers.
@@ -87,7 +90,7 @@ void stile_transfer_cancel(stile_transfer* transfer);
 
 enum {
   STILE_TRANSFER_MOVING = 0,
-  STILE_TRANSFER_HELD = 1,      ///< The peer has no room for its notification yet.
+  STILE_TRANSFER_HELD = 1,      ///< By its event, or the peer has no room for its notification.
   STILE_TRANSFER_RETRYING = 2,  ///< The peer is silent, and the deadline has not passed.
   STILE_TRANSFER_DONE = 3,
 };

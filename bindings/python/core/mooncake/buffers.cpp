@@ -10,11 +10,11 @@ namespace {
 Region open(Node& node, const Tickets& tickets, std::uint64_t address, std::uint64_t size_bytes) {
   Result<Region> region = tickets.register_region(node, Memory::at(address, size_bytes).bytes);
   if (region || region.error().code() != Errc::invalid_argument) return must(std::move(region));
-  throw Failure(Errc::invalid_argument,
-                fmt::format("the buffer at {:#x} is empty, or not all writable host memory. If "
-                            "that is a GPU pointer: Stile moves host memory only, so stage the "
-                            "data through a CPU buffer",
-                            address));
+  throw Failure(
+      Errc::invalid_argument,
+      fmt::format("the buffer at {:#x} is empty, or not all writable host memory. If "
+                  "that is a GPU pointer, it must all be in one allocation of a CUDA device",
+                  address));
 }
 
 }  // namespace

@@ -1,0 +1,92 @@
+"""Memory on a CUDA device, and how Stile's copies are kept behind the caller's kernels."""
+
+from __future__ import annotations
+
+import ctypes
+import math
+import operator
+import os
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+from . import _core
+from ._errors import DeviceFailed, InvalidArgument
+
+LEGACY_STREAM = 1
+_NO_CONTEXT = 201  # The thread has never used CUDA, and so has queued nothing.
+
+
+def driver() -> ctypes.CDLL | None:
+    """The one that the application has loaded."""
+    try:
+        return ctypes.CDLL("libcuda.so.1", os.RTLD_NOLOAD)
+    except OSError:
+        return None
+
+
+def memory_of(array: Any, any_order: bool) -> _core.Memory:
+    """By its `__cuda_array_interface__`. It is not yet known to be on a device."""
+    described = array.__cuda_array_interface__
+    if described.get("mask") is not None or described["typestr"][1] in "OU":
+        raise InvalidArgument("the array is masked, or does not hold plain data")
+    item_bytes = int(described["typestr"][2:].partition("[")[0])
+    shape, (address, read_only) = described["shape"], described["data"]
+    axes = list(zip(described.get("strides") or (), shape))
+    size_bytes = math.prod(shape) * item_bytes
+    return _core.Memory.of_array(array, address, size_bytes, read_only, axes, item_bytes, any_order)
+
+
+def finish_stream(stream: int | None) -> None:
+    """Waits for what a library other than torch has queued there."""
+    if stream is None or (cuda := driver()) is None:
+        return
+    if (code := cuda.cuStreamSynchronize(ctypes.c_void_p(stream))) not in (0, _NO_CONTEXT):
+        raise DeviceFailed(f"the array's stream has failed with CUDA error {code}")
+
+
+def _torch_stream(device: int) -> Any:
+    torch: Any = sys.modules.get("torch")
+    return torch.cuda.current_stream(device) if torch and torch.cuda.is_initialized() else None
+
+
+def finish_torch(device: int) -> None:
+    """Waits for what torch has queued on its current stream."""
+    if (stream := _torch_stream(device)) is not None:
+        stream.synchronize()
+
+
+def event_after_torch(devices: Iterable[int]) -> object | None:
+    """One that fires when torch's current streams have done what they have now."""
+    first, *others = sorted(devices)
+    for device in others:
+        finish_torch(device)
+    stream = _torch_stream(first)
+    return None if stream is None else stream.record_event()
+
+
+def handle_of(event: Any) -> int:
+    """That of an event of torch or of CuPy, or the number itself. Zero stands for none."""
+    if event is None:
+        return 0
+    handle = operator.index(getattr(event, "cuda_event", getattr(event, "ptr", event)))
+    if not 0 < handle <= sys.maxsize:
+        raise InvalidArgument("that is no CUDA event, or it has never been recorded")
+    return handle
+
+
+class DeviceView:
+    """Bytes on a GPU, for `torch.as_tensor()` or `cupy.asarray()`. It keeps them where they are."""
+
+    __slots__ = ("_memory",)
+
+    def __init__(self, memory: _core.Memory):
+        self._memory = memory
+
+    def __len__(self) -> int:
+        return self._memory.size_bytes
+
+    @property
+    def __cuda_array_interface__(self) -> dict[str, Any]:
+        data = self._memory.address, self._memory.read_only
+        return {"version": 3, "shape": (len(self),), "typestr": "|u1", "data": data}

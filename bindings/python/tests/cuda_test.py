@@ -1,0 +1,182 @@
+"""Memory on a CUDA device, with the stand-in driver of tests/cuda."""
+
+import ctypes
+import os
+import sys
+import types
+
+import numpy as np
+import pytest
+import stile
+from stile.mooncake import TransferEngine
+from support import MIB, noise
+
+STAND_IN = os.environ.get("STILE_STAND_IN_CUDA")
+pytestmark = pytest.mark.skipif(not STAND_IN, reason="STILE_STAND_IN_CUDA names no driver")
+SOUND, STALLED = 0, 1
+Word, Handle = ctypes.c_uint64, ctypes.c_void_p
+
+
+class Gpu:
+    """A device of its own, with one stream."""
+
+    pinned = np.zeros(4 * MIB, np.uint8)
+    is_pinned = False
+
+    def __init__(self):
+        self.cuda = ctypes.CDLL(STAND_IN)
+        self.ordinal = self.cuda.stand_in_add_device()
+        self.call("cuInit", 0)
+        self.call("cuCtxSetCurrent", self.new("cuDevicePrimaryCtxRetain", self.ordinal))
+        self.stream = self.new("cuStreamCreateWithPriority", 1, 0)
+        if not Gpu.is_pinned:
+            self.call("cuMemHostRegister_v2", Handle(self.pinned.ctypes.data), Word(4 * MIB), 0)
+            Gpu.is_pinned = True
+
+    def call(self, name, *arguments):
+        assert getattr(self.cuda, name)(*arguments) == 0
+
+    def new(self, name, *arguments):
+        self.call(name, ctypes.byref(handle := Handle()), *arguments)
+        return handle
+
+    def copy(self, to, source, size):
+        self.call("cuMemcpyAsync", Word(to), Word(source), Word(size), self.stream)
+        self.synchronize()
+
+    def synchronize(self):
+        self.call("cuStreamSynchronize", self.stream)
+
+    def record_event(self):
+        event = self.new("cuEventCreate", 2)
+        self.call("cuEventRecord", event, self.stream)
+        return types.SimpleNamespace(cuda_event=event.value)
+
+    def fill_later(self, array, value):
+        """As a kernel that runs once the function that this returns has been called."""
+        gate = self.pinned[-8:].view(np.uint64)
+        gate[0] = 0
+        self.call("cuStreamWaitValue64_v2", self.stream, Word(gate.ctypes.data), Word(1), 0)
+        self.call("cuMemsetD8Async", Word(array.address), value, Word(array.size), self.stream)
+        other = self.new("cuStreamCreateWithPriority", 1, 0)
+        return lambda: self.call("cuMemsetD8Async", Word(gate.ctypes.data), 1, Word(1), other)
+
+    def set_health(self, health):
+        self.cuda.stand_in_set_health(self.ordinal, health)
+
+
+class Allocation:
+    def __init__(self, gpu, values):
+        self.gpu, self.size = gpu, len(values)
+        self.address = gpu.new("cuMemAlloc_v2", Word(self.size)).value
+        gpu.pinned[: self.size] = values
+        gpu.copy(self.address, gpu.pinned.ctypes.data, self.size)
+
+    def read(self):
+        self.gpu.copy(self.gpu.pinned.ctypes.data, self.address, self.size)
+        return self.gpu.pinned[: self.size].tobytes()
+
+
+class CudaArray(Allocation):
+    def __init__(self, gpu, values, **changes):
+        super().__init__(gpu, values)
+        described = {"shape": (self.size,), "typestr": "|u1", "data": (self.address, False)}
+        self.__cuda_array_interface__ = described | changes
+
+
+class CudaTensor(Allocation):
+    def __dlpack__(self, **_):
+        # NumPy wraps the addresses without touching them.
+        view = (ctypes.c_uint8 * self.size).from_address(self.address)
+        return np.frombuffer(view, np.uint8).__dlpack__()
+
+    def __dlpack_device__(self):
+        return 2, self.gpu.ordinal
+
+
+@pytest.fixture
+def gpu():
+    return Gpu()
+
+
+@pytest.mark.parametrize("kind", [CudaArray, CudaTensor])
+def test_bytes_go_from_one_device_to_another_and_back(gpu, pair, kind):
+    there, back = CudaArray(gpu, np.zeros(3 * MIB)), CudaArray(gpu, np.zeros(3 * MIB))
+    at = pair.target.register(there).handle.at(0)
+    pair.peer.put(kind(gpu, noise(3 * MIB)), at).wait(60)
+    pair.origin.pull(pair.target.address, [(back, at)]).wait(60)
+    assert there.read() == back.read() == noise(3 * MIB).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("changes", "words"),
+    [
+        ({"shape": (65,)}, "in one allocation"),
+        ({"shape": (8,), "strides": (2,)}, "not contiguous"),
+        ({"mask": object()}, "masked"),
+    ],
+)
+def test_an_array_that_is_not_all_plain_bytes_is_refused(gpu, pair, changes, words):
+    with pytest.raises(stile.InvalidArgument, match=words):
+        pair.peer.put(CudaArray(gpu, noise(64), **changes), pair.at(0))
+
+
+def test_what_the_cpu_would_have_to_touch_is_refused(gpu, pair):
+    array = CudaArray(gpu, noise(64))
+    with pytest.raises(stile.NotHostMemory):
+        pair.peer.notify(array)
+    with pytest.raises(stile.NotHostMemory):
+        pair.origin.push(pair.target.address, [], notify=array)
+    region = pair.target.register(array)
+    with pytest.raises(stile.InvalidArgument, match="counters in host memory"):
+        region.counter(0)
+    with pytest.raises(stile.AccessDenied, match="GPU"):
+        pair.peer.add(region.handle.at(0), 1).wait(60)
+
+
+@pytest.mark.parametrize("by_default", [False, True])
+def test_a_transfer_follows_its_event_or_else_the_current_stream(gpu, pair, monkeypatch, by_default):
+    if by_default:
+        cuda = types.SimpleNamespace(is_initialized=lambda: True, current_stream=lambda _: gpu)
+        monkeypatch.setitem(sys.modules, "torch", types.SimpleNamespace(cuda=cuda))
+    layer = CudaArray(gpu, noise(MIB))
+    pages = stile.PagePool(layer, 4096)[[3, 1]]
+    compute = gpu.fill_later(layer, 7)
+    after = None if by_default else gpu.record_event()
+    transfer = pair.origin.push(pair.target.address, [(pages, pair.at(0))], after=after)
+    assert transfer.state is stile.TransferState.HELD
+    compute()
+    transfer.wait(60)
+    assert (pair.memory[:8192] == 7).all()
+
+
+def test_an_inbox_keeps_its_blocks_on_a_device(gpu, pair):
+    slots = CudaArray(gpu, np.zeros(2 * MIB))
+    inbox = stile.Inbox(pair.target, slots=2, block_bytes=MIB, memory=slots)
+    stile.Outbox(pair.origin, pair.target.address).send(CudaArray(gpu, noise(MIB)), id=7).wait(60)
+    with inbox.receive(timeout=60) as block:
+        assert block.data.__cuda_array_interface__["data"][0] == slots.address + block.offset
+        assert slots.read()[block.offset :][: len(block.data)] == noise(MIB).tobytes()
+
+
+def test_the_mooncake_engine_takes_device_pointers(gpu):
+    arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
+    engines = TransferEngine(), TransferEngine()
+    for engine, array in zip(engines, arrays):
+        assert engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == 0
+        assert engine.register_memory(array.address, MIB) == 0
+    peer = f"127.0.0.1:{engines[1].get_rpc_port()}"
+    assert engines[0].transfer_sync_write(peer, arrays[0].address, arrays[1].address, MIB) == 0
+    assert arrays[1].read() == noise(MIB).tobytes()
+
+
+def test_a_device_that_hangs_fails_its_puts_and_its_revocation(gpu, pair):
+    region = pair.target.register(CudaArray(gpu, noise(64)))
+    grant = region.grant([(0, 8)])
+    gpu.set_health(STALLED)
+    with pytest.raises(stile.DeviceFailed):
+        pair.peer.put(b"stalled", grant.handle.at(0)).wait(60)
+    for revoke in (grant.revoke, region.revoke):
+        with pytest.raises(stile.DeviceFailed, match="may yet write"):
+            revoke()
+    gpu.set_health(SOUND)
