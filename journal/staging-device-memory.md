@@ -1,7 +1,7 @@
 # Staging device memory
 
 **The problem.** Cache blocks live in GPU memory, which a socket cannot read or write. They must pass through pinned host buffers, and the driver that copies them is a poor guest on an I/O thread:
-a call may block, a copy cannot be recalled, and a careless call spoils a graph that the application is capturing. `src/memory` is the layer that talks to it. No node uses it yet.
+a call may block, a copy cannot be recalled, and a careless call spoils a graph that the application is capturing. `src/memory` is the layer that talks to it. [Landings](landings.md) join it to the node.
 
 **It has run only against [a stand-in](../tests/cuda/stand_in.hpp), never on a GPU.** The stand-in was written from the comments in CUDA 13.0's `cuda.h`, by the author of the code, so it can share a misreading.
 The constants and the one structure are compared with that header at compile time. No speed was measured. These are guesses: batches of 2 MiB, four in flight each way, 256 buffers of 256 KiB, naps of 20 us to 1 ms.

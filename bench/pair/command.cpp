@@ -23,6 +23,7 @@ constexpr std::size_t kMaxOutstandingBytes = std::size_t{4} << 30;
 struct Arguments {
   std::string op = "handoff";
   std::string via = "stile";
+  std::string memory = "host";
   std::string check;
   std::string json;
   double seconds = Workload{}.duration.count();
@@ -63,6 +64,7 @@ Workload workload_from(const Arguments& arguments) {
   workload.round_trip = std::chrono::microseconds(arguments.rtt_us);
   workload.busy_poll =
       arguments.busy_poll == 0 ? workload.op != Op::handoff : arguments.busy_poll > 0;
+  workload.on_device = arguments.memory == "cuda";
   workload.fence = !arguments.no_fence;
   workload.check = arguments.check == "full" ? Check::full : Check::stamps;
   workload.checked = workload.fence || !arguments.check.empty();
@@ -87,6 +89,8 @@ Workload workload_from(const Arguments& arguments) {
   require(!peer || arguments.via == "provider" || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
+  require(!workload.on_device || (arguments.via == "stile" && workload.op == Op::handoff),
+          "--memory cuda needs --op handoff and --via stile");
   settle_pages(workload, arguments.via);
   return workload;
 }
@@ -136,6 +140,8 @@ void add_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option("--via", arguments.via, "The transport; provider is Stile by way of libfabric")
       ->check(CLI::IsMember({"stile", "inbox", "sockets", "ucx", "libfabric", "provider"}));
+  command.add_option("--memory", arguments.memory, "Where both ends keep their blocks")
+      ->check(CLI::IsMember({"host", "cuda"}));
   command.add_option("--depth", workload.depth, "Operations outstanding")
       ->check(CLI::Range(std::size_t{1}, kMaxDepth));
   command

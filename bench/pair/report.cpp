@@ -37,6 +37,9 @@ std::string heading(std::string_view via, const Workload& workload, unsigned thr
     text += fmt::format(", {} scattered pages of {} bytes, {}", workload.pages, workload.page_bytes,
                         workload.pull ? "pulled" : "pushed");
   }
+  if (workload.on_device) text += ", in CUDA memory";
+  if (workload.on_device && workload.check != Check::full)
+    text += fmt::format(" (one block in {} is renewed and checked)", Workload::kSampled);
   if (workload.blocking_flush) text += ", blocking at each fence";
   if (workload.release) {
     text += "\nRELEASE IN PLACE OF THE FENCE: each add waits for its block; later blocks do not.";
@@ -78,6 +81,7 @@ std::string as_json(std::string_view via, const Workload& workload, const Outcom
   nlohmann::ordered_json json = {
       {"op", op_name(workload.op)},
       {"via", via},
+      {"memory", workload.on_device ? "cuda" : "host"},
       {"depth", workload.depth},
       {"threads", outcome.threads},
       {"busy_poll", workload.busy_poll},

@@ -30,7 +30,8 @@ struct Progress {
 
 // Stamps leave most of a block alone, and that part should not be zeros.
 void prepare_source(const Workload& workload, const Ring& ring) {
-  Pattern{Check::full}.fill(ring.memory().first(ring.counter_offset()), ~workload.seed);
+  Pattern{Check::full}.fill(ring.blocks(), ~workload.seed);
+  ring.upload();
 }
 
 void receive_and_check(const Workload& workload, const Driver& driver, const Socket& sender) {

@@ -40,6 +40,7 @@ class StileSender final : public Sender {
         node_(or_throw(Node::start(config_for(workload_)))),
         peer_(node_.connect(or_throw(Address::parse(side.other.receive_string())))),
         region_(side.other.receive_value<RegionHandle>()),
+        blocks_(side.other.receive_value<RegionHandle>()),
         far_pages_(workload_, End::receiver),
         completions_(workload_.depth) {
     if (side.relay != nullptr) side.relay->serve(peer_.peer());
@@ -98,8 +99,8 @@ class StileSender final : public Sender {
   [[nodiscard]] RemoteAddress counter() const { return region_.at(ring_.counter_offset()); }
 
   void put(std::uint64_t n) {
-    const std::span<const std::byte> block = ring_.slot_of(n);
-    const RemoteAddress to = region_.at(ring_.offset_of(n));
+    const std::span<const std::byte> block = ring_.lend(ring_.slot_of(n));
+    const RemoteAddress to = blocks_.at(ring_.offset_of(n));
     if (workload_.op == Op::small) return until_accepted([&] { return peer_.put(block, to); });
     if (workload_.page_bytes > 0) {
       list_pages(n, puts_);
@@ -118,7 +119,8 @@ class StileSender final : public Sender {
     const auto far = far_pages_[n];
     batch.resize(near.size());
     for (std::size_t i = 0; i < near.size(); ++i) {
-      batch[i] = {ring_.memory().subspan(near[i], workload_.page_bytes), region_.at(far[i])};
+      batch[i] = {ring_.lend(ring_.memory().subspan(near[i], workload_.page_bytes)),
+                  blocks_.at(far[i])};
     }
   }
 
@@ -155,6 +157,7 @@ class StileSender final : public Sender {
   Node node_;
   Endpoint peer_;
   RegionHandle region_;
+  RegionHandle blocks_;  // The same, unless they are on a GPU.
   PageTable far_pages_;
   std::vector<Put> puts_;
   std::vector<Get> gets_;
@@ -173,6 +176,9 @@ class StileReceiver final : public Receiver {
                                                workload_.busy_poll ? nullptr : &doorbell_))) {
     side.other.send_string(node_.address().to_string());
     side.other.send_value(region_.handle());
+    if (workload_.on_device)
+      blocks_ = or_throw(node_.register_region(side.ring.lend(side.ring.blocks())));
+    side.other.send_value(blocks_ ? blocks_->handle() : region_.handle());
   }
 
   void await_change(std::uint64_t seen) override {
@@ -192,6 +198,7 @@ class StileReceiver final : public Receiver {
   Doorbell doorbell_;
   Node node_;
   Region region_;
+  std::optional<Region> blocks_;
 };
 
 }  // namespace

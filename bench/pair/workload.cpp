@@ -31,11 +31,30 @@ Ring::Ring(const Workload& workload, End end)
       slots_(slots_for(workload)),
       page_bytes_(workload.page_bytes),
       pages_(workload, end),
-      buffer_(counter_offset() + kWordBytes) {}
+      buffer_(counter_offset() + kWordBytes) {
+  if (workload.on_device) twin_.emplace(blocks());
+}
+
+void Ring::upload() const {
+  if (!twin_) return;
+  twin_->upload(blocks());
+  twin_->finish();
+}
+
+template <typename Copy>
+void Ring::mirror(std::uint64_t block, Copy copy) const {
+  if (!twin_) return;
+  const DeviceTwin& twin = *twin_;
+  if (page_bytes_ == 0) (twin.*copy)(slot_of(block));
+  for (const std::size_t offset : pages_[block])
+    (twin.*copy)(memory().subspan(offset, page_bytes_));
+  twin.finish();
+}
 
 void Ring::fill(std::uint64_t first, std::uint64_t end) const {
   if (block_bytes_ == 0) return;
   for (std::uint64_t block = first; block < end; ++block) {
+    if (is_skipped(block)) continue;
     const std::uint64_t word = word_of(block);
     if (page_bytes_ > 0) {
       fill_pages(block);
@@ -44,6 +63,7 @@ void Ring::fill(std::uint64_t first, std::uint64_t end) const {
     } else {
       pattern_.fill(slot_of(block), word);
     }
+    mirror(block, &DeviceTwin::upload);
   }
 }
 
@@ -52,6 +72,8 @@ std::uint64_t Ring::count_wrong(std::uint64_t first, std::uint64_t end) const {
   if (block_bytes_ == 0) return 0;
   std::uint64_t wrong = 0;
   for (std::uint64_t block = end; block-- > first;) {
+    if (is_skipped(block)) continue;
+    mirror(block, &DeviceTwin::download);
     const std::uint64_t word = word_of(block);
     if (page_bytes_ > 0) {
       wrong += !pages_match(block);

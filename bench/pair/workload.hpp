@@ -4,10 +4,12 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "bench/buffer.hpp"
+#include "bench/device_twin.hpp"
 #include "bench/pattern.hpp"
 #include "stile/config.hpp"
 
@@ -40,6 +42,10 @@ struct Workload {
   /// The pages go the other way. The sender gets them, checks them, and then adds, which tells the
   /// receiver that it may write new ones.
   bool pull = false;
+  /// Both ends' blocks are on a GPU. They are filled and checked on the host, and those copies
+  /// compete for the bus. So unless `check` is full, only one block in kSampled is.
+  bool on_device = false;
+  static constexpr std::uint64_t kSampled = 15;
 
   unsigned threads = 0;  ///< That move bytes, on each side. 0 leaves it to the driver.
   bool busy_poll = false;
@@ -86,6 +92,13 @@ class Ring {
   Ring(const Workload& workload, End end);
 
   [[nodiscard]] std::span<std::byte> memory() const { return buffer_.bytes(); }
+  [[nodiscard]] std::span<std::byte> blocks() const { return memory().first(counter_offset()); }
+  /// What a transport is to use for that part of blocks().
+  [[nodiscard]] std::span<std::byte> lend(std::span<std::byte> part) const {
+    return twin_ ? twin_->of(part) : part;
+  }
+  /// After blocks() has been written to directly.
+  void upload() const;
   [[nodiscard]] std::uint64_t slots() const { return slots_; }
 
   [[nodiscard]] std::size_t offset_of(std::uint64_t block) const {
@@ -115,6 +128,11 @@ class Ring {
   [[nodiscard]] std::uint64_t word_of(std::uint64_t block) const {
     return (seed_ + block) * 0x9e3779b97f4a7c15;
   }
+  [[nodiscard]] bool is_skipped(std::uint64_t block) const {
+    return twin_ && pattern_.check != Check::full && block % Workload::kSampled != 0;
+  }
+  template <typename Copy>
+  void mirror(std::uint64_t block, Copy copy) const;
   void fill_pages(std::uint64_t block) const;
   [[nodiscard]] bool pages_match(std::uint64_t block) const;
 
@@ -125,6 +143,7 @@ class Ring {
   std::size_t page_bytes_;
   PageTable pages_;
   Buffer buffer_;
+  std::optional<DeviceTwin> twin_;
 };
 
 }  // namespace stile::bench::pair

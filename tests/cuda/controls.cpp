@@ -1,3 +1,6 @@
+#include <sys/mman.h>
+
+#include <bit>
 #include <utility>
 
 #include "machine.hpp"
@@ -44,6 +47,21 @@ extern "C" int stand_in_add_device() {
 
 extern "C" void stand_in_set_health(int device, int health) {
   set_health(device, static_cast<Health>(health));
+}
+
+// An allocation of device 0 whose contents are those bytes, so that a test can watch them land.
+extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
+  const Call call;
+  Device& device = call.machine.devices.at(0);
+  const Address start = call.machine.allocate(device, " ", size);
+  call.machine.mappings[start] = {&device, start, size, start, size, {}, contents};
+  return start;
+}
+
+// A copy that still needs it never ends.
+extern "C" void stand_in_unmap(Address start) {
+  const Call call;
+  ::munmap(std::bit_cast<void*>(start), call.machine.mappings.extract(start).mapped().size);
 }
 
 }  // namespace stile::test::stand_in

@@ -10,6 +10,7 @@ namespace stile::test::stand_in {
 using namespace std::chrono_literals;
 
 std::byte* Mapping::bytes_at(Address address) {
+  if (lent != nullptr) return lent + (address - start);
   return is_host() ? std::bit_cast<std::byte*>(address) : &contents[address - start];
 }
 

@@ -67,9 +67,10 @@ struct Mapping {
   std::size_t size = 0;
   Address allocation = 0;
   std::size_t allocation_size = 0;
-  std::vector<std::byte> contents;  // A device's.
+  std::vector<std::byte> contents;  // A device's,
+  std::byte* lent = nullptr;        // unless a test keeps them itself.
 
-  [[nodiscard]] bool is_host() const { return contents.empty(); }
+  [[nodiscard]] bool is_host() const { return contents.empty() && lent == nullptr; }
   [[nodiscard]] std::byte* bytes_at(Address address);
 };
 

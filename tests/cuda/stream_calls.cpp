@@ -47,7 +47,7 @@ int cuStreamQuery(Stream* stream) {
 
 int cuStreamSynchronize(Stream* stream) {
   // The legacy stream, on which nothing is ever queued here.
-  if (std::bit_cast<std::uintptr_t>(stream) == 1) return Call(Needs::no_capture).error;
+  if (reinterpret_cast<std::uintptr_t>(stream) == 1) return Call(Needs::no_capture).error;
   Call call(Needs::no_capture, stream);
   if (call.error) return call.error;
   call.wait_until(

@@ -58,10 +58,14 @@ if(TARGET stile_python AND NOT STILE_SANITIZE)
   add_test(NAME history.TransfersKeepTheirPromisesUnderRealFaults
            COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
                    ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/transfers --short)
+  add_test(NAME history.TransfersKeepTheirPromisesInDeviceMemory
+           COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
+                   ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/devices --short
+                   --cuda $<TARGET_FILE:stand_in_cuda_13>)
   add_test(NAME history.NixlKeepsItsPromisesUnderRealFaults
            COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
                    ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/nixl --short --nixl)
   set_tests_properties(history.TransfersKeepTheirPromisesUnderRealFaults
-    history.NixlKeepsItsPromisesUnderRealFaults PROPERTIES
+    history.NixlKeepsItsPromisesUnderRealFaults history.TransfersKeepTheirPromisesInDeviceMemory PROPERTIES
     SKIP_RETURN_CODE 77 TIMEOUT 300 LABELS history PROCESSORS 8 COST 35)
 endif()

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 from checker.verdict import FAILED, PASSED, SKIPPED
 from driver.network import Network, Unavailable
 from nixl_check.check import NIXL
-from transfer_check import forgeries, rules
+from transfer_check import device, forgeries, rules
 from transfer_check.faults import Cluster
 from transfer_check.history import History
 
@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--judge", action="store_true", help="only judge the history that is there")
     through_nixl = {"action": "store_const", "const": NIXL, "default": PLAIN, "dest": "check"}
     parser.add_argument("--nixl", **through_nixl, help="with clients that use stile.nixl")
+    parser.add_argument("--cuda", type=Path, help="a stand-in driver, to have all the memory")
     return parser.parse_args()
 
 
@@ -48,6 +49,8 @@ def record(options: argparse.Namespace) -> None:
     network = Network(scratch)
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
     os.environ["PYTHONPATH"] = f"{options.modules.resolve()}:{Path(__file__).resolve().parent}"
+    if options.cuda:
+        os.environ[device.VARIABLE] = str(options.cuda.resolve())
     for threshold in ("MMAP", "TRIM"):  # Or NumPy's temporaries cost more than the transfers.
         os.environ[f"MALLOC_{threshold}_THRESHOLD_"] = str(32 << 20)
     try:

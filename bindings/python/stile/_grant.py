@@ -43,7 +43,7 @@ class Grant(Closing):
         quiet = self._core.revoke()
         self._live.discard(self)
         if not quiet:
-            raise DeviceFailed("the grant is revoked, but its GPU has hung, and may yet write to it")
+            raise DeviceFailed("the grant is revoked, but its hung GPU may yet write to it")
 
     def close(self) -> None:
         """The same as `revoke()`."""

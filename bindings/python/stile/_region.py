@@ -92,7 +92,7 @@ class Region(_Counters):
         It raises DeviceFailed if a GPU that has hung may yet finish a copy.
         """
         if not self._revoke():
-            raise DeviceFailed("the region is revoked, but its GPU has hung, and may yet write to it")
+            raise DeviceFailed("the region is revoked, but its hung GPU may yet write to it")
 
     def _revoke(self) -> bool:
         quiet = self._core.revoke()

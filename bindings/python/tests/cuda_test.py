@@ -135,7 +135,7 @@ def test_what_the_cpu_would_have_to_touch_is_refused(gpu, pair):
 
 
 @pytest.mark.parametrize("by_default", [False, True])
-def test_a_transfer_follows_its_event_or_else_the_current_stream(gpu, pair, monkeypatch, by_default):
+def test_a_transfer_follows_its_event_or_the_current_stream(gpu, pair, monkeypatch, by_default):
     if by_default:
         cuda = types.SimpleNamespace(is_initialized=lambda: True, current_stream=lambda _: gpu)
         monkeypatch.setitem(sys.modules, "torch", types.SimpleNamespace(cuda=cuda))

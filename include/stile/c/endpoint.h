@@ -20,8 +20,9 @@
 // the target stops part of the way through, by a revocation or at one entry of a batch,
 // completes with STILE_CANCELLED, and only the endpoint's error names the rejection.
 //
-// Buffers must be host memory, readable for a put and writable for a get. As with
-// memcpy(), nothing checks that: a GPU pointer, or memory that is unmapped too soon,
+// Buffers may be on any CUDA device, each within one allocation (docs/gpu.md).
+// Otherwise they must be host memory, readable for a put and writable for a get. As with
+// memcpy(), nothing checks that: a stray pointer, or memory that is unmapped too soon,
 // can end the process. A page that is slow to fault in holds up this endpoint for up to
 // 30 s, and closing it for any time. Other endpoints wait about 0.1 s, once.
 #pragma once

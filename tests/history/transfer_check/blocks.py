@@ -9,6 +9,7 @@ import numpy as np
 import stile
 from numpy.typing import NDArray
 
+from .device import is_in_use, lend
 from .files import BLOCK_WORDS
 from .sender import outcome
 
@@ -24,26 +25,28 @@ def words_of(number: int, count: int) -> NDArray[np.int64]:
     return np.arange(number << 24, (number << 24) + count, dtype=np.int64)
 
 
-def _is_whole(block: stile.Block) -> bool:
-    return bytes(block.data) == words_of(block.id, block.size_bytes // 8).tobytes()
-
-
 class Arrivals:
     """Keeps each block for a moment, and looks at it again before it frees the slot."""
 
     def __init__(self, client: Any):
         self._client = client
-        self._inbox = stile.Inbox(client.node, SLOTS, 8 * BLOCK_WORDS)
+        self._slots = np.zeros(SLOTS * 8 * BLOCK_WORDS, np.uint8)
+        memory = lend(self._slots) if is_in_use() else None
+        self._inbox = stile.Inbox(client.node, SLOTS, 8 * BLOCK_WORDS, memory=memory)
         self._kept: list[stile.Block] = []
+
+    def _is_whole(self, block: stile.Block) -> bool:
+        data = self._slots[block.offset :][: block.size_bytes] if is_in_use() else block.data
+        return bytes(data) == words_of(block.id, block.size_bytes // 8).tobytes()
 
     def step(self) -> None:
         for block in [each for each in self._kept if self._client.random.random() < 0.5]:
-            self._client.record("released", block=block.id, whole=_is_whole(block))
+            self._client.record("released", block=block.id, whole=self._is_whole(block))
             self._kept.remove(block)
             block.release()
         while block := self._inbox.poll():
             found = {"address": str(block.sender), "size_bytes": block.size_bytes}
-            self._client.record("arrived", block=block.id, whole=_is_whole(block), **found)
+            self._client.record("arrived", block=block.id, whole=self._is_whole(block), **found)
             self._kept.append(block)
 
     def finish(self) -> None:
@@ -91,4 +94,4 @@ class Blocks:
         number = next(self._client.serials)
         buffer = words_of(number, *self._random.choices(SIZES_IN_WORDS, WEIGHTS))
         self._client.record("sent", block=number, size_bytes=buffer.nbytes, **self._route)
-        self.running.append((number, buffer, self._outbox.send(buffer, id=number), set()))
+        self.running.append((number, buffer, self._outbox.send(lend(buffer), id=number), set()))

@@ -16,6 +16,7 @@ import stile
 from python_check.gaps import gaps
 
 from . import blocks, files
+from .device import lend
 from .owner import Owner
 from .sender import Stream, Transfers, note
 
@@ -38,7 +39,7 @@ class Client:
         self._owner = Owner(self)
         self._arrivals = blocks.Arrivals(self)
         self._rings = files.rings(self.scratch, self.life)
-        handle = self.node.register(self._rings).handle
+        handle = self.node.register(lend(self._rings)).handle
         self.record("ready", address=str(self.node.address), handle=str(handle))
 
     def _meet(self, life: int, address: str, handle: str) -> None:

@@ -5,6 +5,7 @@ import time
 from types import SimpleNamespace
 
 from . import files
+from .device import lend
 from .files import BLANK, PAGE_BYTES, PAINT, SOURCE
 
 OFFERS_EACH = 32
@@ -15,7 +16,7 @@ class Owner:
     def __init__(self, client):
         self._client, self._random = client, client.random
         self._pool = files.pool(client.scratch, client.life)
-        self._region = client.node.register(self._pool)
+        self._region = client.node.register(lend(self._pool))
         self._free = list(range(files.GUARD_PAGE + 1, files.PAGES))
         self._random.shuffle(self._free)
         self._open = {}

@@ -10,6 +10,7 @@ import numpy as np
 import stile
 
 from . import files
+from .device import lend
 from .files import BLANK, PAGE_BYTES, RING_SLOTS, SCRIBBLE, SLOT_WORDS
 
 MOST_RUNNING, MOST_ATTEMPTS, MEAN_REST_S = 20, 3, 0.1
@@ -93,7 +94,7 @@ class Transfers:
         self.running.append(each)
 
     def _pages(self, offer: dict, buffer: np.ndarray, stray: bool) -> tuple:
-        here = stile.PagePool(buffer, page_bytes=PAGE_BYTES)
+        here = stile.PagePool(lend(buffer), page_bytes=PAGE_BYTES)
         there = stile.PagePool(stile.RegionHandle.parse(offer["handle"]), page_bytes=PAGE_BYTES)
         if offer["request"] % 7 == 0:
             here, there = here.sliced(**files.SLICES), there.sliced(**files.SLICES)
@@ -185,7 +186,7 @@ class Stream:
         client.record("notify", target=self._target, number=number)
         slot = self._start + number % RING_SLOTS * SLOT_WORDS * 8
         try:
-            self._endpoint.put(np.full(SLOT_WORDS, number, np.int64), slot)
+            self._endpoint.put(lend(np.full(SLOT_WORDS, number, np.int64)), slot)
             operation = self._endpoint.notify(note(client.life, self._target, [number]))
             self.running.append((number, operation))
         except stile.Error as error:

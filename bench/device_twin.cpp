@@ -1,0 +1,59 @@
+#include "bench/device_twin.hpp"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+namespace stile::bench {
+namespace {
+
+constexpr unsigned kNonBlockingStream = 1;
+constexpr int kNoDriver = -1;
+
+template <typename... Argument>
+int try_call(const char* name, Argument... arguments) {
+  static void* const driver = dlopen("libcuda.so.1", RTLD_NOW);
+  void* const function = driver == nullptr ? nullptr : dlsym(driver, name);
+  if (function == nullptr) return kNoDriver;
+  return reinterpret_cast<int (*)(Argument...)>(function)(arguments...);
+}
+
+template <typename... Argument>
+void call(const char* name, Argument... arguments) {
+  const int code = try_call(name, arguments...);
+  if (code == kNoDriver) throw std::runtime_error("--memory cuda needs a driver, libcuda.so.1");
+  if (code != 0) throw std::runtime_error(fmt::format("{} gave CUDA error {}", name, code));
+}
+
+}  // namespace
+
+DeviceTwin::DeviceTwin(std::span<std::byte> host) : host_(host.data()) {
+  int device = 0;
+  void* context = nullptr;
+  call("cuInit", 0U);
+  call("cuDeviceGet", &device, 0);
+  call("cuDevicePrimaryCtxRetain", &context, device);
+  call("cuCtxSetCurrent", context);
+  call("cuStreamCreateWithPriority", &stream_, kNonBlockingStream, 0);
+  call("cuMemAlloc_v2", &device_, host.size());
+  call("cuMemHostRegister_v2", host.data(), host.size(), 0U);
+}
+
+DeviceTwin::~DeviceTwin() {
+  try_call("cuMemHostUnregister", host_);
+}
+
+void DeviceTwin::upload(std::span<const std::byte> part) const {
+  call("cuMemcpyAsync", of(part).data(), part.data(), part.size(), stream_);
+}
+
+void DeviceTwin::download(std::span<std::byte> part) const {
+  call("cuMemcpyAsync", part.data(), of(part).data(), part.size(), stream_);
+}
+
+void DeviceTwin::finish() const {
+  call("cuStreamSynchronize", stream_);
+}
+
+}  // namespace stile::bench

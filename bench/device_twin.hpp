@@ -1,0 +1,33 @@
+// Memory on a GPU that stands for a buffer of the host's, in which blocks are filled and checked.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+namespace stile::bench {
+
+/// It is on the first device of the libcuda.so.1 that the loader finds, and lasts until the process
+/// ends. A process that has made one cannot fork a child that makes another. Failures are thrown.
+class DeviceTwin {
+ public:
+  /// Pins `host`.
+  explicit DeviceTwin(std::span<std::byte> host);
+  DeviceTwin(const DeviceTwin&) = delete;
+  DeviceTwin& operator=(const DeviceTwin&) = delete;
+  ~DeviceTwin();
+
+  // Each takes a part of the host's buffer. A copy is over once finish() has returned.
+  [[nodiscard]] std::span<std::byte> of(std::span<const std::byte> part) const {
+    return {device_ + (part.data() - host_), part.size()};
+  }
+  void upload(std::span<const std::byte> part) const;
+  void download(std::span<std::byte> part) const;
+  void finish() const;
+
+ private:
+  std::byte* host_;
+  std::byte* device_ = nullptr;
+  void* stream_ = nullptr;
+};
+
+}  // namespace stile::bench
