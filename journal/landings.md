@@ -28,6 +28,7 @@ A host region pays a few null tests for each operation.
 
 - **A source that fails** has a sequence number already, which the target must see. The piece is sent under key 0, so the target's own rejection stops what is fenced behind it, or its batch's call, and the origin renames the error.
   Failing the whole endpoint was simpler, and would have failed every other transfer to that peer.
+- **A destination that fails** has had its replies, so the target knows nothing. Even with soft refusals that error sticks if the batch ends in a call. The first version let the call go.
 - **An origin's buffers wait for the network**, since a piece may be sent again. Eight dead peers would have held the whole pool. So a quarter of it is only ever lent for one copy, with the bytes moved to the heap.
 - **A get's buffer is reused memory.** Only the pieces that succeeded are copied on, or a rejected get would fill the caller's tensor with another request's bytes.
 - **Events** are watched by a copier of their own, with copies of nothing, before the feeder has the transfer. In the endpoint's queue, one layer's wait would have held up all behind it.

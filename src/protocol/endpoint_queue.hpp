@@ -176,6 +176,7 @@ class EndpointQueue {
   };
 
   void give_place(Operation& piece);
+  [[nodiscard]] bool may_end_in_a_call(Sequence piece) const;
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();
   [[nodiscard]] Errc request_outcome() const;

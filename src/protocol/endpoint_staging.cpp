@@ -41,11 +41,25 @@ bool EndpointQueue::has_succeeded(Sequence piece) const {
          (*this)[piece].outcome == Errc::ok;
 }
 
+// The rest of a long batch may not have been pushed yet.
+bool EndpointQueue::may_end_in_a_call(Sequence piece) const {
+  for (; piece < cut_end(); ++piece) {
+    const Operation& each = (*this)[piece];
+    if (each.last_piece && !each.batch_continues) return each.opcode == wire::Opcode::call;
+  }
+  for (auto at = uncut_.head(); at != uncut_.tail(); ++at) {
+    if (!uncut_[at].batch_continues) return uncut_[at].opcode == wire::Opcode::call;
+  }
+  return true;
+}
+
 // Those after them have not completed either, and none of them may now say ok.
 bool EndpointQueue::revoke_success(Range gets, Errc reason) {
   while (!gets.empty() && !has_succeeded(gets.begin)) ++gets.begin;
   if (gets.empty()) return false;
-  const bool sticks = !soft_ || reason != Errc::device_failed;
+  // The target has answered the gets, and so would handle their call.
+  const bool sticks =
+      !soft_ || reason != Errc::device_failed || may_end_in_a_call(Sequence{raw(gets.end) - 1});
   Sequence reset_at = Sequence::none;
   for (auto at = markers_.head(); sticks && at != markers_.tail(); ++at) {
     Marker& marker = markers_[at];

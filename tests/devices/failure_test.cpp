@@ -112,6 +112,16 @@ TEST_P(BrokenDevice, NodesStopThoughItHangs) {
 
 using SlowDevice = Scene;
 
+TEST_F(SlowDevice, ACallIsNotHandledIfItsGetsNeverReachTheDevice) {
+  const Get get{allocate(kBlockBytes), start_of(allocate(kBlockBytes, Where::host))};
+  Endpoint soft = origin.connect(target.address(), origin.completions(), Refusals::soft);
+  stall_with([&] { must(soft.get_then_call({&get, 1}, {Service::notifications}, Tag{})); });
+  set_health(Health::failed);
+  EXPECT_EQ(next(), Errc::device_failed);
+  EXPECT_EQ(finish(soft.reset(Tag{})), Errc::ok);
+  EXPECT_EQ(target.snapshot().notifications, 0);
+}
+
 TEST_F(SlowDevice, ARevocationWaitsForWhatIsLanding) {
   const Bytes to = allocate(kPieceBytes);
   Region& region = expose(to);

@@ -31,8 +31,8 @@ def export(tensor: Any) -> tuple[object, bool]:
         if is_cuda or kind in _HOST_DEVICES:
             if not is_of_torch(tensor):
                 return newest_capsule(tensor), is_cuda
-            # With -1 it orders none of its streams: we follow its current one.
-            return newest_capsule(_plain(tensor), **({"stream": -1} if is_cuda else {})), is_cuda
+            tensor = _plain(tensor)
+            return _cuda_capsule(tensor) if is_cuda else newest_capsule(tensor), is_cuda
     except (BufferError, RuntimeError, ValueError) as refusal:
         raise InvalidArgument(f"the tensor will not lend its memory: {refusal}") from refusal
     raise on_device(tensor)
@@ -44,6 +44,12 @@ def newest_capsule(tensor: Any, **how: int) -> object:
         return tensor.__dlpack__(max_version=(1, 0), copy=False, **how)
     except TypeError:
         return tensor.__dlpack__(**how)
+
+
+def _cuda_capsule(tensor: Any) -> object:
+    """torch exports only from its current device. With -1 it orders none of its streams."""
+    with sys.modules["torch"].cuda.device(tensor.device):
+        return newest_capsule(tensor, stream=-1)
 
 
 def _plain(tensor: Any) -> Any:

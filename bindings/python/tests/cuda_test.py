@@ -8,8 +8,9 @@ import types
 import numpy as np
 import pytest
 import stile
+from stile import nixl
 from stile.mooncake import TransferEngine
-from support import MIB, noise
+from support import MIB, eventually, noise
 
 STAND_IN = os.environ.get("STILE_STAND_IN_CUDA")
 pytestmark = pytest.mark.skipif(not STAND_IN, reason="STILE_STAND_IN_CUDA names no driver")
@@ -168,6 +169,20 @@ def test_the_mooncake_engine_takes_device_pointers(gpu):
     peer = f"127.0.0.1:{engines[1].get_rpc_port()}"
     assert engines[0].transfer_sync_write(peer, arrays[0].address, arrays[1].address, MIB) == 0
     assert arrays[1].read() == noise(MIB).tobytes()
+
+
+def test_nixl_moves_vram(gpu):
+    arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
+    sender, receiver = agents = nixl.nixl_agent("sender"), nixl.nixl_agent("receiver")
+    for agent, array in zip(agents, arrays):
+        agent.register_memory([(array.address, MIB, gpu.ordinal, "")], "VRAM")
+    sender.add_remote_agent(receiver.get_agent_metadata())
+    sides = [sender.get_xfer_descs([(each.address, MIB, gpu.ordinal)], "VRAM") for each in arrays]
+    sender.transfer(handle := sender.initialize_xfer("WRITE", *sides, "receiver"))
+    eventually(lambda: sender.check_xfer_state(handle) == "DONE")
+    assert arrays[1].read() == noise(MIB).tobytes()
+    for agent in agents:
+        agent.close()
 
 
 def test_a_device_that_hangs_fails_its_puts_and_its_revocation(gpu, pair):
