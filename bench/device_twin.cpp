@@ -30,11 +30,10 @@ void call(const char* name, Argument... arguments) {
 
 DeviceTwin::DeviceTwin(std::span<std::byte> host) : host_(host.data()) {
   int device = 0;
-  void* context = nullptr;
   call("cuInit", 0U);
   call("cuDeviceGet", &device, 0);
-  call("cuDevicePrimaryCtxRetain", &context, device);
-  call("cuCtxSetCurrent", context);
+  call("cuDevicePrimaryCtxRetain", &context_, device);
+  call("cuCtxSetCurrent", context_);
   call("cuStreamCreateWithPriority", &stream_, kNonBlockingStream, 0);
   call("cuMemAlloc_v2", &device_, host.size());
   call("cuMemHostRegister_v2", host.data(), host.size(), 0U);
@@ -45,10 +44,12 @@ DeviceTwin::~DeviceTwin() {
 }
 
 void DeviceTwin::upload(std::span<const std::byte> part) const {
+  call("cuCtxSetCurrent", context_);
   call("cuMemcpyAsync", of(part).data(), part.data(), part.size(), stream_);
 }
 
 void DeviceTwin::download(std::span<std::byte> part) const {
+  call("cuCtxSetCurrent", context_);
   call("cuMemcpyAsync", part.data(), of(part).data(), part.size(), stream_);
 }
 

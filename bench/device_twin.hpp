@@ -27,6 +27,7 @@ class DeviceTwin {
  private:
   std::byte* host_;
   std::byte* device_ = nullptr;
+  void* context_ = nullptr;
   void* stream_ = nullptr;
 };
 

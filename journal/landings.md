@@ -60,4 +60,4 @@ In 370324 a target is paused for 2.6 s, and `peer_failed` comes 12 ms late.
 
 ## Left undone
 
-`stile-bench replay --memory cuda`, and `pair --via inbox --memory cuda`. An early put to a device waits in its socket, though it could wait in a pinned buffer.
+`stile-bench` refuses `--memory cuda` with `--via inbox`. An early put to a device waits in its socket, though it could wait in a pinned buffer.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "bench/replay/twins.hpp"
+
 namespace stile::bench::replay {
 namespace {
 
@@ -30,11 +32,21 @@ std::size_t Batch::parts() const {
 }
 
 void Batch::fill(std::uint64_t block, std::size_t part, std::byte* memory) const {
-  pattern_.fill({memory + part * part_bytes_, bytes_of(part)}, seed_of(block, part));
+  const std::span bytes(memory + part * part_bytes_, bytes_of(part));
+  pattern_.fill(bytes, seed_of(block, part));
+  if (const DeviceTwin* const twin = twin_of(memory)) {
+    twin->upload(bytes);
+    twin->finish();
+  }
 }
 
 bool Batch::matches(std::uint64_t block, std::size_t part, const std::byte* memory) const {
-  return pattern_.matches({memory + part * part_bytes_, bytes_of(part)}, seed_of(block, part));
+  const std::span bytes(memory + part * part_bytes_, bytes_of(part));
+  if (const DeviceTwin* const twin = twin_of(memory)) {
+    twin->download({const_cast<std::byte*>(bytes.data()), bytes.size()});
+    twin->finish();
+  }
+  return pattern_.matches(bytes, seed_of(block, part));
 }
 
 std::size_t Batch::bytes_of(std::size_t part) const {

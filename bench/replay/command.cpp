@@ -340,6 +340,12 @@ void add_replay_command(CLI::App& app) {
           [arguments](const std::string& via) { arguments->options.via_inbox = via == "inbox"; },
           "stile: puts and counters (the default); inbox: an Outbox for each pair")
       ->check(CLI::IsMember({"stile", "inbox"}));
+  command
+      .add_option_function<std::string>(
+          "--memory",
+          [arguments](const std::string& kind) { arguments->options.on_device = kind == "cuda"; },
+          "Where both ends keep their blocks: host (the default), or cuda")
+      ->check(CLI::IsMember({"host", "cuda"}));
   add_machine_flags(command, arguments->machines, arguments->settings);
   command.callback([arguments] {
     const Options& options = arguments->options;
@@ -347,6 +353,8 @@ void add_replay_command(CLI::App& app) {
                               !options.fence || arguments->machines.plain_sockets)) {
       throw CLI::ValidationError("--via inbox has no counters, fences or plain sockets to choose");
     }
+    if (options.on_device && (options.via_inbox || arguments->machines.plain_sockets))
+      throw CLI::ValidationError("--memory cuda needs --via stile");
     run_replay(*arguments);
   });
 }

@@ -18,8 +18,9 @@ Result<Card> parse_card(const Plan& plan, NodeId node, const std::string& text) 
   ProcessId process = 0;
   std::uint64_t inbox = 0;
   std::uint64_t outbox = 0;
+  std::uint64_t twin = 0;
   std::istringstream in(text);
-  if (!(in >> digest >> process >> inbox >> outbox) || digest != plan.digest) {
+  if (!(in >> digest >> process >> inbox >> outbox >> twin) || digest != plan.digest) {
     return fail(Errc::invalid_argument,
                 fmt::format("node {} was given another trace, other faults or other flags", node));
   }
@@ -27,16 +28,17 @@ Result<Card> parse_card(const Plan& plan, NodeId node, const std::string& text) 
     return fail(Errc::invalid_argument,
                 fmt::format("the address of node {} belongs to another node", node));
   }
-  return Card{process, RegionKey{inbox}, RegionKey{outbox}};
+  return Card{process, RegionKey{inbox}, RegionKey{outbox}, RegionKey{twin}};
 }
 
 }  // namespace
 
 void publish_card(const Station& station, const Card& card) {
-  or_throw(
-      station.node.publish(kCardName, fmt::format("{} {} {} {}", station.plan.digest, card.process,
-                                                  static_cast<std::uint64_t>(card.inbox),
-                                                  static_cast<std::uint64_t>(card.outbox))));
+  or_throw(station.node.publish(
+      kCardName,
+      fmt::format("{} {} {} {} {}", station.plan.digest, card.process,
+                  static_cast<std::uint64_t>(card.inbox), static_cast<std::uint64_t>(card.outbox),
+                  static_cast<std::uint64_t>(card.twin))));
 }
 
 Result<Card> find_card(const Station& station, NodeId node, Time patience) {

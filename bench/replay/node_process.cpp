@@ -71,7 +71,8 @@ class NodeProcess {
   void prepare() {
     const bool restarted = station_.life().restarted;
     if (station_.placement.spans_machines() && !restarted) start_line_.emplace(station_);
-    publish_card(station_, {station_.process, receiver_.inbox(), sender_.outbox()});
+    publish_card(station_,
+                 {station_.process, receiver_.inbox(), sender_.outbox(), receiver_.twin()});
     if (restarted) return station_.reach(Stage::ready);
 
     std::vector<Card> cards(station_.plan.nodes.size());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/or_throw.hpp"
+#include "bench/replay/twins.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -104,6 +105,11 @@ void PairReceiver::grant_fresh_ring() {
   memory.region = or_throw(side_.station.node.register_region(
       memory.buffer.bytes(), Rights::write | Rights::atomic, &side_.doorbell));
   lease_.ring = memory.region->handle().key;
+  if (side_.station.plan.options.on_device) {
+    memory.twin = or_throw(
+        side_.station.node.register_region(add_twin(memory.buffer.bytes()), Rights::write));
+    lease_.twin = memory.twin->handle().key;
+  }
   add_ring(memory.buffer.data());
   preparing_ = false;
   slots_returned_.reset();
@@ -137,6 +143,8 @@ bool PairReceiver::restate_grant(std::uint64_t returned) {
     return status.has_value();
   };
   return returns_.reset() &&
+         (lease_.twin == RegionKey{} ||
+          write(offsetof(Grant, twin_key), static_cast<std::uint64_t>(lease_.twin))) &&
          write(offsetof(Grant, ring_key), static_cast<std::uint64_t>(lease_.ring)) &&
          write(offsetof(Grant, credit), lease_.serial << kReturnedBits | returned);
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "bench/or_throw.hpp"
+#include "bench/replay/twins.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -38,6 +39,7 @@ PairSender::PairSender(const SendingSide& side, const Pair& pair, std::size_t in
 void PairSender::use_first_ring(const Card& receiver) {
   receiver_ = receiver;
   ring_ = {receiver.inbox, first_rings_offset(side_.station.plan) + pair_.first_ring_offset};
+  twin_ = receiver.twin;
   state_ = State::sending;
 }
 
@@ -148,9 +150,12 @@ bool PairSender::issue_next_call(const Parcel& parcel) {
 
 bool PairSender::put_pieces(const Parcel& parcel) {
   const Train& train = parcel.batch.row().train;
-  const std::byte* const block = parcel.memory_of(next_issue_);
-  const RemoteAddress slot =
-      *ring_ + pair_.slot_offset((next_issue_ - ring_first_block_) % pair_.slots);
+  const std::byte* block = parcel.memory_of(next_issue_);
+  RemoteAddress slot = *ring_ + pair_.slot_offset((next_issue_ - ring_first_block_) % pair_.slots);
+  if (const DeviceTwin* const source = twin_of(block)) {
+    block = source->of({block, train.block_bytes}).data();
+    slot.key = twin_;
+  }
 
   std::array<Put, kPutsPerCall> puts;
   std::size_t count = 0;
@@ -319,6 +324,7 @@ Time PairSender::request_ring(Time now) {
 Time PairSender::await_ring(Time now) {
   if (!slots_returned()) return nudge(now);
   ring_ = RemoteAddress{RegionKey{read_counter(side_.grants[receiver_.process].ring_key)}, 0};
+  twin_ = RegionKey{read_counter(side_.grants[receiver_.process].twin_key)};
   state_ = State::sending;
   return kNever;
 }

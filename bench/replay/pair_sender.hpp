@@ -120,6 +120,7 @@ class PairSender {
 
   Card receiver_;
   std::optional<RemoteAddress> ring_;
+  RegionKey twin_{};  ///< That of its slots, if they are on a GPU.
   std::uint64_t ring_serial_ = 0;
   std::uint64_t ring_first_block_ = 0;
 

@@ -20,6 +20,7 @@ struct Options {
   bool blocking_flush = false;
   bool release = false;    ///< The adds are releases, in place of the fence before them.
   bool via_inbox = false;  ///< Outboxes and an inbox take the place of rings and counters.
+  bool on_device = false;  ///< Sources and slots are on a GPU. The guards between slots are not.
   /// What a node's links carry each way, if they are shaped. The deadline allows for it.
   double node_mbit = 0;
 };

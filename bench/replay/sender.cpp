@@ -15,7 +15,7 @@ Sender::Sender(const Station& station)
       outbox_memory_(grant_offset(station.plan.lives.size())),
       outbox_(or_throw(
           station.node.register_region(outbox_memory_.bytes(), Rights::atomic, &doorbell_))),
-      sources_(source_bytes_to_prefault(station)),
+      sources_(source_bytes_to_prefault(station), station.plan.options.on_device),
       crew_(doorbell_),
       side_{.station = station,
             .doorbell = doorbell_,

@@ -6,6 +6,8 @@
 #include <bit>
 #include <cstdint>
 
+#include "bench/replay/twins.hpp"
+
 namespace stile::bench::replay {
 namespace {
 
@@ -57,8 +59,10 @@ std::size_t peak_source_bytes(const Plan& plan, NodeId node, Time delay) {
 
 }  // namespace
 
-SourcePool::SourcePool(std::size_t prefaulted_bytes)
-    : untaken_(arenas_.emplace_back(prefaulted_bytes).bytes()) {}
+SourcePool::SourcePool(std::size_t prefaulted_bytes, bool on_device)
+    : on_device_(on_device), untaken_(arenas_.emplace_back(prefaulted_bytes).bytes()) {
+  if (on_device_ && !untaken_.empty()) add_twin(untaken_);
+}
 
 std::span<std::byte> SourcePool::take(std::size_t bytes) {
   bytes = buffer_bytes(bytes);
@@ -70,6 +74,7 @@ std::span<std::byte> SourcePool::take(std::size_t bytes) {
   }
   if (untaken_.size() < bytes) {
     untaken_ = arenas_.emplace_back(std::max(bytes, kArenaBytes), Buffer::Pages::on_demand).bytes();
+    if (on_device_) add_twin(untaken_);
   }
   const std::span<std::byte> buffer = untaken_.first(bytes);
   untaken_ = untaken_.subspan(bytes);

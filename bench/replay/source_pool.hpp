@@ -15,13 +15,14 @@ namespace stile::bench::replay {
 /// running out, so a stuck pair takes nothing from the others.
 class SourcePool {
  public:
-  explicit SourcePool(std::size_t prefaulted_bytes);
+  explicit SourcePool(std::size_t prefaulted_bytes, bool on_device = false);
 
   /// At least `bytes` long.
   [[nodiscard]] std::span<std::byte> take(std::size_t bytes);
   void give_back(std::span<std::byte> buffer);
 
  private:
+  bool on_device_;
   std::vector<Buffer> arenas_;
   std::span<std::byte> untaken_;
   std::array<std::vector<std::byte*>, 64> free_;  ///< By the logarithm of their size.
