@@ -72,6 +72,12 @@ int move_out_of_the_way(int descriptor) {
   int moved = copy();
   if (moved < 0 && raise_limit(before + 1)) moved = copy();
   if (moved < 0) return descriptor;
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer)
+  // It does not follow fcntl(), and would no longer know that a read comes after the peer's write.
+  ::dup3(descriptor, moved, O_CLOEXEC);
+#endif
+#endif
   const File old(descriptor);
   return moved;
 }
