@@ -187,7 +187,7 @@ class Attack final : Sockets, BootClock {
 
   wire::Descriptor draw_operation() {
     const auto opcode = static_cast<wire::Opcode>(
-        input_.one_in(64) ? input_.below(256) : input_.below(raw(wire::Opcode::notify) + 1));
+        input_.one_in(64) ? input_.below(256) : input_.below(raw(wire::Opcode::get_strided) + 1));
     const bool moves_bytes = opcode != wire::Opcode::atomic && opcode != wire::Opcode::fetch;
     const std::size_t length = moves_bytes ? input_.below(4) * 1100 : 4 + 4 * input_.below(2);
     const std::size_t offset = input_.one_in(4) ? kRegionBytes - length
@@ -209,7 +209,18 @@ class Attack final : Sockets, BootClock {
     for (Sequence number = first; number != next_; ++number) numbers_sent_.insert(number);
     const Sequence confirmed{input_.one_in(8) ? input_.near(raw(floor_)) : raw(floor_)};
     const bool flush = !input_.one_in(4);
-    test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0));
+    const auto is_strided = [](const wire::Descriptor& each) {
+      return each.opcode >= wire::Opcode::put_strided;
+    };
+    Stride stride;
+    if (std::ranges::any_of(operations, is_strided)) {
+      stride.slice_bytes = static_cast<std::uint32_t>(
+          input_.near(1100 / std::array{1, 2, 4, 5, 20, 25}.at(input_.below(6))));
+      stride.step_bytes =
+          static_cast<std::uint32_t>(input_.near(stride.slice_bytes * (1 + input_.below(6))));
+    }
+    test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0),
+                        stride);
   }
 
   void begin_read(Connection& connection) {

@@ -2,10 +2,10 @@
 # Its headers are named from the top: "sim/world.hpp".
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_library(stile_sim OBJECT ${sources})
+add_library(stile_sim OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/node/grants/range_set.cpp)
 target_include_directories(stile_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(stile_sim PUBLIC STILE_SIMULATED)
-target_link_libraries(stile_sim PUBLIC stile_values CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+target_link_libraries(stile_sim PUBLIC stile_values Boost::headers CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
 file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
@@ -69,6 +69,7 @@ if(NOT STILE_SANITIZE)
   add_weather_test(NoLeaseRunsOutOnALinkThatCrawls crawl 1000)
   add_weather_test(CallsAndNotificationsHappenOnceAndRefusalsStayApart calls 20000)
   add_weather_test(ThePromisesHoldThoughBytesLandLateAndOutOfOrder devices 10000)
+  add_weather_test(SlicesLandInTheirPlacesAndGrantsOpenNothingElse slices 10000)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # Without rests, work stands still in a third of these seeds. With them it does in about one of

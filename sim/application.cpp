@@ -1,5 +1,7 @@
 #include "sim/application.hpp"
 
+#include <numeric>
+
 namespace stile::sim {
 
 using protocol::Request;
@@ -105,7 +107,7 @@ void Application::issue_handoff() {
   for (std::size_t left = random_.between(1, 4); left > 0; --left) {
     Request put = draw_transfer(Opcode::put);
     put.batch_continues = batch && left > 1;
-    put.page = batch && put.length <= protocol::wire::kMaxInlineBytes;
+    put.page |= batch && put.length <= protocol::wire::kMaxInlineBytes;
     issue(put);
   }
   announce();
@@ -135,9 +137,37 @@ Request Application::draw_transfer(Opcode opcode) {
   const std::size_t longest = scenario_.longest_transfer_bytes;
   const std::size_t length =
       random_.one_in(4) ? random_.spread(0, longest) : random_.between(longest / 3, longest);
+  if (scenario_.stride_odds > 0 &&
+      std::min(length, scenario_.tuning.piece_bytes) >= Stride::kLeastSliceBytes &&
+      random_.one_in(scenario_.stride_odds)) {
+    return draw_strided(opcode, std::min(length, scenario_.tuning.piece_bytes));
+  }
   return {.opcode = opcode,
           .at = {draw_key(), random_.between(0, scenario_.region_bytes - length)},
           .length = length};
+}
+
+Request Application::draw_strided(Opcode opcode, std::size_t length) {
+  const std::size_t unit =
+      std::max<std::size_t>(Stride::kLeastSliceBytes, length / random_.spread(1, 24));
+  length -= length % unit;
+  const auto draw_stride = [&](std::size_t room_bytes) {
+    if (random_.one_in(4)) return Stride();
+    const std::size_t slice =
+        unit * std::gcd(length / unit, random_.pick<std::size_t>({1, 1, 2, 3}));
+    const std::size_t gaps = std::max<std::size_t>((length - 1) / slice, 1);
+    return Stride{
+        static_cast<std::uint32_t>(slice),
+        static_cast<std::uint32_t>(slice + random_.between(0, (room_bytes - length) / gaps))};
+  };
+  const Stride here = draw_stride(scenario_.longest_transfer_bytes);
+  const Stride there = draw_stride(scenario_.region_bytes);
+  Request request{
+      .opcode = opcode,
+      .at = {draw_key(), random_.between(0, scenario_.region_bytes - there.extent_of(length))},
+      .length = length};
+  request.set_strides(here, there);
+  return request;
 }
 
 // Few words and small values, so that origins contend and comparisons come out equal.

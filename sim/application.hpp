@@ -25,6 +25,7 @@ class Application final : public Task {
   void announce();
   void issue_anything();
   [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
+  [[nodiscard]] protocol::Request draw_strided(protocol::wire::Opcode opcode, std::size_t length);
   [[nodiscard]] protocol::Request draw_atomic();
   [[nodiscard]] protocol::Request draw_call();
   [[nodiscard]] RegionKey draw_key();

@@ -107,12 +107,15 @@ void Device::advance(std::size_t index) {
   std::swap(job.steps[world_.random.below(job.steps.size())], job.steps.back());
   const auto [piece, in_buffer] = job.steps.back();
   job.steps.pop_back();
-  if (landing.way == Landing::Way::to_device) {
-    std::copy_n(in_buffer, piece.place.size(), piece.place.begin());
-  } else {
-    std::ranges::copy(piece.place, in_buffer);
-  }
-  job.ledger->touched(owner_.its_memory(), piece.sequence, piece.place);
+  piece.place.for_each_slice(0, [&, sequence = piece.sequence, start = in_buffer](
+                                    MutableBytes slice, std::size_t position) {
+    if (landing.way == Landing::Way::to_device) {
+      std::copy_n(start + position, slice.size(), slice.begin());
+    } else {
+      std::ranges::copy(slice, start + position);
+    }
+    job.ledger->touched(owner_.its_memory(), sequence, slice);
+  });
 }
 
 void Device::end(std::size_t index, Errc outcome) {

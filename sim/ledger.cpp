@@ -38,7 +38,8 @@ protocol::Request Ledger::issue(protocol::Request request) {
   note_process(request.at.owner);
   const bool transfer = request.opcode == Opcode::put || request.opcode == Opcode::get;
   Bytes contents;
-  if (transfer) {
+  if (request.strided) contents = lend_slices(request);
+  if (transfer && !request.strided) {
     request.length = std::min(request.length, buffers_size_ - lent_bytes_);
     request.page = request.page && request.length > 0;
     request.local = buffers_.get() + lent_bytes_;
@@ -54,7 +55,10 @@ protocol::Request Ledger::issue(protocol::Request request) {
     piece.request.length = std::min(piece_bytes, request.length - done);
     piece.request.local += done;
     piece.resets = machine_.resets;
-    if (transfer) piece.request.operand = request.length - done - piece.request.length;
+    if (transfer && !request.strided) {
+      piece.request.operand = request.length - done - piece.request.length;
+      piece.request.expected = done;
+    }
     piece.request.at.offset += std::min(done, UINT64_MAX - request.at.offset);
     pieces_.push_back(std::move(piece));
   }
@@ -66,6 +70,25 @@ protocol::Request Ledger::issue(protocol::Request request) {
                pieces_.back().barrier);
   record_call(request.tagged);
   return request;
+}
+
+// Its gaps are scribbled on from the start. If the buffers have run out, it loses its strides.
+Bytes Ledger::lend_slices(protocol::Request& request) {
+  const std::vector<ByteRange> slices = slices_of(request.length, request.local_place().stride);
+  const std::size_t extent = slices.back().offset + slices.back().size_bytes;
+  if (extent > buffers_size_ - lent_bytes_) {
+    request.strided = request.page = false;
+    request.operand = request.expected = 0;
+    return {};
+  }
+  request.local = buffers_.get() + std::exchange(lent_bytes_, lent_bytes_ + extent);
+  std::fill_n(request.local, extent, kScribble);
+  const Bytes contents = draw_contents(world_.random, request.length);
+  for (Bytes rest = contents; const auto [offset, size] : slices) {
+    std::ranges::copy(rest.first(size), request.local + offset);
+    rest = rest.subspan(size);
+  }
+  return contents;
 }
 
 OptionalTag Ledger::flush(bool tagged) {

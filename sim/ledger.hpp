@@ -90,7 +90,8 @@ class Ledger {
     std::size_t written_bytes = 0;
     bool applied = false;
     bool refused = false;  // Softly, as what has come after it shows.
-    /// What a fetch found, or the hash of each reading of a get that was in order.
+    /// What a fetch found, or the hash of each reading of a get that was in order, plus its offset
+    /// in the get.
     std::vector<std::uint64_t> results;
     bool exposed = false;      // A read has been aimed at a put's place in the region.
     bool in_mid_copy = false;  // It still is, and began before a reset had ended the put.
@@ -129,6 +130,8 @@ class Ledger {
   void check_error(std::size_t index, Errc code);
   [[nodiscard]] Errc judge_rejected_call(std::size_t index, Errc code) const;
   [[nodiscard]] Bytes lend_to_call(protocol::Request& call);
+  [[nodiscard]] Bytes lend_slices(protocol::Request& request);
+  void check_slices(std::size_t number);
   void note_applied(Stretch& stretch, const Piece& piece);
   void check_result(std::size_t number, const Completion* completion);
   [[nodiscard]] std::size_t first_of_batch(std::size_t index) const;

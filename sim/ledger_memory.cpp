@@ -54,7 +54,8 @@ void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
     check_put(number, place->offset, bytes, place->shadow);
   } else {
     // A late reading does no harm, as long as the caller is not given it.
-    if (number >= stretch.overtaken_below) piece.results.push_back(hash(place->shadow));
+    if (number >= stretch.overtaken_below)
+      piece.results.push_back(hash(place->shadow) + place->offset);
     STILE_RARE_IF(piece.applied, "ledger: get is read again");
     piece.applied = true;
   }

@@ -99,10 +99,32 @@ void Ledger::check_success(std::size_t index, const Completion* completion) {
                      "fetch #{} returned the wrong value", number);
     } else if (piece.request.opcode == Opcode::call) {
       check_result(number, completion);
+    } else if (piece.request.opcode == Opcode::get && piece.request.strided) {
+      check_slices(number);
     } else if (piece.request.opcode == Opcode::get) {
       world_.require(found(hash({piece.request.local, piece.request.length})), Checker::order,
                      "get #{} returned what memory did not hold in its turn", number);
     }
+  }
+}
+
+void Ledger::check_slices(std::size_t number) {
+  const Piece& piece = pieces_[number];
+  const protocol::Request& get = piece.request;
+  std::vector<std::byte> reply;
+  for (std::byte* gap = get.local;
+       const auto [offset, size] : slices_of(get.length, get.local_place().stride)) {
+    std::byte* const slice = get.local + offset;
+    world_.require(std::count(gap, slice, kScribble) == slice - gap, Checker::integrity,
+                   "get #{} wrote between its slices", number);
+    gap = slice + size;
+    reply.insert(reply.end(), slice, gap);
+  }
+  for (std::size_t at = 0; const ByteRange slice : slices_of(get.length, get.remote_stride())) {
+    const std::uint64_t reading = hash(Bytes(reply).subspan(at, slice.size_bytes)) + at;
+    world_.require(std::ranges::count(piece.results, reading) > 0, Checker::order,
+                   "get #{} returned a slice that memory did not hold in its turn", number);
+    at += slice.size_bytes;
   }
 }
 

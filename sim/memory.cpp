@@ -18,14 +18,36 @@ void Keys::replace(std::size_t region) {
   current_[region] = RegionKey{++drawn_ << 8U | region};
 }
 
+std::vector<ByteRange> slices_of(std::size_t length, Stride stride) {
+  if (!stride) return {{0, length}};
+  std::vector<ByteRange> slices;
+  for (; length > 0; length -= slices.back().size_bytes) {
+    slices.push_back(
+        {slices.size() * stride.step_bytes, std::min<std::size_t>(length, stride.slice_bytes)});
+  }
+  return slices;
+}
+
 Errc refusal(const Scenario& scenario, const protocol::Request& piece) {
   const Rights needed = piece.opcode == Opcode::put   ? Rights::write
                         : piece.opcode == Opcode::get ? Rights::read
                                                       : Rights::atomic;
   if (!allows(scenario.regions[Keys::region_of(piece.at.key)], needed)) return Errc::access_denied;
-  // None of a put or a get that overruns its region may be applied.
-  const std::uint64_t reach = piece.length + (needed == Rights::atomic ? 0 : piece.operand);
-  if (piece.at.offset > scenario.region_bytes || piece.at.offset + reach > scenario.region_bytes) {
+  if (piece.at.offset > scenario.region_bytes) return Errc::out_of_bounds;
+  const ByteRange hole = Keys::region_of(piece.at.key) == 0 ? ByteRange() : scenario.ungranted;
+  const auto is_outside = [&](std::uint64_t begin, std::uint64_t end) {
+    return end > scenario.region_bytes ||
+           std::max(begin, hole.offset) < std::min(end, hole.offset + hole.size_bytes);
+  };
+  // None of a put or a get that leaves its region or its grant may be applied.
+  const std::uint64_t at = piece.at.offset;
+  if (piece.strided) {
+    for (const auto [offset, size] : slices_of(piece.length, piece.remote_stride())) {
+      if (is_outside(at + offset, at + offset + size)) return Errc::out_of_bounds;
+    }
+  } else if (needed == Rights::atomic
+                 ? is_outside(at, at + piece.length)
+                 : is_outside(at - piece.expected, at + piece.length + piece.operand)) {
     return Errc::out_of_bounds;
   }
   if (needed == Rights::atomic && piece.at.offset % piece.length != 0) return Errc::misaligned;
@@ -39,6 +61,9 @@ Memory::Memory(World& world, const Keys& keys, std::uint64_t its_owner, Device& 
       draw_contents(world.random, scenario.regions.size() * scenario.region_bytes);
   bytes_.assign(initial.begin(), initial.end());
   shadow_ = bytes_;
+  const std::uint64_t after_hole = scenario.ungranted.offset + scenario.ungranted.size_bytes;
+  granted_ = node::RangeSet(std::array{ByteRange{after_hole, scenario.region_bytes - after_hole},
+                                       ByteRange{0, scenario.ungranted.offset}});
   for (std::size_t region = 0; region < scenario.regions.size(); ++region) rekey(keys[region]);
 }
 
@@ -53,6 +78,11 @@ void Memory::rekey(RegionKey key) {
   registrations_.push_back(
       {{key, MutableBytes(bytes_).subspan(region * size, size), world_.scenario.regions[region]}});
   if ((world_.scenario.device_regions >> region & 1U) != 0) registrations_.back().device = &device_;
+  if (region > 0 && world_.scenario.ungranted.size_bytes > 0) registrations_.back().gate = this;
+}
+
+Errc Memory::admit(ByteRange request, ByteRange /*piece*/) {
+  return granted_.contains(request) ? Errc::ok : Errc::out_of_bounds;
 }
 
 tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> Memory::take_buffer(
@@ -89,7 +119,11 @@ std::optional<Memory::Place> Memory::admit(Bytes touched, const protocol::Reques
   Registration* registration = find(piece.at.key);
   world_.require(registration != nullptr, Checker::integrity, "memory was touched under a bad key");
   if (registration == nullptr) return std::nullopt;
-  const std::size_t offset = touched.data() - registration->memory.data() - piece.at.offset;
+  std::size_t offset = touched.data() - registration->memory.data() - piece.at.offset;
+  if (const auto [slice, step] = piece.remote_stride(); slice != 0) {
+    const bool in_a_slice = offset % step + touched.size() <= slice;
+    offset = in_a_slice ? offset / step * slice + offset % step : SIZE_MAX;
+  }
   if (!world_.require(offset <= piece.length && touched.size() <= piece.length - offset,
                       Checker::integrity, "an operation touched memory that it does not name") ||
       !world_.require(registration->pins > 0, Checker::doubt_ends, "memory was touched {}",

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "node/grants/range_set.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "protocol/target_memory.hpp"
 #include "sim/world.hpp"
@@ -30,12 +31,16 @@ class Keys {
   std::uint64_t drawn_ = 0;
 };
 
+/// Where so many bytes lie, from the first on. Like all that checks, it shares no logic with the
+/// protocol.
+[[nodiscard]] std::vector<ByteRange> slices_of(std::size_t length, Stride stride);
+
 /// Why a target that knew the key would have to refuse this piece, or ok.
 [[nodiscard]] Errc refusal(const Scenario& scenario, const protocol::Request& piece);
 
 class Device;
 
-class Memory final : public protocol::Regions {
+class Memory final : public protocol::Regions, protocol::Gate {
  public:
   Memory(World& world, const Keys& keys, std::uint64_t its_owner, Device& device);
 
@@ -76,6 +81,9 @@ class Memory final : public protocol::Regions {
     bool owes_signal = false;
   };
 
+  Errc admit(ByteRange request, ByteRange piece) override;
+  bool admits_all(ByteRange extent) override { return granted_.contains(extent); }
+
   [[nodiscard]] Registration* find(RegionKey key);
 
   World& world_;
@@ -84,6 +92,7 @@ class Memory final : public protocol::Regions {
   std::vector<std::byte> shadow_;
   std::deque<Registration> registrations_;
   unsigned pins_ = 0;
+  node::RangeSet granted_;
 };
 
 }  // namespace stile::sim

@@ -243,6 +243,16 @@ Scenario draw_with_device(Random& random) {
   return scenario;
 }
 
+Scenario draw_with_slices(Random& random) {
+  const Weather other = random.pick({Weather::calm, Weather::slow, Weather::takeover});
+  Scenario scenario = Scenario::draw(
+      random.pick({Weather::stormy, Weather::calls, Weather::devices, other}), random);
+  scenario.stride_odds = random.pick({1, 2, 8});
+  const std::size_t size_bytes = random.spread(1, 1 + scenario.region_bytes / 16);
+  scenario.ungranted = {random.between(0, scenario.region_bytes - size_bytes), size_bytes};
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -276,6 +286,7 @@ Weather Scenario::draw_weather(Random& random) {
 Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::calls) return draw_with_calls(random);
   if (weather == Weather::devices) return draw_with_device(random);
+  if (weather == Weather::slices) return draw_with_slices(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)

@@ -49,12 +49,13 @@ enum class Weather : std::uint8_t {
   crawl,     ///< A link so slow that work takes longer to arrive than its deadline allows.
   calls,     ///< Any weather without links, with calls, notifications or soft refusals.
   devices,   ///< Likewise, with or without those, and some regions are on a device.
+  slices,    ///< Likewise, and puts and gets have strides, and keys are those of grants.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
-     "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
-     "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices"});
+    {"calm",    "slow",     "stormy", "deaf",   "congested", "uneven", "unruly",  "gridlock",
+     "port",    "rails",    "pull",   "convoy", "lockstep",  "siege",  "assault", "rationed",
+     "eclipse", "takeover", "crawl",  "calls",  "devices",   "slices"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -108,6 +109,9 @@ struct Scenario {
   unsigned device_regions = 0;
   std::size_t device_buffers = 0;
   std::size_t device_buffer_bytes = 0;
+  /// Unless it is empty, the key of each region but the first is a grant of all other bytes.
+  ByteRange ungranted;
+  unsigned stride_odds = 0;
 
   // What each application issues.
   std::vector<Train> trains;  ///< By when they are due. If there are any, they are all the work.

@@ -146,9 +146,23 @@ class TargetNode::Inbound final : public Task, Witness {
     attempt([&] { slices = target().begin_read(*channel_, node_.clock_.now()); });
     if (!slices.empty()) ++node_.calls_under_way_;
     if (!slices.empty()) ledger_.exposed(channel_->writing);
+    name_puts(slices);
     if (channel_->is_waiting()) trace("waits, for reason {}", raw(channel_->wait));
     pass_on_wakeups();
     return slices;
+  }
+
+  void name_puts(std::span<const MutableBytes> slices) {
+    puts_.clear();
+    const protocol::Range writing = slices.empty() ? protocol::Range() : channel_->writing;
+    if (writing.empty() || !node_.memory.holds(slices.front())) return;
+    std::size_t placed = channel_->received_bytes;
+    for (std::size_t at = 0; at < writing.size(); ++at, placed = 0) {
+      while (placed < channel_->arrivals[channel_->next + at].descriptor.length) {
+        placed += slices[puts_.size()].size();
+        puts_.push_back(writing.begin + at);
+      }
+    }
   }
 
   // The worst moment for a lane to stall is while it is setting a put aside, and the worst
@@ -177,9 +191,7 @@ class TargetNode::Inbound final : public Task, Witness {
     return read.advance(world_.random, socket.unread_bytes(),
                         [&](MutableBytes part, std::size_t slice) {
                           socket.read(part);
-                          const protocol::Range puts = channel_->writing;
-                          if (slice < puts.size() && node_.memory.holds(part))
-                            touched(puts.begin + slice, part);
+                          if (slice < puts_.size()) touched(puts_[slice], part);
                         });
   }
 
@@ -278,6 +290,7 @@ class TargetNode::Inbound final : public Task, Witness {
   std::size_t hello_bytes_ = 0;
   protocol::Target* target_ = nullptr;
   protocol::TargetChannel* channel_ = nullptr;
+  std::vector<protocol::Sequence> puts_;  // Of each slice that the read has in a region.
   std::size_t wakes_for_bytes_ = 1;
   bool reading_ = true;
   bool blocked_ = false;

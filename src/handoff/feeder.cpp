@@ -190,7 +190,11 @@ Status Feeder::send_pages(Job& job, Tag tag) {
   Batch batch;
   Status accepted;
   endpoint_.assume(job.pages.device() ? Buffers::anywhere : Buffers::on_host);
-  if (job.is_push()) {
+  if (job.pages.is_sliced() && tickets == nullptr) {
+    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.strided);
+    accepted = job.is_push() ? endpoint_.put_strided(shared_.strided, tag)
+                             : endpoint_.get_strided(shared_.strided, tag);
+  } else if (job.is_push()) {
     batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
     const bool is_last = batch.bytes == job.unfed_bytes();
     accepted = tickets != nullptr

@@ -35,6 +35,7 @@ class Feeder {
     std::size_t unfinished = 0;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
+    std::vector<StridedCopy> strided{};
   };
 
   /// It sends only to `process`, unless that is 0.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "memory/locator.hpp"
 
@@ -28,6 +29,43 @@ class PageMap::Cursor {
   }
   [[nodiscard]] std::uint64_t contiguous_bytes() const { return group_->slice_bytes - byte_; }
   [[nodiscard]] bool begins_a_group() const { return (page_ | slice_ | byte_) == 0; }
+
+  /// That of the rest of its page, if it is at the start of a slice and the wire can carry those.
+  [[nodiscard]] Stride stride() const {
+    const Stride stride{static_cast<std::uint32_t>(group_->slice_bytes),
+                        static_cast<std::uint32_t>(group_->slice_stride_bytes)};
+    const bool fits =
+        group_->slice_bytes <= Stride::kMostBytes / 2 && group_->slice_stride_bytes <= UINT32_MAX;
+    return fits && byte_ == 0 && slice_ + 1 < group_->slices && stride.suits(stride.slice_bytes)
+               ? stride
+               : Stride();
+  }
+  /// What one operation could reach, with its stride() or with none.
+  [[nodiscard]] std::uint64_t reach(Stride stride) const {
+    return stride ? (group_->slices - slice_) * group_->slice_bytes : contiguous_bytes();
+  }
+  void advance(std::uint64_t bytes, Stride stride) {
+    if (stride) slice_ += bytes / stride.slice_bytes - 1;
+    advance(stride ? stride.slice_bytes : bytes);
+  }
+
+  /// Gives `copy` a size and strides, and moves past it. False if neither side can have a stride.
+  [[nodiscard]] static bool take_slices(Cursor& here, Cursor& there, StridedCopy& copy) {
+    Stride& ours = copy.local_stride = here.stride();
+    Stride& theirs = copy.remote_stride = there.stride();
+    // It has whole slices of both sides, or else of the finer, within one slice of the other.
+    for (; ours || theirs; (ours.slice_bytes > theirs.slice_bytes ? ours : theirs) = {}) {
+      const std::uint64_t unit =
+          std::lcm(std::max(ours.slice_bytes, 1U), std::max(theirs.slice_bytes, 1U));
+      copy.size_bytes =
+          std::min({here.reach(ours), there.reach(theirs), Stride::kMostBytes}) / unit * unit;
+      if (copy.size_bytes == 0) continue;
+      here.advance(copy.size_bytes, ours);
+      there.advance(copy.size_bytes, theirs);
+      return true;
+    }
+    return false;
+  }
 
   /// By no more than contiguous_bytes().
   void advance(std::uint64_t bytes) {
@@ -76,6 +114,9 @@ Result<PageMap> PageMap::make(Direction direction, Pages from, Pages to) {
                               local.size_bytes(), remote.size_bytes()));
   }
   if (const Status found = map.find_device(); !found) return tl::unexpected(found.error());
+  const auto is_sliced = [](const Pages::Group& group) { return group.slices > 1; };
+  map.is_sliced_ = std::ranges::any_of(local.groups_, is_sliced) ||
+                   std::ranges::any_of(remote.groups_, is_sliced);
   return map;
 }
 
@@ -97,6 +138,7 @@ Status PageMap::find_device() {
 template <typename Operation>
 Batch PageMap::expand(std::uint64_t position, std::uint64_t weight, std::uint64_t owner,
                       std::vector<Operation>& out) const {
+  constexpr bool kMayStride = std::is_same_v<Operation, StridedCopy>;
   out.clear();
   Cursor here(local_, position);
   Cursor there(remote_, position);
@@ -104,6 +146,15 @@ Batch PageMap::expand(std::uint64_t position, std::uint64_t weight, std::uint64_
   while (batch.weight < weight && position + batch.bytes < size_bytes()) {
     const std::uint64_t start = here.address();
     const RemoteAddress at{there.key(), there.address(), owner};
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it was made from a pointer.
+    auto* const local = reinterpret_cast<std::byte*>(start);
+    if constexpr (kMayStride) {
+      if (StridedCopy copy{local, at}; Cursor::take_slices(here, there, copy)) {
+        out.push_back(copy);
+        batch.add(copy.size_bytes);
+        continue;
+      }
+    }
     std::uint64_t bytes = 0;
     // Neighbours on both sides make one operation, unless they may be of different allocations.
     do {
@@ -115,10 +166,12 @@ Batch PageMap::expand(std::uint64_t position, std::uint64_t weight, std::uint64_
       bytes += step;
     } while (batch.weight + bytes < weight && !here.begins_a_group() && !there.begins_a_group() &&
              here.address() == start + bytes && there.address() == at.offset + bytes);
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): it was made from a pointer.
-    out.push_back({{reinterpret_cast<std::byte*>(start), bytes}, at});
-    batch.bytes += bytes;
-    batch.weight += std::max(bytes, kLeastWeight);
+    if constexpr (kMayStride) {
+      out.push_back({local, at, bytes});
+    } else {
+      out.push_back({{local, bytes}, at});
+    }
+    batch.add(bytes);
   }
   return batch;
 }
@@ -127,5 +180,7 @@ template Batch PageMap::expand(std::uint64_t, std::uint64_t, std::uint64_t,
                                std::vector<Put>&) const;
 template Batch PageMap::expand(std::uint64_t, std::uint64_t, std::uint64_t,
                                std::vector<Get>&) const;
+template Batch PageMap::expand(std::uint64_t, std::uint64_t, std::uint64_t,
+                               std::vector<StridedCopy>&) const;
 
 }  // namespace stile::handoff

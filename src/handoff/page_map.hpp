@@ -1,6 +1,7 @@
 // Which local byte of a transfer goes with which remote one.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -19,6 +20,11 @@ inline constexpr std::uint64_t kLeastWeight = 1 << 10;
 struct Batch {
   std::uint64_t bytes = 0;
   std::uint64_t weight = 0;
+
+  void add(std::uint64_t operation_bytes) {
+    bytes += operation_bytes;
+    weight += std::max(operation_bytes, kLeastWeight);
+  }
 };
 
 class PageMap {
@@ -28,13 +34,15 @@ class PageMap {
 
   [[nodiscard]] Direction direction() const { return direction_; }
   [[nodiscard]] std::uint64_t size_bytes() const { return local_.size_bytes(); }
+  /// Then it is best expanded into StridedCopy.
+  [[nodiscard]] bool is_sliced() const { return is_sliced_; }
   /// The process that has the remote pages, or 0 if their handles do not say.
   [[nodiscard]] std::uint64_t owner() const { return remote_.owner_; }
   /// The first GPU that has any of the local pages.
   [[nodiscard]] std::optional<int> device() const { return device_; }
 
   /// Replaces `out` with the puts or gets from byte `position` on, for `owner` alone, until they
-  /// have that weight. Only here are indices and strides multiplied out.
+  /// have that weight. Only here are indices multiplied out.
   template <typename Operation>
   [[nodiscard]] Batch expand(std::uint64_t position, std::uint64_t weight, std::uint64_t owner,
                              std::vector<Operation>& out) const;
@@ -46,6 +54,7 @@ class PageMap {
 
   Direction direction_ = Direction::push;
   std::optional<int> device_;
+  bool is_sliced_ = false;
   Pages local_;
   Pages remote_;
 };

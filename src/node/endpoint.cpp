@@ -82,6 +82,36 @@ Status submit_one(const detail::ProcessLocal<node::Outbound>& outbound, const Tr
   return submit(outbound, Kind::request, request_for(transfer), tag);
 }
 
+Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opcode opcode,
+                      std::span<const StridedCopy> batch, OptionalTag tag) {
+  if (outbound.inherited() || batch.empty()) return submit_batch<Put>(outbound, {}, tag);
+  for (const StridedCopy& copy : batch) {
+    for (const Stride stride : {copy.local_stride, copy.remote_stride}) {
+      if (!stride || stride.suits(copy.size_bytes)) continue;
+      return fail(
+          Errc::invalid_argument,
+          fmt::format("entry {} has a stride, so it needs 1 to {} bytes, in equal slices of {} "
+                      "bytes or more that do not overlap",
+                      &copy - batch.data(), Stride::kMostBytes, Stride::kLeastSliceBytes));
+    }
+  }
+  node::Whereabouts devices;
+  if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
+  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+    const StridedCopy& copy = batch[at];
+    Request request{
+        .opcode = opcode, .at = copy.remote, .length = copy.size_bytes, .local = copy.local};
+    request.device = devices[at];
+    request.batch_continues = at + 1 < batch.size();
+    request.page = is_page(request, batch.size());
+    if (copy.local_stride || copy.remote_stride) {
+      request.set_strides(copy.local_stride, copy.remote_stride);
+    }
+    return request.batch_continues ? request : tagged(request, tag);
+  });
+}
+static_assert(Stride::kMostBytes <= protocol::Tuning().piece_bytes, "such a request is never cut");
+
 /// The batch may be empty.
 template <typename Transfer>
 Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
@@ -153,6 +183,14 @@ Status Endpoint::get(std::span<std::byte> into, RemoteAddress from, OptionalTag 
 
 Status Endpoint::get(std::span<const Get> gets, OptionalTag tag) {
   return submit_batch(outbound_, gets, tag);
+}
+
+Status Endpoint::put_strided(std::span<const StridedCopy> puts, OptionalTag tag) {
+  return submit_strided(outbound_, Opcode::put, puts, tag);
+}
+
+Status Endpoint::get_strided(std::span<const StridedCopy> gets, OptionalTag tag) {
+  return submit_strided(outbound_, Opcode::get, gets, tag);
 }
 
 Status Endpoint::atomic(const Atomic& atomic, OptionalTag tag) {

@@ -4,8 +4,10 @@
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
 #include "protocol/ids.hpp"
+#include "protocol/place.hpp"
 #include "values/bytes.hpp"
 
 namespace stile::protocol {
@@ -15,5 +17,12 @@ struct Copy {
   Bytes from;
   std::byte* to = nullptr;
 };
+
+/// A get has a copy for each slice. Memory must not run out when only some are listed.
+inline void make_room_for(const Place& place, std::vector<Copy>& copies) {
+  if (!place.stride) return;
+  const std::size_t most = copies.size() + place.size() / place.stride.slice_bytes + 1;
+  if (most > copies.capacity()) copies.reserve(2 * most);
+}
 
 }  // namespace stile::protocol

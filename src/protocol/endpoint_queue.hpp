@@ -10,6 +10,7 @@
 // depends on how many bytes are queued.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -35,12 +36,26 @@ struct Request {
   bool page = false;             ///< A put that is to be bulk even if it is short. Not empty.
   /// Zero, or one more than the ordinal of the device that `local` is on. Not empty.
   std::uint8_t device = 0;
+  bool strided = false;  ///< It is one piece, and its two operands hold its strides.
   std::uint64_t tag = 0;
   RemoteAddress at;
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
   std::byte* local = nullptr;  ///< A put's source or a get's destination.
   std::uint64_t operand = 0;   ///< For a piece, the bytes of the pieces after it.
   std::uint64_t expected = 0;  ///< For a piece, the bytes of the pieces before it.
+
+  void set_strides(Stride here, Stride there) {
+    strided = true;
+    page = opcode == wire::Opcode::put;
+    expected = std::bit_cast<std::uint64_t>(here);
+    operand = std::bit_cast<std::uint64_t>(there);
+  }
+  [[nodiscard]] Stride remote_stride() const {
+    return std::bit_cast<Stride>(strided ? operand : 0);
+  }
+  [[nodiscard]] Place local_place() const {
+    return {local, length, std::bit_cast<Stride>(strided ? expected : 0)};
+  }
 };
 
 /// A request, one piece of a large one, or what is left of one that is being cut.

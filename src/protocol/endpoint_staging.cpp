@@ -30,6 +30,7 @@ bool EndpointQueue::set_unlanded(Unlanded oldest) {
 void EndpointQueue::give_place(Operation& piece) {
   piece.local = staging_->places.front();
   staging_->places.pop();
+  if (piece.strided) piece.set_strides({}, piece.remote_stride());  // Its place has no gaps.
   if (piece.local != nullptr) return;
   piece.local = nowhere.data();
   piece.at.key = RegionKey{0};

@@ -27,7 +27,7 @@ void Landing::make_room() {
 MutableBytes Landing::add(const wire::Arrival& arrival, std::byte* at, PinnedRegions& resolver) {
   make_room();
   const std::size_t size = arrival.descriptor.length;
-  pieces.push_back({arrival.sequence, {at, size}});
+  pieces.push_back({arrival.sequence, arrival.place_at(at)});
   if (pins.empty() || !resolver.has_pinned(*pins.back())) pins.push_back(resolver.hand_over());
   return buffer->bytes.subspan(std::exchange(used_bytes, used_bytes + size), size);
 }

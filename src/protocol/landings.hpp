@@ -24,7 +24,7 @@ struct Landing {
   enum class Way : std::uint8_t { to_device, to_host };
   struct Piece {
     Sequence sequence{};
-    MutableBytes place;  ///< On the device.
+    Place place;  ///< On the device.
   };
   enum class State : std::uint8_t {
     filling,    ///< A read is aimed at its buffer.

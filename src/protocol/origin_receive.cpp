@@ -273,7 +273,11 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   if (get->opcode != wire::Opcode::get) return false;
   if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);
   if (body.size() != get->length) return false;
-  channel.copies.push_back({reply.sequence, body, get->local});
+  const Place into = get->local_place();
+  make_room_for(into, channel.copies);
+  into.for_each_slice(0, [&](MutableBytes slice, std::size_t position) {
+    channel.copies.push_back({reply.sequence, body.subspan(position, slice.size()), slice.data()});
+  });
   channel.in_use = std::min(channel.in_use, reply.sequence);
   get->landing = true;
   return true;

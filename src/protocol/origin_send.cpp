@@ -530,9 +530,12 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   // A get's first piece in a bundle speaks for those behind it.
   const bool has_parts =
       get ? opens_bundle || operation.expected == 0 : operation.opcode == Opcode::put;
-  const bool part = has_parts && (!operation.last_piece || operation.expected > 0);
+  const bool part =
+      has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0);
   const Opcode as_part = get ? Opcode::get_part : Opcode::put_part;
-  const Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
+  Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
+  const Stride stride = operation.remote_stride();
+  if (stride) whole = get ? Opcode::get_strided : Opcode::put_strided;
   channel.output.append_value(
       wire::Descriptor{.opcode = part ? as_part : whole,
                        .atomic = operation.atomic,
@@ -541,8 +544,11 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
                        .key = operation.at.key,
                        .offset = operation.at.offset});
   if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
+  if (stride) channel.output.append_value(stride);
   if (operation.is_bulk()) {
-    channel.payloads.push({sequence, {operation.local, operation.length}});
+    operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
+      channel.payloads.push({sequence, slice});
+    });
     // A short page costs more to pin than to copy.
     if (operation.page) channel.lending = false;
   } else if (operation.opcode == Opcode::put) {

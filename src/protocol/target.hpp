@@ -182,8 +182,8 @@ class Target {
   // target_apply.cpp: order, exactly once, and no late writes.
   struct Destination {
     enum class Kind : std::uint8_t { region, device, staging, discard, wait } kind{};
-    MutableBytes bytes{};  // For what is missing of the payload.
-    Resolved on_device{};
+    MutableBytes bytes{};  // For what is missing of the payload, up to its next gap.
+    Resolved resolved{};
   };
   [[nodiscard]] Destination destination(TargetChannel& channel, const Arrival& put);
   [[nodiscard]] bool is_wanted(const Arrival& arrival) const;
@@ -209,7 +209,7 @@ class Target {
   void set_copying(TargetChannel& channel, bool copying);
   [[nodiscard]] bool answer(TargetChannel& channel, const Arrival& get);
   void answer_fetched(TargetChannel& channel);
-  void begin_reply(TargetChannel& channel, Sequence get, Bytes from, Errc error);
+  void begin_reply(TargetChannel& channel, Sequence get, const Place& from, Errc error);
 
   // target_landings.cpp: the memory of devices.
   [[nodiscard]] Landings& landings();

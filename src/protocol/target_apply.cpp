@@ -65,8 +65,9 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
     return {Kind::wait};
   }
   const auto [at, error, device] = channel.pins.resolve(put);
-  if (device != nullptr) return {.kind = Kind::device, .on_device = {at, error, device}};
-  if (error == Errc::ok) return {Kind::region, missing(at)};
+  if (device != nullptr) return {.kind = Kind::device, .resolved = {at, error, device}};
+  if (error == Errc::ok)
+    return {Kind::region, put.place_at(at).slice_at(channel.received_bytes), {at}};
   STILE_RARE_IF(channel.received_bytes > 0, "target: key revoked in mid-put");
   reject(channel, put.sequence, error);
   return {Kind::discard};
@@ -96,14 +97,16 @@ void Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std:
   applied_.make_room();
   if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
   if (arrival.descriptor.opcode == Opcode::put) {
-    std::copy(arrival.data + arrival.landed_bytes, arrival.data + arrival.descriptor.length,
-              at + arrival.landed_bytes);
+    arrival.place_at(at).for_each_slice(
+        arrival.landed_bytes, [&](MutableBytes slice, std::size_t position) {
+          std::copy_n(arrival.data + position, slice.size(), slice.data());
+          STILE_TOUCHED(arrival.sequence, slice.data(), slice.size());
+        });
   } else {
     const std::uint64_t old = channel.pins.apply_atomic(arrival, at);
     if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
+    STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);
   }
-  STILE_TOUCHED(arrival.sequence, at + arrival.landed_bytes,
-                arrival.descriptor.length - arrival.landed_bytes);
   mark_applied(arrival);
 }
 

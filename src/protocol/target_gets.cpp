@@ -95,7 +95,7 @@ bool Target::answer(TargetChannel& channel, const Arrival& get) {
     if (from.error != Errc::device_failed) return from.error == Errc::ok;
   }
   const std::size_t size = from.error == Errc::ok ? get.descriptor.length : 0;
-  begin_reply(channel, get.sequence, {from.at, size}, from.error);
+  begin_reply(channel, get.sequence, {from.at, size, get.stride}, from.error);
   gets.oldest_copy = std::min(gets.oldest_copy, get.sequence);
   gets.reply_bytes -= reply_bytes(get.descriptor.length);
   return true;
@@ -106,9 +106,9 @@ void Target::answer_fetched(TargetChannel& channel) {
     // Memory ran out, and a lost connection has the origin ask again.
     if (landing->outcome == Errc::try_again) return close(channel);
     const bool ok = landing->outcome == Errc::ok;
-    Bytes rest = landing->buffer->bytes;
+    MutableBytes rest = landing->buffer->bytes;
     for (const auto& [get, place] : landing->pieces) {
-      begin_reply(channel, get, rest.first(ok ? place.size() : 0), landing->outcome);
+      begin_reply(channel, get, {rest.data(), ok ? place.size() : 0}, landing->outcome);
       rest = rest.subspan(place.size());
       channel.gets->reply_bytes -= reply_bytes(place.size());
     }
@@ -117,11 +117,15 @@ void Target::answer_fetched(TargetChannel& channel) {
   }
 }
 
-void Target::begin_reply(TargetChannel& channel, Sequence get, Bytes from, Errc error) {
+void Target::begin_reply(TargetChannel& channel, Sequence get, const Place& from, Errc error) {
+  make_room_for(from, channel.gets->copies);
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get, .code = error}, from.size());
   if (error == Errc::ok) {
-    channel.gets->copies.push_back({get, from, channel.output.room(from.size()).data()});
+    std::byte* const reply = channel.output.room(from.size()).data();
+    from.for_each_slice(0, [&](Bytes slice, std::size_t position) {
+      channel.gets->copies.push_back({get, slice, reply + position});
+    });
     channel.output.commit(from.size());
   } else if (soft_) {
     refuse_get_softly(get, error);
@@ -137,7 +141,8 @@ void Target::end_copy(TargetChannel& channel) {
   if (landings_) landings_->drop(channel, Landing::State::replying);
   // If it has been closed meanwhile, its gets may belong to an era that has ended.
   STILE_RARE_IF(!channel.is_open(), "target: closed in mid-copy");
-  for (const Copy& copy : channel.gets->copies) {
+  for (Sequence last = Sequence::none; const Copy& copy : channel.gets->copies) {
+    if (std::exchange(last, copy.get) == copy.get) continue;
     const Arrival get{.sequence = copy.get, .descriptor = {.opcode = wire::Opcode::get}};
     if (channel.is_open() && is_wanted(get)) mark_applied(get);
   }

@@ -38,6 +38,19 @@ Word apply(const wire::Arrival& atomic, std::byte* at) {
   return found;
 }
 
+// The gaps may be another key's, and are none of this one's business.
+Errc admit_slices(Gate& gate, const wire::Arrival& arrival, std::byte* start) {
+  const std::uint64_t offset = arrival.descriptor.offset;
+  Errc verdict = Errc::ok;
+  if (gate.admits_all({offset, arrival.stride.extent_of(arrival.descriptor.length)}))
+    return verdict;
+  arrival.place_at(start).for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
+    const ByteRange range{offset + (slice.data() - start), slice.size()};
+    if (verdict == Errc::ok) verdict = gate.admit(range, range);
+  });
+  return verdict;
+}
+
 }  // namespace
 
 PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
@@ -51,7 +64,9 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const bool blind =
       operation.opcode == Opcode::atomic && allows(region.rights, Rights::blind_atomic);
   if (!blind && !allows(region.rights, needed)) return {.error = Errc::access_denied};
-  const std::uint64_t later_bytes = needed == Rights::atomic ? 0 : arrival.operand;
+  // Gaps take it further, as later pieces would. No operation has both.
+  const std::uint64_t gap_bytes = arrival.stride.extent_of(operation.length) - operation.length;
+  const std::uint64_t later_bytes = needed == Rights::atomic ? 0 : arrival.operand + gap_bytes;
   const std::uint64_t earlier_bytes = needed == Rights::atomic ? 0 : arrival.expected;
   // What lies before the region wraps around, to beyond its end.
   const std::uint64_t offset = operation.offset - region.first_offset;
@@ -60,9 +75,11 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
     return {.error = Errc::out_of_bounds};
   }
   if (region.gate != nullptr) {
-    const Errc verdict = region.gate->admit(
-        {operation.offset - earlier_bytes, earlier_bytes + operation.length + later_bytes},
-        {operation.offset, operation.length});
+    const Errc verdict = arrival.stride
+                             ? admit_slices(*region.gate, arrival, memory.data() + offset)
+                             : region.gate->admit({operation.offset - earlier_bytes,
+                                                   earlier_bytes + operation.length + later_bytes},
+                                                  {operation.offset, operation.length});
     if (verdict != Errc::ok) return {.error = verdict};
   }
   std::byte* at = memory.data() + offset;

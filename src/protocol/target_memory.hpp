@@ -19,6 +19,8 @@ class Gate {
   /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
   /// the region. Gives ok, or a rejection.
   [[nodiscard]] virtual Errc admit(ByteRange request, ByteRange piece) = 0;
+  /// True if admit() would allow any part of it, and so need not be asked of each slice.
+  [[nodiscard]] virtual bool admits_all(ByteRange /*extent*/) { return false; }
 
  protected:
   ~Gate() = default;

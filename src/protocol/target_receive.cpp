@@ -13,6 +13,8 @@ namespace {
 // look only a little ahead among bulk puts, and far among small operations.
 constexpr std::size_t kShortLookahead = 512;
 constexpr std::size_t kLongLookahead = 64 << 10;
+/// Those that a read does not reach are listed in vain.
+constexpr std::size_t kEnoughStridedSlices = 1024;
 
 }  // namespace
 
@@ -60,16 +62,25 @@ void Target::plan_read(TargetChannel& channel) {
     if (count == 1) channel.slices.push_back(first.bytes);
 
     if (first.kind == Destination::Kind::region) {
-      for (; count < std::min(rest.size(), kMaxPayloadSlices); ++count) {
+      const auto aim_at = [&](MutableBytes slice, std::size_t /*position*/) {
+        channel.slices.push_back(slice);
+      };
+      if (const std::size_t placed = channel.received_bytes + first.bytes.size();
+          placed < rest.front().descriptor.length) {
+        rest.front().place_at(first.resolved.at).for_each_slice(placed, aim_at);
+      }
+      for (; count < std::min(rest.size(), kMaxPayloadSlices) &&
+             channel.slices.size() < kEnoughStridedSlices;
+           ++count) {
         const Arrival& put = rest[count];
         if (!may_join_read(put) || !channel.pins.has_room_for(put.descriptor.key)) break;
         const Resolved to = channel.pins.resolve(put);
         if (to.error != Errc::ok) break;
-        channel.slices.emplace_back(to.at, put.descriptor.length);
+        put.place_at(to.at).for_each_slice(0, aim_at);
       }
       writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::device) {
-      count = plan_landing(channel, first.on_device);
+      count = plan_landing(channel, first.resolved);
       if (channel.is_waiting()) return;
       writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::discard) {
@@ -77,7 +88,7 @@ void Target::plan_read(TargetChannel& channel) {
       follow_up(channel);
       lookahead_bytes = kLongLookahead;
     }
-    channel.payload_slices = static_cast<std::uint32_t>(count);
+    channel.payload_slices = static_cast<std::uint32_t>(channel.slices.size());
   }
   channel.slices.push_back(channel.input.room(lookahead_bytes));
   if (writing.empty()) return;
@@ -281,8 +292,9 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
     return true;
   }
 
+  const std::size_t missing = put.descriptor.length - channel.received_bytes;
   const std::size_t count =
-      std::min<std::size_t>(channel.input.size(), put.descriptor.length - channel.received_bytes);
+      std::min(channel.input.size(), to.bytes.empty() ? missing : to.bytes.size());
   if (to.kind == Destination::Kind::region) mark_begun({put.sequence, put.sequence + 1});
   if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
   if (to.kind == Destination::Kind::region) STILE_TOUCHED(put.sequence, to.bytes.data(), count);

@@ -32,6 +32,7 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   arrival.operand = arrival.expected = 0;
   arrival.bulk = false;
   arrival.landed_bytes = 0;
+  arrival.stride = {};
 
   switch (descriptor.opcode) {
     case Opcode::get:
@@ -39,6 +40,11 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
     case Opcode::get_part:
       descriptor.opcode = Opcode::get;
       return take(body, arrival.operand) && take(body, arrival.expected);
+    case Opcode::put_strided:
+    case Opcode::get_strided:
+      arrival.bulk = descriptor.opcode == Opcode::put_strided;
+      descriptor.opcode = arrival.bulk ? Opcode::put : Opcode::get;
+      return take(body, arrival.stride) && arrival.stride.suits(descriptor.length);
     case Opcode::put_page:
       descriptor.opcode = Opcode::put;
       arrival.bulk = true;

@@ -11,6 +11,7 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/place.hpp"
 #include "stile/endpoint.hpp"
 #include "values/time.hpp"
 
@@ -126,6 +127,10 @@ enum class Opcode : std::uint8_t {
   call,
   /// A call to the node's notifications that has credit, and so needs no result.
   notify,
+  /// Followed by the Stride of its bytes in the region. It is bulk, and is decoded as a put.
+  put_strided,
+  /// Likewise, and it is decoded as a get. Its reply has no gaps.
+  get_strided,
 };
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
@@ -306,8 +311,12 @@ struct Arrival {
   bool bulk = false;
   /// Of a staged put: those at its start that went straight to the region, before it expired.
   std::uint32_t landed_bytes = 0;
+  Stride stride{};
 
   [[nodiscard]] bool is_bulk() const { return bulk; }
+  [[nodiscard]] Place place_at(std::byte* start) const {
+    return {start, descriptor.length, stride};
+  }
 };
 
 /// Decodes all of a bundle before any of it is applied, so that a malformed one

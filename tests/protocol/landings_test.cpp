@@ -26,9 +26,9 @@ class OnADevice : public testing::Test, public TargetRig {
     for (const auto& [sequence, place] : landing.pieces) {
       if (outcome != Errc::ok) break;
       if (landing.way == Landing::Way::to_device) {
-        std::copy_n(at, place.size(), place.begin());
+        std::copy_n(at, place.size(), place.start);
       } else {
-        std::ranges::copy(place, at);
+        std::copy_n(place.start, place.size(), at);
       }
       at += place.size();
     }

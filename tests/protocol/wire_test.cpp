@@ -115,8 +115,8 @@ TEST_F(BundleDecoder, RefusesUnknownOperationsOddWidthsAndOversizedPieces) {
   };
   EXPECT_TRUE(accepts(add_with(&wire::Descriptor::length, 4U)));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::length, 2U)));
-  EXPECT_FALSE(
-      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::notify) + 1})));
+  EXPECT_FALSE(accepts(
+      add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::get_strided) + 1})));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::atomic, AtomicOp{raw(AtomicOp::bit_xor) + 1})));
   EXPECT_TRUE(accepts(forge::get(0, wire::kMaxPieceBytes)));
   EXPECT_FALSE(accepts(forge::get(0, wire::kMaxPieceBytes + 1)));

@@ -21,7 +21,7 @@ inline void append_forged_bytes(protocol::ByteQueue& out, std::size_t count) {
 /// `later_bytes`. A put that claims to be longer than any can be gets no payload.
 inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle& bundle,
                           std::span<const protocol::wire::Descriptor> operations, bool flush = true,
-                          std::uint64_t later_bytes = 0) {
+                          std::uint64_t later_bytes = 0, Stride stride = {}) {
   namespace wire = protocol::wire;
   protocol::ByteQueue table;
   std::size_t bulk_bytes = 0;
@@ -39,6 +39,11 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
       } else if (operation.length <= wire::kMaxPieceBytes) {
         bulk_bytes += operation.length;
       }
+    } else if (operation.opcode == wire::Opcode::get_strided) {
+      table.append_value(stride);
+    } else if (operation.opcode == wire::Opcode::put_strided) {
+      table.append_value(stride);
+      if (operation.length <= wire::kMaxPieceBytes) bulk_bytes += operation.length;
     } else if (wire::is_call(operation.opcode)) {
       append_forged_bytes(table, std::min<std::size_t>(operation.length, 2 * kMaxCallBytes));
     } else if (operation.opcode != wire::Opcode::get) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "node/devices/copy_pump.hpp"
+#include "node/devices/device_pages.hpp"
 
 namespace stile::node {
 namespace {
@@ -25,12 +26,12 @@ memory::PinnedBuffer& buffer_of(const Landing& landing) {
 std::vector<memory::DevicePages> pages_of(const Landing& landing) {
   std::vector<memory::DevicePages> pages;
   for (const Landing::Piece& piece : landing.pieces) {
-    const auto address = std::bit_cast<memory::cuda::Address>(piece.place.data());
-    if (landing.pins.size() == 1 && !pages.empty() &&
-        pages.back().address + pages.back().page_bytes == address) {
-      pages.back().page_bytes += piece.place.size();
+    const memory::DevicePages next = device_pages(piece.place);
+    if (landing.pins.size() == 1 && !pages.empty() && pages.back().count == 1 && next.count == 1 &&
+        pages.back().address + pages.back().page_bytes == next.address) {
+      pages.back().page_bytes += next.page_bytes;
     } else {
-      pages.push_back({address, piece.place.size()});
+      pages.push_back(next);
     }
   }
   return pages;

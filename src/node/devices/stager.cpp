@@ -7,6 +7,7 @@
 #include <new>
 #include <utility>
 
+#include "node/devices/device_pages.hpp"
 #include "node/outbound.hpp"
 
 namespace stile::node {
@@ -45,7 +46,7 @@ void Stager::issue(const protocol::Request& request) {
   protocol::EndpointQueue& queue = origin_.queue();
   queue.begin_staging();
   unstaged_.push_back({.first = queue.tail(),
-                       .bytes = {request.local, request.length},
+                       .place = request.local_place(),
                        .pump = pump_for(request.device - 1),
                        .is_get = request.opcode == protocol::wire::Opcode::get,
                        .after_fence = queue.is_fenced()});
@@ -114,16 +115,16 @@ Stager::Chunk Stager::cut_chunk() {
   unstaged_.front().after_fence = false;
   while (!unstaged_.empty()) {
     Unstaged& next = unstaged_.front();
-    const std::size_t size = std::min(next.bytes.size(), outbound_.context().tuning.piece_bytes);
+    const std::size_t size = std::min(next.place.size(), outbound_.context().tuning.piece_bytes);
     if (next.first != chunk.pieces.end || next.pump != chunk.pump || next.is_get != chunk.is_get ||
         (next.after_fence && next.is_get) || chunk.bytes + size > CopyPump::kBufferBytes) {
       break;
     }
-    chunk.pages.push_back({std::bit_cast<memory::cuda::Address>(next.bytes.data()), size});
+    chunk.pages.push_back(device_pages({next.place.start, size, next.place.stride}));
     chunk.bytes += size;
     next.first = ++chunk.pieces.end;
-    next.bytes = next.bytes.subspan(size);
-    if (next.bytes.empty()) unstaged_.pop_front();
+    next.place = {next.place.start + size, next.place.size() - size};  // Slices are one piece.
+    if (next.place.size_bytes == 0) unstaged_.pop_front();
   }
   return chunk;
 }
@@ -182,11 +183,12 @@ std::vector<memory::DevicePages> Stager::pack_replies(const Chunk& chunk, std::b
   const std::byte* from = chunk.heap ? chunk.heap.get() : to;
   Sequence get = chunk.pieces.begin;
   for (const memory::DevicePages& page : chunk.pages) {
+    const std::size_t size = page.count * page.page_bytes;
     if (origin_.queue().has_succeeded(get)) {
       pages.push_back(page);
-      to = from == to ? to + page.page_bytes : std::copy(from, from + page.page_bytes, to);
+      to = from == to ? to + size : std::copy(from, from + size, to);
     }
-    from += page.page_bytes;
+    from += size;
     ++get;
   }
   return pages;
@@ -239,8 +241,8 @@ bool Stager::supply() {
     if (chunk.state != Chunk::State::in_use) break;
     std::byte* place = chunk.heap ? chunk.heap.get() : chunk.pinned.bytes().data();
     for (const memory::DevicePages& page : chunk.pages) {
-      origin_.queue().supply(chunk.failed ? nullptr
-                                          : std::exchange(place, place + page.page_bytes));
+      origin_.queue().supply(
+          chunk.failed ? nullptr : std::exchange(place, place + page.count * page.page_bytes));
     }
     any = chunk.supplied = true;
   }

@@ -40,6 +40,9 @@ class Whereabouts {
  private:
   static Bytes buffer_of(const Put& put) { return put.from; }
   static Bytes buffer_of(const Get& get) { return get.into; }
+  static Bytes buffer_of(const StridedCopy& copy) {
+    return {copy.local, copy.local_stride.extent_of(copy.size_bytes)};
+  }
 
   std::vector<std::uint8_t> devices_;  // Empty if they are all the host's.
 };

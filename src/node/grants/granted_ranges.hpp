@@ -23,6 +23,9 @@ class GrantedRanges final : public GatedView {
   [[nodiscard]] bool pin();
   void leave() override { pins_.unpin(); }
   [[nodiscard]] Errc admit(ByteRange request, ByteRange piece) override;
+  [[nodiscard]] bool admits_all(ByteRange extent) override {
+    return admit(extent, extent) == Errc::ok;
+  }
   [[nodiscard]] Instant advanced_at() const { return advanced_at_.load(std::memory_order_relaxed); }
 
   /// Refuses new pins. True if no old one is left.
