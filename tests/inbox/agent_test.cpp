@@ -56,6 +56,25 @@ TEST_F(AnAgentsInbox, LosesNoBlockToAProgramThatGivesUpWhileItIsStopped) {
   EXPECT_EQ(next(attach()).id(), 1);
 }
 
+TEST_F(AnAgentsInbox, ThatIsStoppedHoldsUpNoReleaseOrLookAndHearsOfThemLater) {
+  constexpr std::size_t kSlots = 2000;
+  const ScratchDirectory own;
+  const RunningAgent large(agent_in(own, {"--inbox", own / "inbox", "--inbox-slots",
+                                          std::to_string(kSlots), "--inbox-block-size", "8"}));
+  outbox = must(Outbox::open(sender, large.address, kPatient));
+  const std::array programs{must(Inbox::attach(own / "inbox")), must(Inbox::attach(own / "inbox"))};
+  std::vector<Block> blocks;
+  for (std::uint64_t id = 0; id < kSlots; ++id) send(outbox, id, 8);
+  while (blocks.size() < kSlots) blocks.push_back(next(programs[0]));
+  large.program.stop();
+  blocks.clear();
+  // Were each to wait, they would outlast the test's time limit.
+  for (std::size_t look = 0; look < kSlots; ++look) ASSERT_TRUE(is_empty(programs[0]));
+  large.program.signal(SIGCONT);
+  await("the releases",
+        [&] { return programs[1].status().value_or(InboxStatus{.taken = 1}).taken == 0; });
+}
+
 TEST_F(AnAgentsInbox, ThatIsKilledWakesItsProgramsAndLeavesTheirBlocks) {
   const Inbox inbox = attach();
   send(outbox, 1);

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "control/inbox/loans.hpp"
+#include "control/inbox/release_queue.hpp"
 #include "control/socket.hpp"
 #include "handoff/inbox/block_store.hpp"
 #include "stile/shared_region.hpp"
@@ -24,9 +25,13 @@ class AttachedStore final : public handoff::BlockStore {
   AttachedStore(values::File socket, SharedRegion memory)
       : socket_(std::move(socket)), memory_(std::move(memory)) {}
 
+  [[nodiscard]] Status greet() {
+    return status().map([this](const InboxStatus& first) { releases_.reserve(first.slots); });
+  }
+
   Result<handoff::Arrival> take() override {
     const std::lock_guard lock(asking_);
-    const Result<LoanAnswer> answer = ask(Kind::offer);
+    const Result<LoanAnswer> answer = ask(Kind::offer, kLongestLook);
     if (!answer) return tl::unexpected(answer.error());
     if (answer->sender.front() == '\0') return fail(Errc::try_again);
     if (answer->sender.back() != '\0' || answer->offset > memory().size() ||
@@ -41,18 +46,19 @@ class AttachedStore final : public handoff::BlockStore {
   }
 
   Status peek() override {
-    return status().and_then([](const InboxStatus& now) {
-      return now.ready > 0 ? Status() : Status(fail(Errc::try_again));
+    const std::lock_guard lock(asking_);
+    return ask(Kind::status, kLongestLook).and_then([](const LoanAnswer& answer) {
+      return answer.status.ready > 0 ? Status() : Status(fail(Errc::try_again));
     });
   }
 
-  void release(std::size_t offset) noexcept override {
-    tell({.kind = Kind::release, .offset = offset});
-  }
+  void release(std::size_t offset) noexcept override { releases_.add(offset); }
 
   Result<InboxStatus> status() override {
     const std::lock_guard lock(asking_);
-    return ask(Kind::status).map([](const LoanAnswer& answer) { return answer.status; });
+    return ask(Kind::status, kLongestStatus).map([](const LoanAnswer& answer) {
+      return answer.status;
+    });
   }
 
   // The connection stays, since its end would release the blocks that the program still has.
@@ -69,30 +75,30 @@ class AttachedStore final : public handoff::BlockStore {
   [[nodiscard]] Duration longest_sleep() const override { return 100ms; }
 
  private:
-  static constexpr Duration kLongestWait = 2s;
+  /// For how long an answer is waited for, from its question on: once in all, however many calls
+  /// meet an agent that is paused. A look for a block can be repeated, and a status has no default.
+  static constexpr Duration kLongestLook = 250ms;
+  static constexpr Duration kLongestStatus = 2s;
 
-  /// If the agent has gone, the next answer says so.
+  /// Releases leave room for these few. If the agent has gone, the next answer says so.
   void tell(const LoanRequest& request) noexcept {
     const values::Uncancellable uncancellable;
-    while (::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL) < 0 && errno == EAGAIN) {
-      pollfd room{socket_.get(), POLLOUT, 0};
-      ::poll(&room, 1, -1);
-    }
+    ::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL);
   }
 
-  [[nodiscard]] Result<LoanAnswer> ask(Kind kind) {
+  [[nodiscard]] Result<LoanAnswer> ask(Kind kind, Duration longest) {
     if (closed_) return fail(Errc::closed, "the inbox has been closed");
-    if (is_owed_an_answer_) {
-      if (auto stale = hear(); !stale) return stale;
+    if (asked_at_) {
+      auto late = hear(*asked_at_ + longest);
+      // An offer stands, however late it is.
+      if (!late || (kind == Kind::offer && late->sender.front() != '\0')) return late;
     }
     tell({kind});
-    is_owed_an_answer_ = true;
-    return hear();
+    return hear(asked_at_.emplace(Instant::clock::now()) + longest);
   }
 
-  [[nodiscard]] Result<LoanAnswer> hear() {
+  [[nodiscard]] Result<LoanAnswer> hear(Instant deadline) {
     const values::Uncancellable uncancellable;
-    const auto deadline = Instant::clock::now() + kLongestWait;
     LoanAnswer answer;
     ssize_t count = 0;
     do {
@@ -104,14 +110,15 @@ class AttachedStore final : public handoff::BlockStore {
     if (count != sizeof answer) {
       return fail(Errc::closed, "the inbox's agent has gone, or runs another version of Stile");
     }
-    is_owed_an_answer_ = false;
+    asked_at_.reset();
     return answer;
   }
 
   const values::File socket_;
   const SharedRegion memory_;
+  ReleaseQueue releases_{socket_};
   std::mutex asking_;
-  bool is_owed_an_answer_ = false;
+  std::optional<Instant> asked_at_;  // While an answer is owed.
   bool closed_ = false;
 };
 
@@ -139,8 +146,7 @@ Result<Inbox> Inbox::attach(const std::filesystem::path& socket) {
                 fmt::format("cannot trust {}: another user listens there", socket.native()));
   }
   auto store = std::make_shared<control::AttachedStore>(std::move(*connection), std::move(*memory));
-  return store->status().map(
-      [&](const InboxStatus& /*unused*/) { return Inbox(std::move(store)); });
+  return store->greet().map([&] { return Inbox(std::move(store)); });
 }
 
 }  // namespace stile

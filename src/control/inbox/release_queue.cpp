@@ -1,0 +1,53 @@
+#include "control/inbox/release_queue.hpp"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "control/inbox/loans.hpp"
+#include "values/thread.hpp"
+#include "values/uncancellable.hpp"
+
+namespace stile::control {
+namespace {
+
+constexpr int kBetweenLooksMs = 20;
+
+/// A Unix socket says so only while three quarters of it are free. That is left for other requests.
+bool has_room(const values::File& socket, int timeout_ms) {
+  pollfd room{socket.get(), POLLOUT, 0};
+  return ::poll(&room, 1, timeout_ms) > 0;
+}
+
+}  // namespace
+
+void ReleaseQueue::add(std::size_t offset) noexcept try {
+  const values::Uncancellable uncancellable;
+  const std::lock_guard lock(mutex_);
+  offsets_.push_back(offset);
+  if (has_thread_ || send_some()) return;
+  thread_ = values::start_thread<std::jthread>(
+      [this](const std::stop_token& stop) { send_the_rest(stop); });
+  has_thread_ = true;
+} catch (const std::exception&) {
+  return;  // The next release tries again, and the end of the connection releases them all.
+}
+
+bool ReleaseQueue::send_some() {
+  for (; !offsets_.empty() && has_room(socket_, 0); offsets_.pop_back()) {
+    const LoanRequest request{.kind = LoanRequest::Kind::release, .offset = offsets_.back()};
+    ::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL);
+  }
+  return offsets_.empty();
+}
+
+void ReleaseQueue::send_the_rest(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    if (!has_room(socket_, kBetweenLooksMs)) continue;
+    const std::lock_guard lock(mutex_);
+    if (!send_some()) continue;
+    has_thread_ = false;
+    return;
+  }
+}
+
+}  // namespace stile::control

@@ -1,0 +1,34 @@
+// Tells an InboxServer of releases, and never waits for one that is paused.
+#pragma once
+
+#include <cstddef>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "values/file.hpp"
+
+namespace stile::control {
+
+/// Any thread may use it. It has one of its own only while the socket is full.
+class ReleaseQueue {
+ public:
+  explicit ReleaseQueue(const values::File& socket) : socket_(socket) {}
+
+  /// After this, add() needs no memory.
+  void reserve(std::size_t slots) { offsets_.reserve(slots); }
+  void add(std::size_t offset) noexcept;
+
+ private:
+  /// True if none is left.
+  [[nodiscard]] bool send_some();
+  void send_the_rest(const std::stop_token& stop);
+
+  const values::File& socket_;
+  std::mutex mutex_;
+  std::vector<std::size_t> offsets_;
+  bool has_thread_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace stile::control
