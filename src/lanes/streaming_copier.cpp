@@ -19,7 +19,10 @@ StreamingCopier::~StreamingCopier() {
 
 void StreamingCopier::copy(Bytes from, std::byte* to) {
 #if defined(__x86_64__)
-  if (from.size() >= 16 * kCacheLineBytes) {
+  // A short one too, if it has whole lines: an ordinary store would first wait to read each.
+  const bool is_aligned =
+      (reinterpret_cast<std::uintptr_t>(to) | from.size()) % kCacheLineBytes == 0;
+  if (from.size() >= (is_aligned ? 2 : 16) * kCacheLineBytes) {
     const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
     const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
     std::copy_n(from.data(), head, to);

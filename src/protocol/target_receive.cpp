@@ -78,6 +78,9 @@ void Target::plan_read(TargetChannel& channel) {
         if (to.error != Errc::ok) break;
         put.place_at(to.at).for_each_slice(0, aim_at);
       }
+      // What comes next is more slices, which would be copied from there under the session's lock.
+      if (channel.slices.size() > count)
+        lookahead_bytes = count < rest.size() ? 1 : kShortLookahead;
       writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::device) {
       count = plan_landing(channel, first.resolved);
