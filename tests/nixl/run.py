@@ -33,10 +33,10 @@ class Pair:
         sides = (self._random.permutation(pages).reshape(2 * count, -1) for _ in range(2))
         return [dict(zip(stamps, side)) for side in sides]
 
-    def rate(self, operation: str, seconds: float) -> float:
+    def rate(self, operation: str, rounds: int) -> float:
         """In GB/s. Every word and notification is checked, while the clock is stopped."""
-        moved_bytes, taken = 0, 0.0
-        while taken <= seconds:
+        taken = 0.0
+        for _ in range(rounds):
             here, there = self.draw()
             ends = [(self.near, here), (self.far, there)]
             (source, read), (target, written) = ends if operation == "WRITE" else ends[::-1]
@@ -44,8 +44,7 @@ class Pair:
             taken += self.near.move(operation, here, there)
             assert sorted(map(int, self.far.hear(REQUESTS))) == list(here)
             assert target.holds(written), "a page is wrong"
-            moved_bytes += POOL_BYTES // 2
-        return moved_bytes / taken / 1e9
+        return rounds * POOL_BYTES / 2 / taken / 1e9
 
     def restart_far(self) -> None:
         self.far.process.kill()
@@ -68,7 +67,7 @@ def refusal(call: Callable[..., object], *arguments: object) -> str:
 def pages_are_right_while_lanes_stall_and_die(pair: Pair, network: Network) -> str:
     dice, resets = np.random.default_rng(2), 0
     with ThreadPoolExecutor(1) as pool:
-        work = pool.submit(lambda: [pair.rate(operation, 5) for operation in ("WRITE", "READ")])
+        work = pool.submit(lambda: [pair.rate(operation, 16) for operation in ("WRITE", "READ")])
         while not work.done():
             stalled, *killed = dice.permutation(FABRIC)
             network.filter("drop", [(0, 1, stalled), (1, 0, stalled)], dice.integers(20, 200))
@@ -92,7 +91,7 @@ def an_abandoned_write_is_never_announced(pair: Pair, network: Network) -> str:
     pair.near.start("WRITE", *pair.draw(1))
     with contextlib.suppress(Refused):
         pair.near.abandon()
-    pair.rate("WRITE", 0.5)
+    pair.rate("WRITE", 2)
     return "and later ones are right"
 
 
@@ -113,7 +112,7 @@ def a_successor_gets_nothing_meant_for_its_predecessor(pair: Pair, _: Network) -
     assert pair.far.is_blank()
     pair.near.forget()
     pair.near.meet(*card)
-    pair.rate("WRITE", 0.5)
+    pair.rate("WRITE", 2)
     return ", ".join(errors)
 
 
@@ -146,8 +145,8 @@ def main() -> None:
 
     for backend in (options.time or []) * 3:
         with contextlib.closing(Pair(backend, options)) as pair:
-            pair.rate("WRITE", 0)  # It connects.
-            write, read = pair.rate("WRITE", 1.5), pair.rate("READ", 1.5)
+            pair.rate("WRITE", 1)  # It connects.
+            write, read = pair.rate("WRITE", 5), pair.rate("READ", 5)
             print(f"{backend:8} write {write:5.2f} GB/s   read {read:5.2f} GB/s", flush=True)
     if not options.time:
         with contextlib.closing(Pair("STILE", options)) as pair:
