@@ -46,3 +46,5 @@ A message that fits goes in its transfer's own notification, and never wakes tha
 - The first history through NIXL's calls broke `every_failure_has_its_own_cause` seven times. Each was a cancelled transfer that ended with `peer_failed` in under two seconds, which is allowed if another transfer began the silence.
   Here a `send_notif` had, and the record did not count it as one. `_carriers` in tests/history/nixl_check/check.py now adds those, and the same record then passed. The rule is unchanged, and the plain history has no such records.
 - With its progress thread, NIXL's UCX backend (UCX 1.22, TCP) lost its receiver at first contact in two of our first three starts. The kernel logged one of those as a segmentation fault in `libuct`.
+- The first long history, which has the timed rules, found a real fault: 1,326 transfers to a dead peer ended late. A message that joined a queue just after a notification had left waited out that one's deadline, and then its own.
+  A timer of the queue's own would have had to know, as transfers do, that a full receiver and a stop of this process are not silence. So a queue that stands still for 50 ms sends an empty notification for its newcomers, and they fail when that does.

@@ -3,13 +3,18 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <cstdio>
 
-#include "nixl/messages.hpp"
 #include "values/text.hpp"
 #include "values/thread.hpp"
 
 namespace stile::nixl {
+namespace {
+
+constexpr std::chrono::milliseconds kProbeInterval{50};
+
+}  // namespace
 
 void Messenger::Message::end(const Status& outcome) const {
   if (!receipt) return;
@@ -29,7 +34,7 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
   Message message{peer, std::string(text)};
   const std::lock_guard lock(mutex_);
   if (closed_) return fail(Errc::closed, "the agent has been closed");
-  Queue& queue = queues_[peer->address.incarnation];
+  Queue& queue = queue_for(peer);
   if (queue.cost_bytes + message.cost_bytes() > kMostQueuedBytes) {
     return fail(Errc::system, fmt::format("agent {} has yet to take {} MiB of notifications",
                                           values::quote(peer->name), kMostQueuedBytes >> 20));
@@ -65,6 +70,10 @@ void Messenger::close() {
   std::call_once(joined_, [this] { thread_.join(); });
 }
 
+Messenger::Queue& Messenger::queue_for(const std::shared_ptr<const Peer>& peer) {
+  return queues_.try_emplace(peer->address.incarnation, Queue{peer}).first->second;
+}
+
 void Messenger::run() {
   ::pthread_setname_np(::pthread_self(), "stile-nixl");
   const auto has_work = [this] { return !queues_.empty() || !followers_.empty(); };
@@ -76,14 +85,20 @@ void Messenger::run() {
       if (!has_work()) return;
       const std::uint32_t seen = doorbell_.rings();
       release_followers();
-      for (auto& [incarnation, queue] : queues_) advance(queue);
-      std::erase_if(queues_, [](const auto& each) { return each.second.messages.empty(); });
+      for (auto& [incarnation, queue] : queues_) {
+        take_outcomes(queue);
+        const Status sent = queue.in_flight ? send_probe(queue) : send_next(queue);
+        if (!sent) end_messages(queue, queue.end(), sent);
+      }
+      std::erase_if(queues_, [](const auto& each) {
+        return each.second.messages.empty() && !each.second.in_flight;
+      });
       if (queues_.empty()) changed_.notify_all();
       const std::string complaints = std::exchange(complaints_, {});
       const bool waits = has_work();
       lock.unlock();
       if (!complaints.empty()) std::fputs(complaints.c_str(), stderr);
-      if (waits) doorbell_.wait(seen, std::chrono::hours(1));
+      if (waits) doorbell_.wait(seen, kProbeInterval);
     } catch (const std::bad_alloc&) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));  // Each step can be repeated.
     }
@@ -99,59 +114,76 @@ void Messenger::release_followers() {
       followers_.erase(message);
       continue;
     }
-    Queue& queue = queues_[message->peer->address.incarnation];
+    Queue& queue = queue_for(message->peer);
     queue.cost_bytes += message->cost_bytes();
     queue.messages.splice(queue.messages.end(), followers_, message);
   }
 }
 
-void Messenger::advance(Queue& queue) {
-  if (queue.in_flight) {
-    if (!queue.in_flight->done()) return;
+void Messenger::take_outcomes(Queue& queue) {
+  if (queue.in_flight && queue.in_flight->done()) {
     const Status outcome = std::exchange(queue.in_flight, std::nullopt)->wait({});
-    // Those that have waited through the same silence fail with it.
-    end_first(queue, outcome ? queue.ending : queue.waited, outcome);
+    end_messages(queue, outcome ? queue.sent_end : queue.waited_end, outcome);
   }
-  if (queue.messages.empty()) return;
-  if (const Status sent = send_next(queue); !sent) end_first(queue, queue.messages.size(), sent);
+  while (!queue.probes.empty() && queue.probes.front().transfer.done()) {
+    const Probe& probe = queue.probes.front();
+    if (const Status outcome = probe.transfer.wait({}); outcome) {
+      queue.waited_end = std::max(queue.waited_end, probe.end);
+    } else {
+      end_messages(queue, probe.end, outcome);
+    }
+    queue.probes.pop_front();
+  }
 }
 
 Status Messenger::send_next(Queue& queue) {
+  if (queue.messages.empty()) return {};
   MessageWriter writer(sender_);
-  std::size_t ending = 0;
-  std::size_t offset = queue.offset;
+  std::uint64_t end = queue.first;
+  std::size_t offset = end == queue.sent_end ? queue.sent_offset : 0;
   for (const Message& message : queue.messages) {
     if (writer.room_bytes() == 0) break;
     offset += writer.add(message.text, offset);
     if (offset < message.text.size()) break;
     offset = 0;
-    ++ending;
+    ++end;
   }
-  const TransferOptions options{std::as_bytes(std::span(writer.bytes())), deadline_};
-  return transfers_.push(queue.messages.front().peer->address, {}, {}, options)
-      .map([&](const Transfer& transfer) {
-        queue.in_flight = transfer;
-        queue.ending = ending;
-        queue.offset = offset;
-        queue.waited = queue.messages.size();
-      });
+  return notify(queue, writer).map([&](const Transfer& transfer) {
+    queue.in_flight = transfer;
+    queue.sent_end = end;
+    queue.sent_offset = offset;
+    queue.waited_end = queue.end();
+  });
 }
 
-void Messenger::end_first(Queue& queue, std::size_t count, const Status& outcome) {
-  const std::shared_ptr<const Peer> peer = queue.messages.front().peer;
+Status Messenger::send_probe(Queue& queue) {
+  const std::uint64_t probed_end = queue.probes.empty() ? 0 : queue.probes.back().end;
+  const bool has_new = queue.end() > std::max({queue.first, queue.waited_end, probed_end});
+  if (!has_new || std::chrono::steady_clock::now() < queue.probe_at) return {};
+  return notify(queue, MessageWriter(sender_)).map([&](const Transfer& transfer) {
+    queue.probes.push_back({transfer, queue.end()});
+  });
+}
+
+Result<Transfer> Messenger::notify(Queue& queue, const MessageWriter& writer) {
+  queue.probe_at = std::chrono::steady_clock::now() + kProbeInterval;
+  const TransferOptions options{.notify = std::as_bytes(std::span(writer.bytes())),
+                                .deadline = deadline_};
+  return transfers_.push(queue.peer->address, {}, {}, options);
+}
+
+void Messenger::end_messages(Queue& queue, std::uint64_t end, const Status& outcome) {
   std::size_t unheard = 0;
-  for (; count > 0; --count) {
+  for (; queue.first < end; ++queue.first) {
     const Message& message = queue.messages.front();
     message.end(outcome);
     if (!message.receipt) ++unheard;
     queue.cost_bytes -= message.cost_bytes();
     queue.messages.pop_front();
   }
-  if (outcome) return;
-  queue.offset = 0;
-  if (unheard == 0) return;
+  if (outcome || unheard == 0) return;
   complaints_ += fmt::format("stile: {} notification(s) to agent {} may not have arrived: {}\n",
-                             unheard, values::quote(peer->name), outcome.error().message());
+                             unheard, values::quote(queue.peer->name), outcome.error().message());
 }
 
 }  // namespace stile::nixl

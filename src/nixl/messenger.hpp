@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 
+#include "nixl/messages.hpp"
 #include "nixl/peer.hpp"
 #include "stile/transfers.hpp"
 
@@ -54,20 +55,39 @@ class Messenger {
     void end(const Status& outcome) const;
   };
 
-  struct Queue {
-    std::list<Message> messages;
-    std::size_t cost_bytes = 0;
-    std::optional<Transfer> in_flight;
-    std::size_t ending = 0;  ///< How many messages the notification in flight completes,
-    std::size_t offset = 0;  ///< how far it goes into the next,
-    std::size_t waited = 0;  ///< and how many were queued when it left.
+  /// An empty notification, sent for the messages that have joined a queue which stands still. Its
+  /// deadline is theirs, and is counted as any transfer's is.
+  struct Probe {
+    Transfer transfer;
+    std::uint64_t end = 0;
   };
 
+  /// Its messages are numbered in order. Each `end` is the number after the last that it means.
+  struct Queue {
+    std::shared_ptr<const Peer> peer;
+    std::list<Message> messages{};
+    std::uint64_t first = 0;
+    std::size_t cost_bytes = 0;
+
+    std::optional<Transfer> in_flight{};
+    std::uint64_t sent_end = 0;    ///< Of those that have left whole.
+    std::size_t sent_offset = 0;   ///< How much of the next has left.
+    std::uint64_t waited_end = 0;  ///< Of those that will have waited through any silence it meets.
+
+    std::list<Probe> probes{};
+    std::chrono::steady_clock::time_point probe_at{};
+
+    [[nodiscard]] std::uint64_t end() const { return first + messages.size(); }
+  };
+
+  [[nodiscard]] Queue& queue_for(const std::shared_ptr<const Peer>& peer);
   void run();
   void release_followers();
-  void advance(Queue& queue);
+  void take_outcomes(Queue& queue);
   [[nodiscard]] Status send_next(Queue& queue);
-  void end_first(Queue& queue, std::size_t count, const Status& outcome);
+  [[nodiscard]] Status send_probe(Queue& queue);
+  [[nodiscard]] Result<Transfer> notify(Queue& queue, const MessageWriter& writer);
+  void end_messages(Queue& queue, std::uint64_t end, const Status& outcome);
 
   const std::string sender_;
   Transfers& transfers_;

@@ -39,7 +39,8 @@ class Descriptors:
             descs = [descs]
         if isinstance(descs, (list, tuple)) and descs and hasattr(descs[0], "data_ptr"):
             made = cls(DRAM_SEG if descs[0].get_device() < 0 else VRAM_SEG, map(_describe, descs))
-            made._tensors = list(descs)
+            # A view of our own keeps the storage, even if the caller's is pointed elsewhere.
+            made._tensors = [each.detach() if hasattr(each, "detach") else each for each in descs]
             return made
         if mem_type is None:
             raise nixlInvalidParamError('descriptors need a mem_type: "DRAM" or "VRAM"')
