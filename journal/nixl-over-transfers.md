@@ -48,3 +48,4 @@ A message that fits goes in its transfer's own notification, and never wakes tha
 - With its progress thread, NIXL's UCX backend (UCX 1.22, TCP) lost its receiver at first contact in two of our first three starts. The kernel logged one of those as a segmentation fault in `libuct`.
 - The first long history, which has the timed rules, found a real fault: 1,326 transfers to a dead peer ended late. A message that joined a queue just after a notification had left waited out that one's deadline, and then its own.
   A timer of the queue's own would have had to know, as transfers do, that a full receiver and a stop of this process are not silence. So a queue that stands still for 50 ms sends an empty notification for its newcomers, and they fail when that does.
+- A program that posted a write and ended, without checking it, lost most of it and said nothing. NIXL promises no more, but the rest of Stile does. The exit now waits while bytes are landing, and logs what did not succeed.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 
 #include "values/text.hpp"
@@ -25,7 +26,29 @@ Status check_length(std::string_view message) {
                                                   kMaxMessageBytes, message.size()));
 }
 
+/// One line for all of these that have not succeeded, unless their callers know.
+template <typename Postings>
+void log_unheard(const Postings& postings) {
+  std::size_t count = 0;
+  std::string first;
+  for (const Posting& each : postings) {
+    const std::optional<Status> outcome = each.outcome();
+    if ((outcome && *outcome) || each.heard->exchange(true)) continue;
+    if (count++ == 0) first = outcome ? outcome->error().message() : "it has not ended";
+  }
+  if (count == 0) return;
+  const std::string line = fmt::format(
+      "stile: {} NIXL transfer(s) did not succeed, and nobody checked: {}\n", count, first);
+  std::fputs(line.c_str(), stderr);
+}
+
 }  // namespace
+
+void Posting::cancel() const {
+  *heard = true;
+  if (receipt) receipt->cancelled = true;
+  transfer.cancel();
+}
 
 std::optional<Status> Posting::outcome() const {
   if (receipt) return receipt->done ? std::optional(receipt->outcome) : std::nullopt;
@@ -149,20 +172,21 @@ Result<Posting> Backend::post(const std::shared_ptr<const Plan>& plan,
     if (const Status fits = check_length(*message); !fits) return tl::unexpected(fits.error());
     receipt = std::make_shared<Messenger::Receipt>();
   }
-  const Result<Transfer> transfer = start_transfer(plan, options);
-  if (!transfer) return tl::unexpected(transfer.error());
+  Result<Posting> posting = start_transfer(plan, options, receipt);
   try {
-    if (receipt) messenger_.send_after(*transfer, plan->peer, *message, receipt);
+    if (posting && receipt) messenger_.send_after(posting->transfer, plan->peer, *message, receipt);
   } catch (const std::bad_alloc&) {
-    transfer->cancel();  // The caller will take it that nothing is running.
-    std::ignore = transfer->wait();
+    posting->cancel();  // The caller will take it that nothing is running.
+    std::ignore = posting->transfer.wait();
     throw;
   }
-  return Posting{*transfer, receipt};
+  return posting;
 }
 
-Result<Transfer> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
-                                         const TransferOptions& options) {
+Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
+                                        const TransferOptions& options,
+                                        const std::shared_ptr<Messenger::Receipt>& receipt) {
+  const auto heard = std::make_shared<std::atomic<bool>>();
   const Peer& peer = *plan->peer;
   Pages local = plan->local;
   Pages remote = plan->remote;
@@ -178,7 +202,12 @@ Result<Transfer> Backend::start_transfer(const std::shared_ptr<const Plan>& plan
     return fail(Errc::not_found, "local memory has been deregistered since this was prepared");
   }
   if (running_.size() >= prune_at_) {
-    std::erase_if(running_, [](const Running& each) { return each.transfer.done(); });
+    const auto over = std::partition(running_.begin(), running_.end(), [](const Running& each) {
+      if (*each.heard) return !each.transfer.done();
+      return !each.outcome() || each.heard.use_count() > 1;  // Its request may yet be checked.
+    });
+    log_unheard(std::span(over, running_.end()));
+    running_.erase(over, running_.end());
     running_.reserve(2 * running_.size() + 1);  // So nothing throws once it has started.
     prune_at_ = 2 * running_.size() + 1;
   }
@@ -186,8 +215,15 @@ Result<Transfer> Backend::start_transfer(const std::shared_ptr<const Plan>& plan
       plan->operation == Operation::write
           ? transfers_.push(peer.address, std::move(local), std::move(remote), options)
           : transfers_.pull(peer.address, std::move(remote), std::move(local), options);
-  if (transfer) running_.push_back({*transfer, plan});
-  return transfer;
+  if (!transfer) return tl::unexpected(transfer.error());
+  const Posting posting{*transfer, receipt, heard};
+  running_.push_back({posting, plan});
+  return posting;
+}
+
+std::vector<Backend::Running> Backend::running() const {
+  const std::lock_guard lock(mutex_);
+  return running_;
 }
 
 Status Backend::send(std::string_view peer, std::string_view message) {
@@ -208,7 +244,23 @@ void Backend::receive(Messages& messages) {
 }
 
 void Backend::flush() {
+  const std::vector<Running> all = running();
+  std::uint64_t landed_bytes = 0;
+  const auto has_moved = [&] {
+    std::uint64_t total = 0;
+    for (const Running& each : all) total += each.transfer.landed_bytes();
+    return std::exchange(landed_bytes, total) != total;
+  };
+  for (auto each = all.begin(); each != all.end();) {
+    std::ignore = each->transfer.wait(TransferOptions::kLeastDeadline);
+    if (each->transfer.done()) {
+      ++each;
+    } else if (!has_moved()) {
+      break;
+    }
+  }
   messenger_.flush(TransferOptions::kLeastDeadline);
+  log_unheard(all);
 }
 
 void Backend::close() {
@@ -218,9 +270,11 @@ void Backend::close() {
     for (const Running& each : running_) each.transfer.cancel();
     regions_.clear();
   }
-  flush();
+  messenger_.flush(TransferOptions::kLeastDeadline);
   transfers_.close();
   messenger_.close();
+  const std::lock_guard lock(mutex_);
+  log_unheard(running_);
 }
 
 }  // namespace stile::nixl

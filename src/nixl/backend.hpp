@@ -35,9 +35,12 @@ struct Plan {
 struct Posting {
   Transfer transfer;
   std::shared_ptr<Messenger::Receipt> receipt{};  ///< Of a message too long for the transfer.
+  /// Whether the caller has seen its outcome, or has given it up. Otherwise a failure is logged.
+  std::shared_ptr<std::atomic<bool>> heard{};
 
   /// Nothing, while it is running.
   [[nodiscard]] std::optional<Status> outcome() const;
+  void cancel() const;
 };
 
 /// For how long a peer may be silent: STILE_NIXL_DEADLINE_S, or ten seconds. Engines take one
@@ -76,19 +79,21 @@ class Backend {
   /// Appends what has arrived.
   void receive(Messages& messages);
 
-  /// Gives what send() has queued two seconds to arrive.
+  /// For the end of the process. Waits for what is running, until no byte has landed for two
+  /// seconds, and logs what has not succeeded.
   void flush();
-  /// Flushes, cancels all else, and deregisters all memory.
+  /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
   void close();
 
  private:
-  struct Running {
-    Transfer transfer;
+  struct Running : Posting {
     std::shared_ptr<const Plan> plan;
   };
 
-  [[nodiscard]] Result<Transfer> start_transfer(const std::shared_ptr<const Plan>& plan,
-                                                const TransferOptions& options);
+  [[nodiscard]] Result<Posting> start_transfer(const std::shared_ptr<const Plan>& plan,
+                                               const TransferOptions& options,
+                                               const std::shared_ptr<Messenger::Receipt>& receipt);
+  [[nodiscard]] std::vector<Running> running() const;
 
   Node& node_;
   const std::shared_ptr<const Peer> self_;

@@ -17,7 +17,7 @@ constexpr std::chrono::milliseconds kProbeInterval{50};
 }  // namespace
 
 void Messenger::Message::end(const Status& outcome) const {
-  if (!receipt) return;
+  if (!receipt || receipt->done) return;
   receipt->outcome = outcome;
   receipt->done = true;
 }
@@ -58,7 +58,7 @@ void Messenger::send_after(const Transfer& transfer, const std::shared_ptr<const
 
 void Messenger::flush(std::chrono::nanoseconds timeout) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, timeout, [this] { return queues_.empty(); });
+  changed_.wait_for(lock, timeout, [this] { return queues_.empty() && followers_.empty(); });
 }
 
 void Messenger::close() {
@@ -143,8 +143,12 @@ Status Messenger::send_next(Queue& queue) {
   std::size_t offset = end == queue.sent_end ? queue.sent_offset : 0;
   for (const Message& message : queue.messages) {
     if (writer.room_bytes() == 0) break;
-    offset += writer.add(message.text, offset);
-    if (offset < message.text.size()) break;
+    if (message.receipt && message.receipt->cancelled) {
+      message.end(fail(Errc::cancelled, "the transfer was cancelled"));
+    } else {
+      offset += writer.add(message.text, offset);
+      if (offset < message.text.size()) break;
+    }
     offset = 0;
     ++end;
   }

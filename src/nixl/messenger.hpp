@@ -24,6 +24,7 @@ class Messenger {
 
   /// The outcome of a message.
   struct Receipt {
+    std::atomic<bool> cancelled{false};  ///< It is dropped, unless its last fragment has left.
     std::atomic<bool> done{false};
     Status outcome;  ///< Once it is done.
   };

@@ -57,18 +57,19 @@ Result<bool> Request::check() {
   if (!*last_) return tl::unexpected(last_->error());
   const std::optional<Status> outcome = (*last_)->outcome();
   if (!outcome) return false;
+  *(*last_)->heard = true;
   if (times_.ended < times_.posted) times_.ended = Clock::now();
   return outcome->map([] { return true; });
 }
 
 void Request::cancel() {
-  if (const auto running = transfer()) running->cancel();
+  if (const auto running = posting()) running->cancel();
 }
 
 void Request::abort() {
-  if (const auto running = transfer()) {
+  if (const auto running = posting()) {
     running->cancel();
-    std::ignore = running->wait();
+    std::ignore = running->transfer.wait();
   }
 }
 
@@ -77,9 +78,9 @@ Request::Times Request::times() const {
   return times_;
 }
 
-std::optional<Transfer> Request::transfer() const {
+std::optional<Posting> Request::posting() const {
   const std::lock_guard lock(mutex_);
-  return last_ && *last_ ? std::optional((*last_)->transfer) : std::nullopt;
+  return last_ && *last_ ? std::optional(**last_) : std::nullopt;
 }
 
 }  // namespace stile::nixl

@@ -63,7 +63,7 @@ class Request {
   [[nodiscard]] Times times() const;
 
  private:
-  [[nodiscard]] std::optional<Transfer> transfer() const;
+  [[nodiscard]] std::optional<Posting> posting() const;
 
   const std::shared_ptr<const Plan> plan_;
   mutable std::mutex mutex_;

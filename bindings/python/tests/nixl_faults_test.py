@@ -5,6 +5,8 @@ import stile
 from stile import nixl
 from support import MIB, eventually, private_host, run_program
 
+LANE_WARNINGS = r"(.*\[warning\] lane \d.*\n)*"
+
 
 def test_damaged_metadata_is_refused_and_adds_nobody(rank):
     agent, metadata = rank("a").agent, rank("b").agent.get_agent_metadata()
@@ -168,4 +170,32 @@ def test_a_fork_leaves_the_parents_agent_alone_and_its_own_last_notification_arr
         process.start()
         process.join()
         assert process.exitcode == 0 and parent.get_new_notifs() == {"child": [bytes(1 << 20)]}
-    """, stderr=r"(.*\[warning\] lane \d.*\n)*")
+    """, stderr=LANE_WARNINGS)
+
+
+@pytest.mark.parametrize("cut_off", [False, True])
+def test_the_exit_finishes_a_write_that_nobody_checks_or_says_that_it_could_not(rank, cut_off):
+    receiver = rank("receiver", pages=1, page_bytes=64 * MIB)
+    program = f"""
+        import numpy, stile.nixl
+        agent, source = stile.nixl.nixl_agent("brief"), numpy.ones(64 << 20, numpy.uint8)
+        here = agent.register_memory([(source.ctypes.data, source.size, 0, "")], "DRAM").trim()
+        peer = agent.add_remote_agent({receiver.agent.get_agent_metadata()})
+        there = agent.get_xfer_descs({receiver.pages}, "DRAM")
+        if {cut_off}:
+            agent.node.inject(stile.Fault.DROP)
+        agent.transfer(agent.initialize_xfer("WRITE", here, there, peer, bytes(9000)))
+    """
+    loss = r"stile: 1 NIXL transfer\(s\) did not succeed.*\n" * cut_off
+    run_program(program, stderr=LANE_WARNINGS + loss + LANE_WARNINGS)
+    assert receiver.agent.get_new_notifs() == ({} if cut_off else {"brief": [bytes(9000)]})
+    assert cut_off or receiver.pool.all()
+
+
+def test_a_long_notification_that_has_not_left_is_cancelled_with_its_transfer(ranks):
+    sender, receiver = ranks
+    sender.agent.node.inject(stile.Fault.STALL)
+    sender.start("WRITE", [], [], bytes(9000)).release()
+    sender.agent.node.clear_faults()
+    sender.agent.send_notif("receiver", b"m" * 9000)
+    assert receiver.hear("sender") == [b"m" * 9000]
