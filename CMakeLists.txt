@@ -55,6 +55,8 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 # It exists only for x86-64. Without it, Nettle signs and encrypts.
 find_library(STILE_IPSEC_MB_LIBRARY IPSec_MB)
 find_path(STILE_IPSEC_MB_INCLUDE intel-ipsec-mb.h)
+# Only the header: the library is loaded when a lane asks for RDMA.
+find_path(STILE_VERBS_INCLUDE infiniband/verbs.h REQUIRED)
 if(STILE_BUILD_COMMAND OR STILE_BUILD_BENCH OR STILE_BUILD_SIM)
   find_package(CLI11 REQUIRED)
 endif()

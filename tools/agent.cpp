@@ -119,6 +119,11 @@ Status announce(const AgentSettings& settings, const Node& node, AnnounceFile& f
                settings.region_file.native(), settings.name);
   spdlog::info("listening on {}", node.address().to_string());
   spdlog::info("control socket {}", settings.control_socket.native());
+  const Snapshot snapshot = node.snapshot();
+  for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
+    if (const auto& rdma = snapshot.ports[lane].rdma)
+      spdlog::info("lane {} has RDMA {}", lane, rdma->device);
+  }
   if (!settings.inbox.empty()) spdlog::info("inbox socket {}", settings.inbox.native());
   if (settings.node.insecure && node.keys().ids.empty()) {
     spdlog::warn("no cluster key: whoever can reach these ports can use the region");

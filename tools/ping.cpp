@@ -66,7 +66,8 @@ Result<LaneConfig> way_out(const Snapshot& ours, const LaneSnapshot& theirs) {
   const PortSnapshot& port = ours.ports[*theirs.own_lane];
   if (!port.up || !port.address) return fail(Errc::peer_failed, port.fault);
   if (port.address->is_wildcard()) return Config().lanes.front();
-  return LaneConfig{SocketAddress{port.address->ip}.to_string()};
+  return LaneConfig{.listen = SocketAddress{port.address->ip}.to_string(),
+                    .rdma = port.rdma ? port.rdma->device : ""};
 }
 
 /// Whoever has a port answers to an address of that port alone. So this seeks the peer there by its
@@ -121,8 +122,10 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, con
   if (auto same = check_who_answers(*node, peer, to, *first); !same)
     return tl::unexpected(same.error());
   std::ranges::sort(times_ms);
-  return fmt::format("{:.3f} ms (min {:.3f}, max {:.3f}, to connect {:.3f})", times_ms[count / 2],
-                     times_ms.front(), times_ms.back(), first->count());
+  const std::optional<RdmaSnapshot> rdma = node->snapshot().ports.at(0).rdma;
+  const char* const kind = rdma && rdma->received_bytes > 0 ? " by RDMA" : " by TCP";
+  return fmt::format("{:.3f} ms (min {:.3f}, max {:.3f}, to connect {:.3f}){}", times_ms[count / 2],
+                     times_ms.front(), times_ms.back(), first->count(), rdma ? kind : "");
 }
 
 /// Each lane has sought the peer by two ports at most, and a node that has both may yet lack

@@ -35,6 +35,11 @@ void print_ports(const Json& ports) {
               port.at("address").is_null() ? "" : field(port, "address"), field(port, "interface"),
               port.at("bound") == true ? "yes" : "no", up ? "up" : "down",
               field(port, up ? "sharing" : "fault"));
+    if (const Json rdma = port.value("rdma", Json()); !rdma.is_null()) {
+      print_row("      RDMA on {}: {} queue pairs, {} bytes sent, {} received  {}",
+                field(rdma, "device"), field(rdma, "connections"), field(rdma, "sent_bytes"),
+                field(rdma, "received_bytes"), field(rdma, "fault"));
+    }
   }
 }
 

@@ -154,8 +154,9 @@ class Frame {
                               "CONNECTING", "IDLE"}};
     for (std::size_t lane = 0; lane < sample_.lanes.size(); ++lane) {
       const auto& ours = sample_.ports;
+      const char* const fabric = lane < ours.size() && ours[lane].rdma ? "rdma" : "fabric";
       Row row = {std::to_string(lane),
-                 lane >= ours.size() || ours[lane].fallback ? "fallback" : "fabric",
+                 lane >= ours.size() || ours[lane].fallback ? "fallback" : fabric,
                  rate(sample_.lanes[lane].sent_bytes), rate(sample_.lanes[lane].received_bytes)};
       for (const char* state : {"up", "slow", "silent", "down", "connecting", "idle"}) {
         row.push_back(std::to_string(std::ranges::count_if(sample_.peers, [&](const auto& peer) {

@@ -55,6 +55,9 @@ PortSample parse_port(const Json& json) {
   } else if (!json.at("sharing").get<std::string>().empty()) {
     port.trouble = "shares a card: see stile status";
   }
+  const Json rdma = json.value("rdma", Json());
+  port.rdma = !rdma.is_null();
+  if (port.rdma && port.trouble.empty()) port.trouble = rdma.at("fault");
   return port;
 }
 

@@ -22,6 +22,7 @@ struct LaneSample {
 struct PortSample {
   bool fallback = false;
   std::string trouble;  ///< Why it is down, or else why it may share a card.
+  bool rdma = false;
 };
 
 /// An endpoint of the node's, or one of a peer's that writes to it.

@@ -13,6 +13,7 @@
 #include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
+#include "bench/replay/rdma_rails.hpp"
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
@@ -176,6 +177,8 @@ Placement find_places(const Machines& machines, const Config& settings, NodeId n
 Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
   Placement placement = find_places(machines, settings, nodes);
   placement.plain_sockets = machines.plain_sockets;
+  placement.rdma = machines.rdma;
+  if (machines.rdma && !machines.are_many()) move_to_rdma_rails(placement.addresses);
   return placement;
 }
 
@@ -284,7 +287,13 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) 
       command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
           ->check(CLI::Range(0, 1'000'000))
           ->excludes(peers, etcd, plain, beside);
-  add_link_flags(command, machines)->excludes(peers, etcd, rtt);
+  CLI::Option* links = add_link_flags(command, machines)->excludes(peers, etcd, rtt);
+  command
+      .add_option_function<std::string>(
+          "--fabric", [&machines](const std::string& kind) { machines.rdma = kind == "rdma"; },
+          "What carries the three fabric lanes")
+      ->check(CLI::IsMember({"tcp", "rdma"}))
+      ->excludes(plain, rtt, links);
 }
 
 std::vector<Link> Machines::links() const {

@@ -1,5 +1,6 @@
 #include "bench/replay/node_process.hpp"
 
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -175,8 +176,21 @@ class NodeProcess {
     });
   }
 
+  // A connection that cannot have RDMA uses TCP, and the run would then qualify nothing.
+  static void check_rdma(const Snapshot& snapshot) {
+    for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
+      const auto& rdma = snapshot.ports[lane].rdma;
+      const std::uint64_t bytes = snapshot.lanes[lane].received_bytes;
+      if (!rdma || rdma->received_bytes >= bytes) continue;
+      throw std::runtime_error(fmt::format("lane {} got {} bytes, and only {} by RDMA. {}", lane,
+                                           bytes, rdma->received_bytes, rdma->fault));
+    }
+  }
+
   void account() {
-    const Counters counters = station_.node.snapshot().counters;
+    const Snapshot snapshot = station_.node.snapshot();
+    check_rdma(snapshot);
+    const Counters& counters = snapshot.counters;
     for (const CounterField& field : kCounterFields) {
       station_.entry().counters.*field.member =
           counters.*field.member - set_up_counters_.*field.member;

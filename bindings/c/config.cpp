@@ -29,6 +29,17 @@ stile_status set(stile_config* config, T Config::*setting, T value,
   return guard({config}, store, function);
 }
 
+stile_status set_of_lane(stile_config* config, size_t lane, std::string LaneConfig::*setting,
+                         const char* value, const char* function = __builtin_FUNCTION()) {
+  const auto store = [&]() -> Status {
+    if (lane >= config->config.lanes.size())
+      return fail(Errc::invalid_argument, "there is no such lane");
+    config->config.lanes[lane].*setting = value != nullptr ? value : "";
+    return {};
+  };
+  return guard({config}, store, function);
+}
+
 }  // namespace
 
 stile_status stile_cluster_key_generate(stile_cluster_key* key) {
@@ -80,12 +91,15 @@ stile_status stile_config_set_lanes(stile_config* config, const stile_lane_confi
 }
 
 stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, const char* cores) {
-  return guard({config}, [&]() -> Status {
-    if (lane >= config->config.lanes.size())
-      return fail(Errc::invalid_argument, "there is no such lane");
-    config->config.lanes[lane].cores = cores != nullptr ? cores : "";
-    return {};
-  });
+  return set_of_lane(config, lane, &LaneConfig::cores, cores);
+}
+
+stile_status stile_config_set_lane_rdma(stile_config* config, size_t lane, const char* device) {
+  return set_of_lane(config, lane, &LaneConfig::rdma, device);
+}
+
+stile_status stile_config_set_max_queue_pairs(stile_config* config, size_t queue_pairs) {
+  return set(config, &Config::max_queue_pairs, queue_pairs);
 }
 
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key) {

@@ -30,6 +30,15 @@ JsonText encode_lane(const LaneSnapshot& lane) {
                            {"streams", lane.streams}});
 }
 
+JsonText encode_rdma(const RdmaSnapshot& rdma) {
+  return JsonText::object({{"device", rdma.device},
+                           {"fault", rdma.fault},
+                           {"connections", rdma.connections},
+                           {"failed_setups", rdma.failed_setups},
+                           {"sent_bytes", rdma.sent_bytes},
+                           {"received_bytes", rdma.received_bytes}});
+}
+
 JsonText encode_port(const PortSnapshot& port) {
   return JsonText::object(
       {{"up", port.up},
@@ -38,7 +47,8 @@ JsonText encode_port(const PortSnapshot& port) {
        {"address", port.address ? JsonText(port.address->to_string()) : JsonText()},
        {"interface", port.interface},
        {"fault", port.fault},
-       {"sharing", port.sharing}});
+       {"sharing", port.sharing},
+       {"rdma", port.rdma ? encode_rdma(*port.rdma) : JsonText()}});
 }
 
 JsonText encode_endpoint(const EndpointSnapshot& endpoint) {

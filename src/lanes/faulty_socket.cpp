@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <new>
+#include <utility>
 
 #include "lanes/slices.hpp"
 
@@ -84,7 +85,8 @@ int FaultySocket::service() {
 Transfer FaultySocket::send(std::span<const Bytes> from, Sending how) {
   // The rest may not follow, and the kernel would keep what it has for that.
   if (sent_.faulty() && how == Sending::more) how = Sending::copy;
-  const Transfer sent = socket_.write(from, sent_.allowance(), how);
+  const Transfer sent = carrier_ ? carrier_->write(from, sent_.allowance())
+                                 : socket_.write(from, sent_.allowance(), how);
   if (sent.error == EPIPE || sent.error == ECONNRESET) return {.bytes = total_size(from)};
   sent_.passed(sent.bytes);
   return sent;
@@ -110,7 +112,7 @@ std::size_t FaultySocket::absorb(std::span<const Bytes> from, std::size_t skip) 
       hold(slice, total_size(from) >= kPathCapacityBytes / 16);
     } else {
       sever(sent_);
-      lost_bytes_ += slice.size();
+      lost_bytes_ += static_cast<std::uint32_t>(slice.size());
     }
     absorbed += slice.size();
   }
@@ -132,15 +134,30 @@ Transfer FaultySocket::read(std::span<const MutableBytes> into) {
   if (const int error = service()) return {.error = error};
   if (received_.stalled()) return {};
   if (received_.shut() || received_.severed) return read_and_lose();
-  const Transfer got = socket_.read(into, received_.allowance());
+  const Transfer got = receive(into, received_.allowance());
   received_.passed(got.bytes);
   if (received_.shut()) deaf_ = true;
   return got;
 }
 
+Transfer FaultySocket::receive(std::span<const MutableBytes> into, std::size_t limit) {
+  if (!carrier_) return socket_.read(into, limit);
+  const Transfer got = carrier_->read(into, limit);
+  if (got.bytes > 0) return got;
+  const Transfer aside = socket_.discard();
+  if (aside.bytes > 0) return {.error = EPROTO};
+  if (aside.error == 0) return got;
+  // Its last bytes may have come since we looked.
+  const Transfer last = carrier_->read(into, limit);
+  return last.bytes > 0 ? last : aside;
+}
+
 Transfer FaultySocket::read_and_lose() {
+  std::array<std::byte, 16 << 10> bin;
+  const MutableBytes into = bin;
   Transfer lost;
-  for (int round = 0; round < 64 && (lost = socket_.discard()).bytes > 0; ++round) sever(received_);
+  for (int round = 0; round < 64 && (lost = receive({&into, 1}, SIZE_MAX)).bytes > 0; ++round)
+    sever(received_);
   if (lost.error == 0) return {};
   hangup_hidden_ = received_.shut();
   return {.error = hangup_hidden_ ? 0 : lost.error};
@@ -157,6 +174,7 @@ Interest FaultySocket::filter(Interest wanted) const {
   if (received_.shut()) wanted.hangup = false;
   wanted.writable = !sent_.shut() && !sent_.severed && (wanted.writable || !held().empty());
   wanted.until = std::min(wanted.until, changes_at_);
+  if (carrier_) carrier_->watch(wanted.readable, std::exchange(wanted.writable, false));
   return wanted;
 }
 

@@ -9,6 +9,7 @@
 #include <forward_list>
 #include <memory>
 
+#include "lanes/carrier.hpp"
 #include "lanes/fault_table.hpp"
 #include "lanes/socket.hpp"
 #include "values/pages.hpp"
@@ -26,6 +27,15 @@ struct Interest {
 class FaultySocket {
  public:
   FaultySocket(Socket socket, const FaultTable& faults, Path path);
+  ~FaultySocket() {
+    if (carrier_) carrier_->finish(std::move(socket_));
+  }
+
+  /// From now on that moves the bytes. Not while a stall holds_bytes() of the socket's.
+  void carry_by(std::unique_ptr<Carrier> carrier) { carrier_ = std::move(carrier); }
+  [[nodiscard]] bool holds_bytes() const { return !held().empty(); }
+  [[nodiscard]] bool has_carrier() const { return carrier_ != nullptr; }
+  [[nodiscard]] std::string carrier_failure() const { return carrier_->failure(); }
 
   /// For when the handshake has told more than was known.
   void identify(const Path& path);
@@ -37,11 +47,19 @@ class FaultySocket {
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into);
   [[nodiscard]] Transfer write(std::span<const Bytes> from, Sending how = Sending::copy);
 
-  /// Narrows or widens what the user wants to what there is any point in.
+  /// Narrows or widens what the user wants to what there is any point in. The result is
+  /// for the socket; a carrier is told the rest.
   [[nodiscard]] Interest filter(Interest wanted) const;
 
   /// May be called from any thread.
-  [[nodiscard]] std::size_t unread_bytes() const { return deaf_ ? 0 : socket_.unread_bytes(); }
+  [[nodiscard]] std::size_t unread_bytes() const {
+    if (deaf_) return 0;
+    return carrier_ ? carrier_->unread_bytes() : socket_.unread_bytes();
+  }
+  /// As the Socket's.
+  [[nodiscard]] std::chrono::milliseconds quiet_for() const {
+    return carrier_ ? carrier_->quiet_for() : socket_.quiet_for();
+  }
 
   /// The network would still be holding bytes, or hiding the hang-up. Whoever has
   /// finished with the connection goes on calling service() until this is false.
@@ -82,9 +100,11 @@ class FaultySocket {
   [[nodiscard]] Transfer send(std::span<const Bytes> from, Sending how = Sending::copy);
   [[nodiscard]] std::size_t absorb(std::span<const Bytes> from, std::size_t skip);
   void hold(Bytes more, bool much);
+  [[nodiscard]] Transfer receive(std::span<const MutableBytes> into, std::size_t limit);
   [[nodiscard]] Transfer read_and_lose();
 
   Socket socket_;
+  std::unique_ptr<Carrier> carrier_;
   const FaultTable& faults_;
   Path path_;
 
@@ -93,7 +113,7 @@ class FaultySocket {
   Direction sent_;
   Direction received_;
   std::unique_ptr<Store> store_;  // Holding bytes is the network's work, and must cost us little.
-  std::size_t lost_bytes_ = 0;
+  std::uint32_t lost_bytes_ = 0;
   bool killed_ = false;
   bool hangup_hidden_ = false;
   std::atomic<bool> deaf_{false};

@@ -134,7 +134,7 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
   // The dialler does not wait to be spoken to, so the acceptor's share costs no round trip.
   output_ = bytes_of(ours);
 
-  Share& share = role == Role::dialler ? reply_.share : share_;
+  Share& share = our_share();
   share = {.key = credentials.pair->public_key(), .offer = credentials.offer};
   if (credentials.encrypt || is_exposed(credentials.identity, setting, role))
     share.offer.ciphers &= ~(bit_of(Cipher::umac) | bit_of(Cipher::aes_gmac));
@@ -146,13 +146,35 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
                        .alias = setting.sought.alias,
                        .sought = pack(setting.sought.address),
                        .claim = setting.sought.claim,
-                       .incarnation = setting.sought.address.incarnation,
-                       .link = setting.link};
+                       .incarnation = setting.sought.address.incarnation};
     input_ = room_for(challenge_);
   } else {
-    verdict_.link = setting.link;
     input_ = room_for(reply_.opening);
   }
+}
+
+void Handshake::offer(LinkKind kind) {
+  offered_ = kind;
+  Share& share = our_share();
+  share.offer.link_kinds |= bit_of(kind);
+  share.checksum = checksum_of(share);
+}
+
+void Handshake::set_link(const LinkParameters& parameters) {
+  note_link(parameters);
+  if (role_ == Role::dialler) {
+    reply_.response.link = parameters;
+    respond();
+  } else {
+    verdict_.link = parameters;
+    give_verdict(true);
+    step_ = Step::done;
+  }
+}
+
+void Handshake::note_link(const LinkParameters& parameters) {
+  if (needs_link() && sodium_is_zero(parameters.data(), parameters.size()) != 0)
+    terms_.link_kind = LinkKind::tcp;
 }
 
 Status Handshake::received(std::size_t count) {
@@ -203,8 +225,7 @@ Status Handshake::handle_opening() {
 
 Status Handshake::handle_share() {
   if (their_share().checksum != checksum_of(their_share())) return fail_as_damaged();
-  const auto terms =
-      negotiate((role_ == Role::dialler ? reply_.share : share_).offer, their_share().offer);
+  const auto terms = negotiate(our_share().offer, their_share().offer);
   if (!terms) {
     if (role_ == Role::dialler) output_ = bytes_of(reply_.share);  // So that both can say why.
     return tl::unexpected(terms.error());
@@ -216,13 +237,14 @@ Status Handshake::handle_share() {
     return {};
   }
   if (!agree_on_secret()) return wrong_key();
-  respond();
+  step_ = Step::link;
+  if (!needs_link()) respond();
   return {};
 }
 
 void Handshake::respond() {
   const std::uint64_t sought = reply_.response.incarnation;
-  awaits_verdict_ = sought != 0 && sought != fingerprint(share_.key);
+  awaits_verdict_ = needs_link() || (sought != 0 && sought != fingerprint(share_.key));
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_seal_keys();
@@ -238,12 +260,12 @@ Status Handshake::handle_response() {
   // Agreeing is dear, so it is not done for whoever asks.
   const bool has_key = vouched_for_ && agree_on_secret() && same(response.mac, response_mac());
   verdict_ = has_key ? judge(response) : Verdict();
-  if (has_key) {
-    derive_seal_keys();
-    verdict_.mac = verdict_mac();
+  note_link(response.link);
+  if (has_key && needs_link() && verdict_.recognition != Recognition::someone_else) {
+    step_ = Step::link;
+    return {};
   }
-  verdict_.checksum = checksum_of(verdict_);
-  output_ = bytes_of(verdict_);
+  give_verdict(has_key);
 
   if (!has_key) return wrong_key();
   if (verdict_.lacks_claim != 0) {
@@ -258,6 +280,15 @@ Status Handshake::handle_response() {
   }
   step_ = Step::done;
   return {};
+}
+
+void Handshake::give_verdict(bool has_key) {
+  if (has_key) {
+    derive_seal_keys();
+    verdict_.mac = verdict_mac();
+  }
+  verdict_.checksum = checksum_of(verdict_);
+  output_ = bytes_of(verdict_);
 }
 
 Handshake::Verdict Handshake::judge(const Response& response) const {
@@ -276,13 +307,13 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
           .outgrown = once_had(credentials_,
                                [&](const Identity& old) { return old.address == sought.address; }),
           .lacks_claim = lacks_claim,
-          .absent_lanes = absent_lanes(self.address, host_.get()),
-          .link = verdict_.link};
+          .absent_lanes = absent_lanes(self.address, host_.get())};
 }
 
 Status Handshake::handle_verdict() {
   if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
   if (!same(verdict_.mac, verdict_mac())) return wrong_key();
+  note_link(verdict_.link);
   if (verdict_.recognition == Recognition::someone_else) {
     met_someone_else_ = true;
     return fail(Errc::not_found,

@@ -77,7 +77,6 @@ class Handshake {
     SocketAddress local;                        ///< An acceptor's end of it,
     unsigned lane = 0;                          ///< the lane that took it or made it,
     std::shared_ptr<const ports::Host> host{};  ///< and its machine, if that is known.
-    LinkParameters link{};
   };
 
   using Nonce = std::array<std::uint8_t, 16>;
@@ -152,6 +151,12 @@ class Handshake {
   Handshake(const Handshake&) = delete;
   Handshake& operator=(const Handshake&) = delete;
 
+  /// Before any byte has moved. If both ends offer it, the handshake stops to await its parameters:
+  /// an acceptor's only once the dialler has shown the key, and peer_link() is known.
+  void offer(LinkKind kind);
+  [[nodiscard]] bool awaits_link() const { return step_ == Step::link; }
+  void set_link(const LinkParameters& parameters);
+
   /// What is to be written. After a failure it may hold a parting word.
   [[nodiscard]] Bytes output() const { return output_; }
   void wrote(std::size_t count) { output_ = output_.subspan(count); }
@@ -200,11 +205,17 @@ class Handshake {
 
  private:
   /// What is awaited.
-  enum class Step : std::uint8_t { opening, share, response, verdict, done, failed };
+  enum class Step : std::uint8_t { opening, share, link, response, verdict, done, failed };
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_share();
   void respond();
+  void give_verdict(bool has_key);
+  [[nodiscard]] bool needs_link() const {
+    return offered_ != LinkKind::tcp && terms_.link_kind == offered_;
+  }
+  void note_link(const LinkParameters& parameters);
+  [[nodiscard]] Share& our_share() { return role_ == Role::dialler ? reply_.share : share_; }
   [[nodiscard]] Status handle_response();
   [[nodiscard]] Verdict judge(const Response& response) const;
   [[nodiscard]] Status handle_verdict();
@@ -225,7 +236,8 @@ class Handshake {
   bool damaged_ = false;
   bool met_someone_else_ = false;
   bool vouched_for_ = false;
-  bool awaits_verdict_ = false;  // The share is not that of the process sought.
+  bool awaits_verdict_ = false;  // Before it may send.
+  LinkKind offered_ = LinkKind::tcp;
   std::uint16_t version_ = 0;
   const SocketAddress local_;
   const unsigned lane_;

@@ -13,15 +13,22 @@ Link::Link(Handshake::Role role, Socket socket, const Credentials& credentials,
     : role_(role), stream_(std::move(socket), faults, path) {
   Handshake::Setting setting{.sought = sought, .lane = path.lane, .host = std::move(host)};
   if (role == Handshake::Role::acceptor) setting.local = stream_.socket().local_address();
-  handshake_ = std::make_unique<Handshake>(role, credentials, setting);
+  handshake_ = std::make_unique<Setup>(role, credentials, setting);
+}
+
+void Link::offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wake wake) {
+  handshake_->open_carrier = [this, &port, local,
+                              wake = std::move(wake)](const std::optional<LinkParameters>& peer) {
+    return port.open(local.is_wildcard() ? stream_.socket().local_address() : local, peer, wake);
+  };
+  handshake_->offer(port.kind());
 }
 
 void Link::service() {
   checked({.error = stream_.service()});
   if (!handshake_) return;
   shake_hands();
-  if (handshake_->admitted() && handshake_->output().empty() && !keeps_dialler_key_)
-    handshake_.reset();
+  if (admitted() && handshake_->output().empty() && !keeps_dialler_key_) handshake_.reset();
 }
 
 void Link::check_key(const Keyring& keyring) {
@@ -32,28 +39,66 @@ void Link::check_key(const Keyring& keyring) {
 void Link::shake_hands() {
   while (!failure_) {
     write_handshake();
+    set_up_carrier();
     const MutableBytes into = handshake_->input();
     // A message is answered only once our own last one is out.
     if (into.empty() || !handshake_->output().empty()) return;
     const std::size_t count = checked(stream_.read({&into, 1}));
     if (count == 0) return;
+    note_progress(handshake_->received(count));
+  }
+}
 
-    const Status status = handshake_->received(count);
-    key_number_ = handshake_->key_number();
-    if (const auto keys = handshake_->take_seal_keys()) {
-      sealer_.set_key(keys->sending, handshake_->terms().cipher);
-      unsealer_.set_key(keys->receiving, handshake_->terms().cipher);
-    }
-    if (!status) {
-      was_refused_ = handshake_->met_someone_else();
-      write_handshake();
-      failure_ = std::make_unique<Error>(status.error());
-    } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {
-      answerer_ = std::make_unique<Answerer>(handshake_->answerer());
-    } else if (handshake_->admitted()) {
-      identify({.lane = stream_.path().lane, .peer = handshake_->dialler_name()});
-      stream_.socket().widen_receive_buffer();
-    }
+void Link::note_progress(const Status& status) {
+  key_number_ = handshake_->key_number();
+  if (const auto keys = handshake_->take_seal_keys()) {
+    sealer_.set_key(keys->sending, handshake_->terms().cipher);
+    unsealer_.set_key(keys->receiving, handshake_->terms().cipher);
+  }
+  if (!status) {
+    was_refused_ = handshake_->met_someone_else();
+    write_handshake();
+    failure_ = std::make_unique<Error>(status.error());
+  } else if (handshake_->admitted() && role_ == Handshake::Role::dialler) {
+    answerer_ = std::make_unique<Answerer>(handshake_->answerer());
+  } else if (handshake_->admitted()) {
+    identify({.lane = stream_.path().lane, .peer = handshake_->dialler_name()});
+    stream_.socket().widen_receive_buffer();
+  }
+}
+
+void Link::set_up_carrier() {
+  Setup& setup = *handshake_;
+  if (failure_) return;
+  if (setup.awaits_link() && !setup.carrier) {
+    setup.carrier = setup.open_carrier(
+        role_ == Handshake::Role::acceptor ? std::optional(setup.peer_link()) : std::nullopt);
+  }
+  if (!setup.carrier) return;
+
+  const Carrier::Stage stage = setup.carrier->stage();
+  if (stage == Carrier::Stage::busy) {
+    // The other end has nothing to say meanwhile, but it may hang up.
+    std::byte unasked{};
+    const MutableBytes into(&unasked, 1);
+    if (checked(stream_.read({&into, 1})) > 0) checked({.error = EPROTO});
+    return;
+  }
+  if (setup.awaits_link()) {
+    setup.set_link(stage == Carrier::Stage::failed ? LinkParameters()
+                                                   : setup.carrier->parameters());
+    note_progress({});
+    write_handshake();
+  }
+
+  if (setup.terms().link_kind == LinkKind::tcp) return setup.carrier.reset();
+  if (!setup.admitted()) return;
+  if (stage == Carrier::Stage::open) {
+    setup.carrier->join(setup.peer_link());
+  } else if (stage == Carrier::Stage::failed) {
+    failure_ = std::make_unique<Error>(Errc::system, setup.carrier->failure());
+  } else if (setup.output().empty() && !stream_.holds_bytes()) {
+    stream_.carry_by(std::move(setup.carrier));
   }
 }
 
@@ -91,6 +136,8 @@ std::size_t Link::checked(Transfer transfer) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, "bytes were damaged on their way");
   } else if (transfer.error == Unsealer::kLoanSpoilt) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
+  } else if (transfer.error == Carrier::kFailed && stream_.has_carrier() && !failure_) {
+    failure_ = std::make_unique<Error>(Errc::system, stream_.carrier_failure());
   } else if (transfer.error != 0 && !failure_) {
     was_hung_up_on_ = transfer.error == ECONNRESET;
     was_refused_ = transfer.error == ECONNREFUSED;

@@ -23,6 +23,10 @@ class Link {
        const FaultTable& faults, const Path& path, const Sought& sought = {},
        std::shared_ptr<const ports::Host> host = {});
 
+  /// Before the first service(): if the other end offers the same kind, and both can set it up,
+  /// a carrier from this port moves the bytes. The arguments are as for CarrierPort::open().
+  void offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wake wake);
+
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
   void service();
@@ -57,7 +61,9 @@ class Link {
 
   [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
   [[nodiscard]] bool may_write() const { return !failure_ && may_send(); }
-  [[nodiscard]] bool admitted() const { return !handshake_ || handshake_->admitted(); }
+  [[nodiscard]] bool admitted() const {
+    return !handshake_ || (handshake_->admitted() && !handshake_->carrier);
+  }
   /// As the Handshake's, until it is admitted.
   [[nodiscard]] bool vouched_for() const { return handshake_ && handshake_->vouched_for(); }
   [[nodiscard]] const Error* failure() const { return failure_.get(); }
@@ -90,10 +96,21 @@ class Link {
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:
+  struct Setup : Handshake {
+    using Handshake::Handshake;
+
+    std::function<std::unique_ptr<Carrier>(const std::optional<LinkParameters>&)> open_carrier;
+    std::unique_ptr<Carrier> carrier;  // Until the stream has it.
+  };
+
   std::size_t checked(Transfer transfer);
   void shake_hands();
+  void note_progress(const Status& status);
+  void set_up_carrier();
   void write_handshake();
-  [[nodiscard]] bool may_send() const { return !handshake_ || handshake_->may_send(); }
+  [[nodiscard]] bool may_send() const {
+    return !handshake_ || (handshake_->may_send() && !handshake_->carrier);
+  }
 
   Handshake::Role role_;
   bool was_hung_up_on_ : 1 = false;
@@ -102,7 +119,7 @@ class Link {
   KeyNumber key_number_{};
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;
-  std::unique_ptr<Handshake> handshake_;  // Until both ends have had their say.
+  std::unique_ptr<Setup> handshake_;  // Until both ends have had their say.
   std::unique_ptr<Answerer> answerer_;
   Sealer sealer_;
   Unsealer unsealer_;

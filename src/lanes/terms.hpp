@@ -23,10 +23,12 @@ enum class Cipher : std::uint8_t {
 
 /// What carries the bytes after the handshake. Likewise.
 enum class LinkKind : std::uint8_t {
-  tcp,  ///< The handshake's own connection.
+  tcp,   ///< The handshake's own connection.
+  rdma,  ///< SENDs on a reliable connection.
 };
 
-/// What the other end needs to set up the agreed kind of link. Zeros for TCP.
+/// What the other end needs to set up the agreed kind of link. Zeros from either end mean TCP after
+/// all.
 using LinkParameters = std::array<std::uint8_t, 64>;
 
 template <typename Choice>

@@ -141,6 +141,8 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   auto keeper = PortKeeper::start(context, *agent->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
+  if (auto started = context.rdma.start(config, context.ports.states()->ports); !started)
+    return tl::unexpected(started.error());
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
   scheduler.adopt(context.herald);
@@ -157,7 +159,9 @@ Agent::~Agent() {
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->devices.mute();
+  context->rdma.stop_waking();
   context->scheduler.stop();
+  context->rdma.clear();
   context->devices.stop();
   context->notifications->close();
   context->roster.clear();

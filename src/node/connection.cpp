@@ -66,6 +66,14 @@ Task::Next Connection::hang_up() {
   return linger(0);
 }
 
+void Connection::offer_rdma() {
+  const unsigned lane = link_->stream().path().lane;
+  lanes::CarrierPort* const port = context_.rdma.of(lane);
+  if (port == nullptr) return;
+  const lanes::Identity& self = context_.editions.current().identity;
+  link_->offer(*port, self.listening.at(self.place_of(lane)), [this] { wake(); });
+}
+
 void Connection::report_damage(LaneChange where) const {
   where.event = LaneEvent::damaged;
   context_.news.tell(std::move(where), "a checksum did not match; the work is sent again");

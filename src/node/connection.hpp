@@ -51,6 +51,9 @@ class Connection : public Task {
   virtual void detach() = 0;
   virtual void trim() = 0;
 
+  /// For a new link, if its lane has RDMA.
+  void offer_rdma();
+
   /// Counts and tells that the link has failed for damage. With no lock held.
   void report_damage(LaneChange where) const;
 

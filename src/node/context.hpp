@@ -17,6 +17,7 @@
 #include "node/peers/peers.hpp"
 #include "node/peers/queue_budget.hpp"
 #include "node/port_table.hpp"
+#include "node/rdma_ports.hpp"
 #include "node/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/staging_area.hpp"
@@ -43,6 +44,7 @@ struct Context {
   lanes::Keyring keyring;
   Editions editions;
   PortTable ports;
+  RdmaPorts rdma;
   std::shared_ptr<RegionTable> regions = std::make_shared<RegionTable>();
   std::shared_ptr<StagingArea> staging;
   std::shared_ptr<Services> services = std::make_shared<Services>();

@@ -55,6 +55,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,
                 lanes::Path{.lane = lane}, lanes::Sought(),
                 std::shared_ptr<const ports::Host>(own, &own->host));
+  offer_rdma();
   set_lane(lane);
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);

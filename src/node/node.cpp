@@ -218,6 +218,7 @@ Snapshot Node::snapshot() const {
   snapshot.io_threads_started = context.scheduler.started_threads();
   snapshot.keys = keys();
   context.ports.describe(snapshot);
+  context.rdma.describe(snapshot);
   context.roster.describe(snapshot);
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);

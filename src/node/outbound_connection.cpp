@@ -116,7 +116,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
 }
 
 void OutboundConnection::note_heard(Peer& peer, bool is_answer, Instant now) {
-  const auto age = [&] { return link_->stream().socket().quiet_for(); };
+  const auto age = [&] { return link_->stream().quiet_for(); };
   if (!is_answer) return peer.liveness().greeted(now, age);
   peer.liveness().heard(now, age);
   context_.dials.note_heard(peer.dials(), now);

@@ -114,6 +114,7 @@ bool OutboundConnection::dial() {
   socket->abort_on_close(true);
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
+  offer_rdma();
   link_->service();
   return true;
 }

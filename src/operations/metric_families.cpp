@@ -273,6 +273,25 @@ void add_ports(Families& all, const Ports& ports) {
   }
 }
 
+void add_rdma(Families& all, const Ports& ports) {
+  if (std::ranges::none_of(ports, [](const auto& port) { return port.rdma.has_value(); })) return;
+  const auto each_lane = [&](MetricType type, std::string_view name, const char* help,
+                             std::uint64_t RdmaSnapshot::*member) {
+    auto& values = family(all, type, name, help);
+    for (std::size_t lane = 0; lane < ports.size(); ++lane) {
+      if (ports[lane].rdma) add(values, *ports[lane].rdma.*member, lane_labels(ports, lane));
+    }
+  };
+  each_lane(MetricType::Gauge, "rdma_queue_pairs", "A lane's connections that use RDMA.",
+            &RdmaSnapshot::connections);
+  each_lane(MetricType::Counter, "rdma_failed_setups", "Connections that could not have RDMA.",
+            &RdmaSnapshot::failed_setups);
+  each_lane(MetricType::Counter, "rdma_sent_bytes", "All that a lane has sent by RDMA.",
+            &RdmaSnapshot::sent_bytes);
+  each_lane(MetricType::Counter, "rdma_received_bytes", "All that a lane has received by RDMA.",
+            &RdmaSnapshot::received_bytes);
+}
+
 void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTotals>& lanes) {
   const auto bytes = [&](std::string_view name, const char* help, auto member) {
     auto& total = family(all, MetricType::Counter, name, help);
@@ -310,6 +329,7 @@ Families metric_families(const Snapshot& snapshot) {
   add_lane_states(all, snapshot);
   add_lane_estimates(all, snapshot);
   add_ports(all, snapshot.ports);
+  add_rdma(all, snapshot.ports);
   add_lane_totals(all, snapshot.ports, snapshot.lanes);
   return all;
 }

@@ -63,7 +63,8 @@ Status read_lane_setting(const Setting& setting, LaneConfig& lane) {
   if (setting.key == "advertise") return setting.read(lane.advertise);
   if (setting.key == "fallback") return setting.read(lane.fallback);
   if (setting.key == "cores") return setting.read(lane.cores);
-  return setting.unknown("listen, advertise, fallback and cores");
+  if (setting.key == "rdma") return setting.read(lane.rdma);
+  return setting.unknown("listen, advertise, fallback, cores and rdma");
 }
 
 Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {
@@ -119,12 +120,13 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "zero_copy") return read_zero_copy(setting, config.zero_copy);
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
   if (setting.key == "max_connections") return setting.read_count(config.max_connections);
+  if (setting.key == "max_queue_pairs") return setting.read_count(config.max_queue_pairs);
   // Those tables are for `stile agent` and the Mooncake engine to read and check.
   if (setting.key == "agent" || setting.key == "mooncake")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, encrypt, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
-      "max_connections, ports, cards, [[lane]], [agent] and [mooncake]");
+      "max_connections, max_queue_pairs, ports, cards, [[lane]], [agent] and [mooncake]");
 }
 
 }  // namespace

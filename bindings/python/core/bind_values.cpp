@@ -32,11 +32,12 @@ void bind_config(py::module_& module) {
              [](std::string_view secret, const Path& file) { must(to_key(secret).save(file)); });
 
   py::class_<LaneConfig>(module, "Lane")
-      .def(py::init<std::string, std::string, bool, std::string>())
+      .def(py::init<std::string, std::string, bool, std::string, std::string>())
       .def_readonly("listen", &LaneConfig::listen)
       .def_readonly("advertise", &LaneConfig::advertise)
       .def_readonly("fallback", &LaneConfig::fallback)
-      .def_readonly("cores", &LaneConfig::cores);
+      .def_readonly("cores", &LaneConfig::cores)
+      .def_readonly("rdma", &LaneConfig::rdma);
 
   py::class_<Config>(module, "Config")
       .def(py::init<>())
@@ -70,6 +71,7 @@ void bind_config(py::module_& module) {
       .def_readwrite("streams", &Config::streams)
       .def_readwrite("queue_depth", &Config::queue_depth)
       .def_readwrite("max_connections", &Config::max_connections)
+      .def_readwrite("max_queue_pairs", &Config::max_queue_pairs)
       .def_property(
           "key",
           [](const Config& self) {

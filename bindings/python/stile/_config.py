@@ -22,6 +22,7 @@ _PLAIN_SETTINGS = (
     "streams",
     "queue_depth",
     "max_connections",
+    "max_queue_pairs",
     "ports",
     "cards",
 )
@@ -61,13 +62,15 @@ class Lane:
 
     Port 0 picks a free one. `advertise` is what peers should dial, if not that. A `fallback`
     carries data only while no other lane is known to deliver it. `cores`, such as "0-7,16-23", are
-    those that may move its bytes; by default, those of its card's NUMA node.
+    those that may move its bytes; by default, those of its card's NUMA node. `rdma` is "auto" or
+    a device, as in docs/rdma.md.
     """
 
     listen: str
     advertise: str = ""
     fallback: bool = False
     cores: str = ""
+    rdma: str = ""
 
 
 class ZeroCopy(enum.Enum):
@@ -83,7 +86,9 @@ class ZeroCopy(enum.Enum):
 
 
 def _lanes_of(config: _core.Config) -> tuple[Lane, ...]:
-    return tuple(Lane(at.listen, at.advertise, at.fallback, at.cores) for at in config.lanes)
+    return tuple(
+        Lane(at.listen, at.advertise, at.fallback, at.cores, at.rdma) for at in config.lanes
+    )
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -114,6 +119,7 @@ class Config:
     zero_copy: ZeroCopy = ZeroCopy(_DEFAULTS.zero_copy)
     queue_depth: int = _DEFAULTS.queue_depth
     max_connections: int = _DEFAULTS.max_connections
+    max_queue_pairs: int = _DEFAULTS.max_queue_pairs
     ports: str = ""
     cards: str = ""
 
@@ -162,7 +168,9 @@ def to_core(config: Config) -> _core.Config:
     expect(Config, config)
     result = _core.Config()
     lanes = [expect(Lane, lane) for lane in config.lanes]
-    result.lanes = [_core.Lane(at.listen, at.advertise, at.fallback, at.cores) for at in lanes]
+    result.lanes = [
+        _core.Lane(at.listen, at.advertise, at.fallback, at.cores, at.rdma) for at in lanes
+    ]
     result.zero_copy = expect(ZeroCopy, config.zero_copy).value
     if config.key is not None:
         result.key = expect(bytes, expect(ClusterKey, config.key).secret)

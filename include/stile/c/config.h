@@ -45,6 +45,12 @@ stile_status stile_config_set_lanes(stile_config* config, const stile_lane_confi
 /// the default: those of its card's NUMA node.
 stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, const char* cores);
 
+/// The RDMA device of one of those lanes (docs/rdma.md): "auto", "mlx5_0" or "mlx5_0:1". NULL is
+/// the default: none.
+stile_status stile_config_set_lane_rdma(stile_config* config, size_t lane, const char* device);
+/// Beyond so many RDMA connections, further ones use TCP.
+stile_status stile_config_set_max_queue_pairs(stile_config* config, size_t queue_pairs);
+
 /// It takes the place of any key file. NULL removes both.
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key);
 

@@ -1,0 +1,36 @@
+# RDMA lanes
+
+**The problem.** The three fabric ports are RDMA cards, and sockets stood in for them. There is no card here, only Soft-RoCE in an emulated guest, so this entry has no figure of speed.
+
+## Where a kind of link begins
+
+| Option | |
+|---|---|
+| `Link` itself is abstract, with a subclass for each kind | Each kind repeats the handshake, the seals and the injected faults, or goes without. Each idle connection gets another allocation |
+| **An interface beneath those, `Carrier`** | A kind supplies read, write, readiness and its setup. Signing, encryption, promise 10 and `inject` come for nothing |
+
+TCP is not itself a `Carrier`: its socket is there for every kind, for the handshake and to tell of a peer's death. So TCP pays one test for null in each call.
+With that pointer added, `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` failed. A counter beside it was narrowed, so a link is no larger than it was.
+
+## Choices
+
+| | Chosen | Not chosen, and why |
+|---|---|---|
+| Moving bytes | SEND, between buffers of the connection's | The target pulling by READ saves both copies, but lands bytes that no seal has checked, and needs memory windows, eviction and a model in the simulator. None of it is built |
+| Receive buffers | 36 for each connection | A shared receive queue would spare idle connections their 1,152 KiB. But a put that waits for its fence would hold everyone's buffers, or be copied again |
+| Flow control | Credit in the immediate word | Leaving it to RNR retries has the card poll a reader that is parked on purpose. With credit, `rnr_retry` is 0, so an error in the counting fails the tests |
+| Setup | A thread for each lane; the handshake pauses | Moving a queue pair to RTR can block for a second on ARP |
+| Wakeups | A thread for each device wakes the connection's task | A task watches one descriptor, and an epoll set for each connection would triple them. The extra hop is the first thing to measure on a real card |
+| No queue pair to be had | That connection uses TCP | Failing it would turn a limit on locked memory into an outage |
+
+## Evidence
+
+The suite of link tests wakes an end only for what it asked for, so a lost wakeup fails it. It passes over TCP and Soft-RoCE.
+`stile-bench replay --fabric rdma` on `tests/rdma/trace.csv`, a load chosen before the first run with faults: 151 of 151 handoffs and no wrong block, both with no faults and with 12, which replaced 18 lanes.
+
+## Wrong guesses
+
+- The first test of held packets delayed one rail, and waited for a put to be reissued. In a minute of handoffs none was, presumably because the origin kept off that rail. It now holds all three, and checks that packets are still queued once the slot has been reused.
+- The suite hung over TCP. It had offered a link fewer bytes than that had just refused, which the sealer's contract forbids.
+- `AnEndThatHasNoQueuePairToSpareUsesTcpAndSaysWhy` allowed one queue pair a lane, and first waited for RDMA on every rail. Under TSan it timed out in both runs. The likely cause is that a replacement overlaps the connection that it replaces, gets TCP, and keeps it.
+  The test now adds endpoints until payload has gone by TCP. Nothing moves such a connection back to RDMA.

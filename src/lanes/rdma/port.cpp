@@ -1,0 +1,299 @@
+#include "lanes/rdma/port.hpp"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+
+#include "lanes/rdma/stream.hpp"
+#include "values/thread.hpp"
+
+namespace stile::lanes::rdma {
+namespace {
+
+using Stage = Carrier::Stage;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kLongestDrain{1};
+constexpr std::chrono::milliseconds kBetweenLooks{2};
+
+bool aborts_on_close(const Socket& socket) {
+  linger how{};
+  socklen_t size = sizeof how;
+  return ::getsockopt(socket.fd(), SOL_SOCKET, SO_LINGER, &how, &size) != 0 || how.l_onoff != 0;
+}
+
+class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPort> {
+ public:
+  VerbsPort(DeviceName name, std::size_t most_connections)
+      : name_(std::move(name)),
+        most_connections_(most_connections),
+        thread_(values::start_thread([this] { work(); })) {}
+  ~VerbsPort() override;
+
+  std::unique_ptr<Carrier> open(const SocketAddress& local,
+                                const std::optional<LinkParameters>& peer, Wake wake) override;
+  Status try_out(const SocketAddress& local) override;
+  void stop_waking() override;
+  RdmaSnapshot snapshot() const override;
+
+ private:
+  class Handle;
+
+  /// It is the port's thread's while it is busy and once it is closing, and otherwise its Handle's.
+  /// It moves between lists, so that closing needs no memory.
+  struct Connection final : CompletionListener {
+    explicit Connection(VerbsPort& owner) : port(owner) {}
+    void handle_completion() noexcept override;
+
+    VerbsPort& port;
+    Wake wake;                              // Changed under the port's mutex.
+    std::list<Connection>* list = nullptr;  // That it is in. Likewise.
+    SocketAddress local;
+    std::optional<LinkParameters> peer;
+    std::atomic<Stage> stage{Stage::busy};
+    Status outcome;  // Of setting it up.
+    Instant drain_until{};
+    Socket socket;
+    std::optional<Stream> stream;  // Last: until it has gone, the device may call us.
+  };
+  using Connections = std::list<Connection>;
+
+  /// With the mutex held.
+  void move(Connections::iterator connection, Connections& to);
+
+  // On the port's thread, without the mutex.
+  void work();
+  void advance(Connection& connection);
+  [[nodiscard]] Status set_up(Connection& connection);
+  [[nodiscard]] Result<Attachment> attach(const SocketAddress& local);
+  void destroy_drained(Connections& draining);
+
+  const DeviceName name_;
+  const std::size_t most_connections_;
+  std::shared_ptr<Device> device_;  // The thread's.
+  std::atomic<std::uint64_t> connections_{0};
+  std::atomic<std::uint64_t> sent_bytes_{0};
+  std::atomic<std::uint64_t> received_bytes_{0};
+
+  mutable std::mutex mutex_;  // For the rest.
+  std::condition_variable changed_;
+  Connections waiting_;
+  Connections in_use_;
+  Connections closing_;
+  std::string device_text_;
+  Status last_outcome_;
+  std::uint64_t failures_ = 0;
+  bool waking_ = true;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+class VerbsPort::Handle final : public Carrier {
+ public:
+  Handle(std::shared_ptr<VerbsPort> port, Connections::iterator connection)
+      : port_(std::move(port)), connection_(connection) {}
+
+  ~Handle() override {
+    const std::lock_guard lock(port_->mutex_);
+    connection_->wake = nullptr;
+    port_->move(connection_, port_->closing_);
+  }
+
+  Stage stage() const override { return connection_->stage; }
+  LinkParameters parameters() const override { return stream().pair().parameters(); }
+  [[nodiscard]] const Status& outcome() const { return connection_->outcome; }
+
+  void join(const LinkParameters& peer) override {
+    const std::lock_guard lock(port_->mutex_);
+    connection_->peer = peer;
+    connection_->stage = Stage::busy;
+    port_->move(connection_, port_->waiting_);
+  }
+
+  std::string failure() const override {
+    return outcome() ? stream().failure() : std::string(outcome().error().message());
+  }
+
+  Transfer read(std::span<const MutableBytes> into, std::size_t limit) override {
+    return counted(stream().read(into, limit), port_->received_bytes_);
+  }
+  Transfer write(std::span<const Bytes> from, std::size_t limit) override {
+    return counted(stream().write(from, limit), port_->sent_bytes_);
+  }
+  std::size_t unread_bytes() override { return stream().unread_bytes(); }
+  std::chrono::milliseconds quiet_for() override { return stream().quiet_for(); }
+
+  void watch(bool readable, bool writable) override {
+    if (stream().watch(readable, writable)) connection_->wake();
+  }
+
+  void finish(Socket socket) noexcept override {
+    if (aborts_on_close(socket)) return;
+    connection_->socket = std::move(socket);
+    connection_->drain_until = Clock::now() + kLongestDrain;
+  }
+
+ private:
+  static Transfer counted(Transfer transfer, std::atomic<std::uint64_t>& total) {
+    if (transfer.bytes > 0) total.fetch_add(transfer.bytes, std::memory_order_relaxed);
+    return transfer;
+  }
+  [[nodiscard]] Stream& stream() const { return *connection_->stream; }
+
+  const std::shared_ptr<VerbsPort> port_;
+  const Connections::iterator connection_;
+};
+
+VerbsPort::~VerbsPort() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    changed_.notify_one();
+  }
+  thread_.join();
+}
+
+void VerbsPort::Connection::handle_completion() noexcept {
+  const std::lock_guard lock(port.mutex_);
+  if (port.waking_ && wake) wake();
+}
+
+void VerbsPort::move(Connections::iterator connection, Connections& to) {
+  to.splice(to.end(), *std::exchange(connection->list, &to), connection);
+  changed_.notify_one();
+}
+
+std::unique_ptr<Carrier> VerbsPort::open(const SocketAddress& local,
+                                         const std::optional<LinkParameters>& peer, Wake wake) {
+  Connections fresh;
+  Connection& connection = fresh.emplace_back(*this);
+  connection.list = &fresh;
+  connection.wake = std::move(wake);
+  connection.local = local;
+  connection.peer = peer;
+  auto handle = std::make_unique<Handle>(shared_from_this(), fresh.begin());
+  const std::lock_guard lock(mutex_);
+  move(fresh.begin(), waiting_);
+  return handle;
+}
+
+Status VerbsPort::try_out(const SocketAddress& local) {
+  std::condition_variable done;
+  const std::unique_ptr<Carrier> carrier = open(local, std::nullopt, [&] { done.notify_one(); });
+  std::unique_lock lock(mutex_);
+  done.wait(lock, [&] { return carrier->stage() != Stage::busy; });
+  const Status& outcome = static_cast<const Handle&>(*carrier).outcome();
+  return outcome || outcome.error().code() == Errc::try_again ? Status() : outcome;
+}
+
+void VerbsPort::stop_waking() {
+  const std::lock_guard lock(mutex_);
+  waking_ = false;
+}
+
+RdmaSnapshot VerbsPort::snapshot() const {
+  const std::lock_guard lock(mutex_);
+  return {.device = device_text_,
+          .fault = last_outcome_ ? "" : std::string(last_outcome_.error().message()),
+          .connections = connections_,
+          .failed_setups = failures_,
+          .sent_bytes = sent_bytes_,
+          .received_bytes = received_bytes_};
+}
+
+// Closing comes first: it stops what a lane that was given up is still sending, and makes room.
+void VerbsPort::work() {
+  Connections draining;
+  std::unique_lock lock(mutex_);
+  const auto has_work = [&] { return !closing_.empty() || !waiting_.empty(); };
+  while (!stopping_ || has_work() || !draining.empty()) {
+    if (draining.empty()) {
+      changed_.wait(lock, [&] { return stopping_ || has_work(); });
+    } else {
+      changed_.wait_for(lock, kBetweenLooks, has_work);
+    }
+    draining.splice(draining.end(), closing_);
+    Connection* const next = waiting_.empty() ? nullptr : &waiting_.front();
+    if (next != nullptr) move(waiting_.begin(), in_use_);
+    lock.unlock();
+    destroy_drained(draining);
+    if (next != nullptr) advance(*next);
+    lock.lock();
+  }
+}
+
+void VerbsPort::destroy_drained(Connections& draining) {
+  draining.remove_if([&](Connection& connection) {
+    if (!connection.stream) return true;
+    if (Clock::now() < connection.drain_until && !connection.socket.has_ended() &&
+        !connection.stream->has_drained())
+      return false;
+    connection.stream.reset();
+    --connections_;
+    return true;
+  });
+}
+
+void VerbsPort::advance(Connection& connection) {
+  try {
+    connection.outcome = set_up(connection);
+    const std::lock_guard lock(mutex_);
+    failures_ += connection.outcome ? 0 : 1;
+    last_outcome_ = connection.outcome;
+  } catch (const std::bad_alloc&) {
+    connection.outcome = fail(Errc::system, "out of memory");  // Short enough to need none.
+  }
+  const Stage reached = connection.peer ? Stage::joined : Stage::open;
+  connection.stage = connection.outcome ? reached : Stage::failed;
+  connection.handle_completion();
+}
+
+Status VerbsPort::set_up(Connection& connection) {
+  if (!connection.stream) {
+    if (connections_ >= most_connections_)
+      return fail(
+          Errc::try_again,
+          fmt::format(
+              "the lane has {} queue pairs, which is all that it may; raise max_queue_pairs",
+              most_connections_));
+    auto pair = attach(connection.local).and_then([&](const Attachment& at) {
+      return QueuePair::make(device_, at, connection);
+    });
+    if (!pair) return tl::unexpected(pair.error());
+    connection.stream.emplace(std::move(*pair));
+    ++connections_;
+  }
+  return connection.peer ? connection.stream->pair().connect(*connection.peer) : Status();
+}
+
+Result<Attachment> VerbsPort::attach(const SocketAddress& local) {
+  std::optional<Attachment> at;
+  while (!device_ || !(at = device_->find(name_, local))) {
+    auto device = Device::open(name_, local);
+    if (!device) return tl::unexpected(device.error());
+    device_ = std::move(*device);
+  }
+  const std::lock_guard lock(mutex_);
+  device_text_ = fmt::format("{}:{}", device_->name(), at->port);
+  if (at->state.state == IBV_PORT_ACTIVE) return *at;
+  return fail(Errc::try_again, fmt::format("the RDMA port {} is down", device_text_));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Port>> Port::start(std::string_view device, std::size_t most_connections) {
+  auto name = DeviceName::parse(device);
+  if (!name) return tl::unexpected(name.error());
+  if (auto loaded = load_verbs(); !loaded) return tl::unexpected(loaded.error());
+  try {
+    return std::make_shared<VerbsPort>(std::move(*name), most_connections);
+  } catch (const std::system_error& error) {
+    return fail(Errc::system, fmt::format("cannot start a thread for RDMA: {}", error.what()));
+  }
+}
+
+}  // namespace stile::lanes::rdma

@@ -1,0 +1,29 @@
+// A lane's RDMA connections, and the thread that makes and destroys them. Each lane has its own, so
+// a call that blocks on a dead port holds up no other.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "lanes/carrier.hpp"
+#include "stile/snapshot.hpp"
+
+namespace stile::lanes::rdma {
+
+class Port : public CarrierPort {
+ public:
+  /// `device` is as in LaneConfig::rdma. Beyond `most_connections`, its carriers fail to open.
+  [[nodiscard]] static Result<std::shared_ptr<Port>> start(std::string_view device,
+                                                           std::size_t most_connections);
+
+  [[nodiscard]] LinkKind kind() const final { return LinkKind::rdma; }
+
+  /// Waits to see whether it has the device and the locked memory for a connection from this
+  /// address. A port that is down may come up, so that is only noted as its fault.
+  [[nodiscard]] virtual Status try_out(const SocketAddress& local) = 0;
+  /// No Wake is called once this has returned.
+  virtual void stop_waking() = 0;
+  [[nodiscard]] virtual RdmaSnapshot snapshot() const = 0;
+};
+
+}  // namespace stile::lanes::rdma

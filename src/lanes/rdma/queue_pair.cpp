@@ -1,0 +1,146 @@
+#include "lanes/rdma/queue_pair.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <sodium.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "lanes/socket.hpp"
+#include "values/errno_text.hpp"
+
+namespace stile::lanes::rdma {
+namespace {
+
+/// A lost packet is sent again after 4 µs times two to this power: a quarter of a second. Stile has
+/// moved the work to another lane long before.
+constexpr std::uint8_t kTimeout = 16;
+constexpr std::uint8_t kRetries = 6;  // Soft-RoCE takes 7 to mean for ever.
+
+struct Parameters {
+  std::array<std::uint8_t, 16> gid{};
+  std::uint32_t queue_pair = 0;
+  std::uint32_t first_packet = 0;
+  std::uint16_t lid = 0;
+  std::uint8_t mtu = 0;
+  std::uint8_t link_layer = 0;
+  std::array<std::uint8_t, 36> unused{};
+};
+
+}  // namespace
+
+// A number that is used again starts elsewhere in the sequence, so old packets do not fit in.
+QueuePair::QueuePair(std::shared_ptr<Device> device, const Attachment& at)
+    : device_(std::move(device)), at_(at), first_packet_(randombytes_uniform(1U << 24U)) {}
+
+Result<std::unique_ptr<QueuePair>> QueuePair::make(std::shared_ptr<Device> device,
+                                                   const Attachment& at,
+                                                   CompletionListener& listener) {
+  auto pair = std::make_unique<QueuePair>(std::move(device), at);
+  if (auto created = pair->create(listener); !created) return tl::unexpected(created.error());
+  return pair;
+}
+
+Status QueuePair::create(CompletionListener& listener) {
+  const MutableBytes all = pages_.bytes();
+  if (all.empty()) return fail(Errc::system, "out of memory");
+  // Older kernels would leave the card with the child's copy of them.
+  ::madvise(all.data(), all.size(), MADV_DONTFORK);
+  memory_.reset(verbs().reg_mr(device_->domain(), all.data(), all.size(), IBV_ACCESS_LOCAL_WRITE));
+  if (!memory_) {
+    return fail(
+        Errc::system,
+        fmt::format("cannot lock another {} KiB for a connection on {}: {}; raise `ulimit -l`",
+                    all.size() >> 10U, device_->name(), values::errno_text(errno)));
+  }
+
+  const std::string attempt = fmt::format("make a queue pair on {}", device_->name());
+  queue_ = device_->make_queue(2 * kSlots, listener);
+  if (!queue_) return system_failure(attempt);
+  ibv_qp_init_attr wanted{
+      .send_cq = queue_.get(),
+      .recv_cq = queue_.get(),
+      .cap = {.max_send_wr = kSlots, .max_recv_wr = kSlots, .max_send_sge = 1, .max_recv_sge = 1},
+      .qp_type = IBV_QPT_RC,
+      .sq_sig_all = 1};
+  pair_.reset(verbs().create_qp(device_->domain(), &wanted));
+  if (!pair_) return system_failure(attempt);
+  ibv_qp_attr state{.qp_state = IBV_QPS_INIT, .port_num = at_.port};
+  int error = verbs().modify_qp(
+      pair_.get(), &state, IBV_QP_STATE | IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_ACCESS_FLAGS);
+  for (unsigned slot = 0; slot < kSlots && error == 0; ++slot) error = post_receive(slot);
+  errno = error;
+  return error == 0 ? Status() : system_failure(attempt);
+}
+
+LinkParameters QueuePair::parameters() const {
+  return std::bit_cast<LinkParameters>(
+      Parameters{.gid = std::to_array(at_.gid.gid.raw),
+                 .queue_pair = pair_->qp_num,
+                 .first_packet = first_packet_,
+                 .lid = at_.state.lid,
+                 .mtu = static_cast<std::uint8_t>(at_.state.active_mtu),
+                 .link_layer = at_.state.link_layer});
+}
+
+Status QueuePair::connect(const LinkParameters& parameters) {
+  const auto peer = std::bit_cast<Parameters>(parameters);
+  if (peer.link_layer != at_.state.link_layer)
+    return fail(Errc::invalid_argument, "one end is on InfiniBand, and the other on RoCE");
+  const bool roce = at_.state.link_layer == IBV_LINK_LAYER_ETHERNET;
+  ibv_qp_attr state{.qp_state = IBV_QPS_RTR,
+                    .path_mtu = static_cast<ibv_mtu>(
+                        std::clamp<int>(peer.mtu, IBV_MTU_256, at_.state.active_mtu)),
+                    .rq_psn = peer.first_packet,
+                    .sq_psn = first_packet_,
+                    .dest_qp_num = peer.queue_pair,
+                    .ah_attr = {.grh = {.dgid = std::bit_cast<ibv_gid>(peer.gid),
+                                        .sgid_index = static_cast<std::uint8_t>(at_.gid.gid_index),
+                                        .hop_limit = 64},
+                                .dlid = peer.lid,
+                                .is_global = roce || (at_.state.flags & IBV_QPF_GRH_REQUIRED) != 0,
+                                .port_num = at_.port},
+                    .min_rnr_timer = 12,
+                    .timeout = kTimeout,
+                    .retry_cnt = kRetries,
+                    .rnr_retry = 0};  // Credit sees to it that a receive is always posted.
+  errno = verbs().modify_qp(pair_.get(), &state,
+                            IBV_QP_STATE | IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN |
+                                IBV_QP_RQ_PSN | IBV_QP_MAX_DEST_RD_ATOMIC | IBV_QP_MIN_RNR_TIMER);
+  if (errno == 0) {
+    state.qp_state = IBV_QPS_RTS;
+    errno = verbs().modify_qp(pair_.get(), &state,
+                              IBV_QP_STATE | IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY |
+                                  IBV_QP_SQ_PSN | IBV_QP_MAX_QP_RD_ATOMIC);
+  }
+  if (errno == 0) return {};
+  return system_failure(fmt::format("reach the peer from {}", device_->name()));
+}
+
+ibv_sge QueuePair::element(Bytes bytes) const {
+  return {reinterpret_cast<std::uintptr_t>(bytes.data()), static_cast<std::uint32_t>(bytes.size()),
+          memory_->lkey};
+}
+
+int QueuePair::post_send(std::size_t slot, std::size_t bytes, std::uint32_t immediate) {
+  ibv_sge from = element(outgoing(slot).first(bytes));
+  ibv_send_wr request{.wr_id = slot,
+                      .sg_list = &from,
+                      .num_sge = bytes > 0 ? 1 : 0,
+                      .opcode = IBV_WR_SEND_WITH_IMM,
+                      .send_flags = IBV_SEND_SOLICITED};
+  request.imm_data = htonl(immediate);
+  ibv_send_wr* refused = nullptr;
+  return ibv_post_send(pair_.get(), &request, &refused);
+}
+
+int QueuePair::post_receive(std::size_t slot) {
+  ibv_sge into = element(incoming(slot));
+  ibv_recv_wr request{.wr_id = slot, .sg_list = &into, .num_sge = 1};
+  ibv_recv_wr* refused = nullptr;
+  return ibv_post_recv(pair_.get(), &request, &refused);
+}
+
+}  // namespace stile::lanes::rdma

@@ -1,0 +1,68 @@
+// A reliable connection with its completion queue and its buffers. The peer gets no key to any
+// memory, so all that it can do is SEND into a buffer that has been posted.
+//
+// Making, connecting and destroying one may each block, so no I/O thread does those.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "lanes/rdma/device.hpp"
+#include "lanes/terms.hpp"
+#include "values/pages.hpp"
+
+namespace stile::lanes::rdma {
+
+// These are part of the wire.
+inline constexpr std::size_t kMessageBytes = 16 << 10;
+/// Messages with data that may be sent and not yet read.
+inline constexpr unsigned kWindow = 32;
+/// An empty message is sent to return credit for no fewer than so many.
+inline constexpr unsigned kCreditBatch = kWindow / 4;
+/// In each direction: enough for a window and for all the empty messages that can come with it.
+inline constexpr unsigned kSlots = kWindow + kWindow / kCreditBatch;
+
+class QueuePair {
+ public:
+  /// With every receive posted.
+  [[nodiscard]] static Result<std::unique_ptr<QueuePair>> make(std::shared_ptr<Device> device,
+                                                               const Attachment& at,
+                                                               CompletionListener& listener);
+
+  QueuePair(std::shared_ptr<Device> device, const Attachment& at);
+
+  [[nodiscard]] LinkParameters parameters() const;
+  [[nodiscard]] Status connect(const LinkParameters& parameters);
+
+  [[nodiscard]] MutableBytes outgoing(std::size_t slot) const { return buffer(slot); }
+  [[nodiscard]] Bytes incoming(std::size_t slot) const { return buffer(kSlots + slot); }
+  // Each gives an errno, or zero. A work request's id is its slot.
+  [[nodiscard]] int post_send(std::size_t slot, std::size_t bytes, std::uint32_t immediate);
+  [[nodiscard]] int post_receive(std::size_t slot);
+  /// The listener is told of the next arrival or error, or of `any` completion.
+  [[nodiscard]] int request_notice(bool any) {
+    return ibv_req_notify_cq(queue_.get(), any ? 0 : 1);
+  }
+  /// How many there were. Negative if the queue is broken.
+  [[nodiscard]] int poll(std::span<ibv_wc> into) {
+    return ibv_poll_cq(queue_.get(), static_cast<int>(into.size()), into.data());
+  }
+
+ private:
+  [[nodiscard]] Status create(CompletionListener& listener);
+  [[nodiscard]] MutableBytes buffer(std::size_t index) const {
+    return pages_.bytes().subspan(index * kMessageBytes, kMessageBytes);
+  }
+  [[nodiscard]] ibv_sge element(Bytes bytes) const;
+
+  const std::shared_ptr<Device> device_;
+  const Attachment at_;
+  const std::uint32_t first_packet_;
+  // Destroyed in reverse, so the card has let go of the pages before they are unmapped.
+  const MappedPages pages_{2 * kMessageBytes * kSlots, false};
+  Owned<ibv_mr> memory_;
+  Owned<ibv_cq> queue_;
+  Owned<ibv_qp> pair_;
+};
+
+}  // namespace stile::lanes::rdma

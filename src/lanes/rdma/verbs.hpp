@@ -1,0 +1,47 @@
+// libibverbs, which is loaded only once a lane asks for RDMA. The calls that move data are inline
+// in its header, and go straight to the device's driver.
+#pragma once
+
+#include <infiniband/verbs.h>
+
+#include <memory>
+
+#include "stile/error.hpp"
+
+namespace stile::lanes::rdma {
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the argument is a name.
+// clang-format off
+#define STILE_VERBS(X) \
+  X(get_device_list) X(free_device_list) X(open_device) X(close_device) X(query_device) \
+  X(query_port) X(alloc_pd) X(dealloc_pd) X(reg_mr) X(dereg_mr) X(create_comp_channel) \
+  X(destroy_comp_channel) X(create_cq) X(destroy_cq) X(get_cq_event) X(ack_cq_events) \
+  X(get_async_event) X(ack_async_event) X(create_qp) X(modify_qp) X(destroy_qp) X(wc_status_str)
+// clang-format on
+
+struct Verbs {
+#define STILE_DECLARE(name) decltype(&ibv_##name) name = nullptr;
+  STILE_VERBS(STILE_DECLARE)
+#undef STILE_DECLARE
+  decltype(&_ibv_query_gid_ex) query_gid_ex = nullptr;
+};
+// NOLINTEND(bugprone-macro-parentheses)
+
+[[nodiscard]] Status load_verbs();
+/// Once that has succeeded.
+[[nodiscard]] const Verbs& verbs();
+
+struct Destroy {
+  void operator()(ibv_device** list) const { verbs().free_device_list(list); }
+  void operator()(ibv_context* context) const { verbs().close_device(context); }
+  void operator()(ibv_pd* domain) const { verbs().dealloc_pd(domain); }
+  void operator()(ibv_comp_channel* channel) const { verbs().destroy_comp_channel(channel); }
+  void operator()(ibv_mr* memory) const { verbs().dereg_mr(memory); }
+  void operator()(ibv_cq* queue) const { verbs().destroy_cq(queue); }
+  void operator()(ibv_qp* pair) const { verbs().destroy_qp(pair); }
+};
+
+template <typename Object>
+using Owned = std::unique_ptr<Object, Destroy>;
+
+}  // namespace stile::lanes::rdma

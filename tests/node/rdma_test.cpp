@@ -1,0 +1,25 @@
+// RDMA on a machine that may have none. tests/rdma has the rest.
+#include <gmock/gmock.h>
+
+#include "stile/stile.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+Result<Node> start(const std::string& device) {
+  return Node::start(
+      Config::parse("[[lane]]\nlisten = '127.0.0.9:0'\nrdma = '" + device + "'").value());
+}
+
+TEST(Rdma, ALaneThatAsksForItAndHasNoDeviceKeepsTheNodeFromStarting) {
+  EXPECT_THAT(start("auto"), FailsWith(Errc::not_found, "no RDMA device"));
+}
+
+TEST(Rdma, AMalformedDeviceIsRefusedWithAnExample) {
+  for (const char* device : {":1", "mlx5_0:", "mlx5_0:0", "mlx5_0:256"})
+    EXPECT_THAT(start(device), FailsWith(Errc::invalid_argument, "\"mlx5_0:1\"")) << device;
+}
+
+}  // namespace
+}  // namespace stile::test

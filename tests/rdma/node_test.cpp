@@ -1,0 +1,236 @@
+// Two nodes on the guest's three rails, with a TCP fallback on loopback.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "stile/stile.hpp"
+#include "support/blocks.hpp"
+#include "support/checks.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr unsigned kRails = 3;
+constexpr std::size_t kBytes = 512 * kKiB;
+
+Config config_of(int side, const char* rdma = "auto") {
+  static const ClusterKey key = ClusterKey::generate();
+  Config config{.key = key};
+  for (unsigned rail = 0; rail < kRails; ++rail)
+    config.lanes[rail] = {.listen = fmt::format("198.18.{}.{}:0", rail, side), .rdma = rdma};
+  return config;
+}
+
+RdmaSnapshot rdma_of(const Node& node, unsigned rail) {
+  return node.snapshot().ports.at(rail).rdma.value();
+}
+
+void run(const std::string& command) {
+  ASSERT_TRUE(std::filesystem::exists("/run/stile-guest")) << "run this by ./dev rdma";
+  // NOLINTNEXTLINE(concurrency-mt-unsafe,cert-env33-c): one thread runs fixed commands.
+  ASSERT_EQ(std::system(command.c_str()), 0) << command;
+}
+
+/// A change to the guest's network, for as long as this lives.
+class Change {
+ public:
+  Change(const std::string& make, std::string undo) : undo_(std::move(undo)) { run(make); }
+  Change(const Change&) = delete;
+  Change& operator=(const Change&) = delete;
+  ~Change() { run(undo_); }
+
+ private:
+  const std::string undo_;
+};
+
+Change pull_cable(unsigned rail) {
+  return {fmt::format("ip link set to_a{} down", rail), fmt::format("ip link set to_a{} up", rail)};
+}
+
+Change hold_packets(unsigned rail) {
+  return {fmt::format("tc qdisc add dev a{} root netem delay 4s limit 100000", rail),
+          fmt::format("tc qdisc del dev a{} root", rail)};
+}
+
+struct Nodes {
+  explicit Nodes(const Config& of_origin = config_of(1), const Config& of_target = config_of(2))
+      : origin(must(Node::start(of_origin))), target(must(Node::start(of_target))) {}
+
+  /// Always into the same slot.
+  void begin_handoff() {
+    fill_pattern(block, ++handoffs);
+    must(endpoint.put(block, region.handle().at(8)));
+    endpoint.fence();
+    must(endpoint.fetch_add(region.handle().at(0), 1, Tag{}));
+  }
+
+  void end_handoff() {
+    const Completion done = origin.completions().wait(kPatience).value();
+    if (!done.ok()) give_up(endpoint.error()->message(), __FILE__, __LINE__);
+    EXPECT_EQ(done.value, handoffs - 1);
+    EXPECT_TRUE(must(region.wait_until(0, handoffs, {})));
+    EXPECT_TRUE(same(ConstBytes(memory).subspan(8), block));
+  }
+
+  template <typename Condition>
+  void hand_off_until(std::string_view what, Condition condition) {
+    await(what, [&] {
+      begin_handoff();
+      end_handoff();
+      return condition();
+    });
+  }
+
+  void hand_off(int count) {
+    hand_off_until("the handoffs", [&] { return --count == 0; });
+  }
+
+  void hand_off_until_rdma_carries_payload() {
+    for (unsigned rail = 0; rail < kRails; ++rail) {
+      const std::uint64_t before = rdma_of(target, rail).received_bytes;
+      hand_off_until(fmt::format("payload on rail {}", rail),
+                     [&] { return rdma_of(target, rail).received_bytes > before + kPieceBytes; });
+    }
+  }
+
+  std::vector<std::byte> memory = std::vector<std::byte>(8 + kBytes);
+  std::vector<std::byte> block = std::vector<std::byte>(kBytes);
+  std::uint64_t handoffs = 0;
+  Node origin;
+  Node target;
+  Region region = must(target.register_region(memory));
+  Endpoint endpoint = origin.connect(target.address());
+};
+
+TEST(RdmaLanes, CarryPutsAtomicsAndGetsAndGiveBackTheirQueuePairs) {
+  Nodes nodes;
+  nodes.hand_off_until_rdma_carries_payload();
+  std::vector<std::byte> back(kBytes);
+  must(nodes.endpoint.get(back, nodes.region.handle().at(8), Tag{}));
+  ASSERT_TRUE(nodes.origin.completions().wait(kPatience).value().ok());
+  EXPECT_TRUE(same(back, nodes.block));
+
+  nodes.endpoint.close();
+  for (unsigned rail = 0; rail < kRails; ++rail) {
+    await("no queue pairs", [&] {
+      return rdma_of(nodes.origin, rail).connections + rdma_of(nodes.target, rail).connections == 0;
+    });
+  }
+}
+
+TEST(RdmaLanes, APeerWithoutThemGetsTcp) {
+  for (const bool at_origin : {true, false}) {
+    Nodes nodes(config_of(1, at_origin ? "auto" : ""), config_of(2, at_origin ? "" : "auto"));
+    nodes.hand_off(3);
+    EXPECT_EQ(rdma_of(at_origin ? nodes.origin : nodes.target, 0).received_bytes, 0U);
+  }
+}
+
+TEST(RdmaLanes, InjectedFaultsCostNoBlock) {
+  Nodes nodes;
+  for (const FaultAction action : {FaultAction::stall, FaultAction::drop, FaultAction::kill}) {
+    for (Node* node : {&nodes.origin, &nodes.target}) {
+      nodes.hand_off_until_rdma_carries_payload();
+      nodes.begin_handoff();
+      must(node->inject({.action = action, .lane = nodes.handoffs % kRails}));
+      nodes.end_handoff();
+      nodes.hand_off(3);
+      node->clear_faults();
+    }
+  }
+}
+
+TEST(RdmaLanes, WithEveryCablePulledHandoffsGoOnOverTcpAndThenComeBack) {
+  Nodes nodes;
+  nodes.hand_off_until_rdma_carries_payload();
+  {
+    nodes.begin_handoff();
+    const Change first = pull_cable(0);
+    nodes.end_handoff();
+    nodes.hand_off(5);
+    nodes.begin_handoff();
+    const std::array others = {pull_cable(1), pull_cable(2)};
+    nodes.end_handoff();
+    nodes.hand_off(5);
+  }
+  nodes.hand_off_until_rdma_carries_payload();
+}
+
+TEST(RdmaLanes, PacketsThatAreHeldUntilTheirSlotHasBeenReusedChangeNothing) {
+  Nodes nodes;
+  nodes.hand_off_until_rdma_carries_payload();
+  {
+    const std::array held = {hold_packets(0), hold_packets(1), hold_packets(2)};
+    nodes.hand_off(2);
+    const std::string some_are_held = "tc -s qdisc show | grep -A2 netem | grep -q 'backlog [1-9]'";
+    run(some_are_held);
+    run(fmt::format("while {}; do sleep 0.1; done", some_are_held));
+    EXPECT_GT(nodes.origin.snapshot().counters.reissued_bytes, 0U);
+    EXPECT_TRUE(same(ConstBytes(nodes.memory).subspan(8), nodes.block));
+  }
+  nodes.hand_off_until_rdma_carries_payload();
+}
+
+TEST(RdmaLanes, ALaneWhoseGidHasBeenRenumberedFindsItAgain) {
+  Nodes nodes;
+  nodes.hand_off_until_rdma_carries_payload();
+  const Change renumbered(
+      "ip address del 198.18.1.1/24 dev a1 && ip address add 198.19.1.1/24 dev a1 && "
+      "ip address add 198.18.1.1/24 dev a1 && ip route replace 198.18.1.2 dev a1 table 111",
+      "ip address del 198.19.1.1/24 dev a1");
+  must(nodes.origin.inject({.action = FaultAction::kill, .duration = 0us}));
+  nodes.hand_off_until_rdma_carries_payload();
+}
+
+TEST(RdmaLanes, AnEndThatHasNoQueuePairToSpareUsesTcpAndSaysWhy) {
+  for (const bool at_origin : {true, false}) {
+    std::array configs = {config_of(1), config_of(2)};
+    configs.at(at_origin ? 0 : 1).max_queue_pairs = kRails;
+    Nodes nodes(configs[0], configs[1]);
+    const Node& limited = at_origin ? nodes.origin : nodes.target;
+    // Which connection has the one queue pair is left to chance: a replacement overlaps the old
+    // one.
+    std::vector<Endpoint> earlier;
+    await("payload by TCP on the first rail", [&] {
+      earlier.push_back(
+          std::exchange(nodes.endpoint, nodes.origin.connect(nodes.target.address())));
+      nodes.hand_off(3);
+      EXPECT_LE(rdma_of(limited, 0).connections, 1U);
+      return nodes.target.snapshot().lanes[0].received_bytes >
+                 rdma_of(nodes.target, 0).received_bytes &&
+             testing::Value(rdma_of(limited, 0).fault, HasSubstr("max_queue_pairs"));
+    });
+  }
+}
+
+TEST(RdmaLanes, AWrongDeviceIsRefusedWithTheNamesOfThoseThatThereAre) {
+  EXPECT_THAT(Node::start(config_of(1, "mlx5_9")), FailsWith(Errc::not_found, "there are rxe_"));
+  EXPECT_THAT(Node::start(config_of(1, "rxe_a0")),
+              FailsWith(Errc::not_found, "GID for 198.18.1.1"));
+}
+
+TEST(RdmaLanes, ALowLimitOnLockedMemoryIsNamed) {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const rlimit little{64 * kKiB, 64 * kKiB};
+    const bool limited = ::setrlimit(RLIMIT_MEMLOCK, &little) == 0 && ::setuid(65534) == 0;
+    std::_Exit(limited && testing::Value(Node::start(config_of(1)),
+                                         FailsWith(Errc::system, "raise `ulimit -l`"))
+                   ? 0
+                   : 1);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
+}  // namespace
+}  // namespace stile::test
