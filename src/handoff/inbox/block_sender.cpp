@@ -103,7 +103,11 @@ void BlockSender::send_blocks(Instant now) {
                               .serial = arrived_ + parcels_.sent().size() + 1,
                               .id = next.id,
                               .key = put.to.key};
-    if (!call(commit, {&put, size_bytes > 0 ? 1U : 0U})) return;
+    if (const std::size_t before = parcels_.size();
+        !call(commit, {&put, size_bytes > 0 ? 1U : 0U})) {
+      if (parcels_.size() == before) return;
+      continue;
+    }
     has_committed_ = true;
     ++commits_in_flight_;
     ventured_bytes_left_ -= std::min(ventured_bytes_left_, size_bytes);
@@ -144,7 +148,11 @@ bool BlockSender::issue(std::optional<Kind> kind, const Issue& make_call) {
     const Status accepted = make_call(result);
     if (accepted) return true;
     refusal = accepted.error().code();
-    if (refusal == Errc::invalid_argument) verdict_ = accepted.error();
+    if (refusal == Errc::invalid_argument && kind == Kind::commit) {
+      issued_.pop_back();
+      parcels_.fail(*parcels_.waiting().front(), accepted.error());  // It is this block's memory.
+      return false;
+    }
   } catch (const std::bad_alloc&) {
     verdict_ = explain(refusal);
   }
