@@ -47,7 +47,10 @@ The simulator found four mistakes in the first version:
 - Small puts were noted in the target's set of begun puts, which fills its gaps beyond 256 runs. A plain `bad_key` then came back as `cancelled` (1 in 60,000). Landings now keep an exact set.
 - A lane with no room to hold an early operation was reported as stuck, though the floor only waited for the device (1 in 100,000).
 
-Of 400,000 seeds after that, two failed, and both are open. Neither breaks a promise about memory, and in neither trace is a landing under way. In 111292 an origin that was paused for 4 s in mid-dial does not dial again for a second.
+A test by another reader found a fifth, above the core: `revoke()` told of a hung device, but every other way of letting go did not. Mooncake's `unregister_memory` gave 0, and Python handed the tensor back to its allocator.
+A status on each such call would have missed destructors. So the process keeps one record of copies that were given up (`DeviceWatch`), and Python asks it in the one place where a loan ends.
+
+Of 400,000 seeds with those four mended, two failed, and both are open. Neither breaks a promise about memory, and in neither trace is a landing under way. In 111292 an origin that was paused for 4 s in mid-dial does not dial again for a second.
 In 370324 a target is paused for 2.6 s, and `peer_failed` comes 12 ms late.
 
 ## Checks that changed

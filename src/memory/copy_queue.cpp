@@ -105,6 +105,7 @@ bool CopyQueue::close(Duration timeout) {
   changed_.notify_all();
   // A device that has failed has had its time.
   if (!failure_ || drained_) changed_.wait_for(lock, timeout, [&] { return left_; });
+  if (!drained_) doubt_.begin();
   abandoned_ = true;
   return left_;
 }
@@ -138,6 +139,7 @@ void CopyQueue::fail_locked(Failure failure) {
   if (!open_) return;
   open_ = false;
   failure_ = failure;
+  doubt_.begin();
   next_to_report_ = unfinished_.begin();
   pool_->close();
   changed_.notify_all();
@@ -147,6 +149,7 @@ void CopyQueue::fail_locked(Failure failure) {
 void CopyQueue::set_drained() {
   const std::lock_guard lock(mutex_);
   drained_ = true;
+  doubt_.end();
   if (!closed_) wake_();
 }
 

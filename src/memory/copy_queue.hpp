@@ -8,6 +8,7 @@
 #include <span>
 
 #include "memory/copier.hpp"
+#include "memory/doubt.hpp"
 
 namespace stile::memory {
 
@@ -81,6 +82,7 @@ class CopyQueue {
   std::vector<Job> new_;
   Instant next_tick_{};
   std::optional<Failure> failure_;
+  Doubt doubt_{device_};
   bool has_news_ = false;
   bool closed_ = false;
   bool drained_ = false;

@@ -197,10 +197,16 @@ std::optional<std::uint64_t> unregister(const Self& self, const Numbers& address
     return std::ranges::none_of(request->holders, [&](auto at) { return starts.contains(at); });
   });
   std::optional<std::uint64_t> stranger;
+  std::vector<DeviceWatch> watches;
+  watches.reserve(starts.size());
   for (const std::uint64_t start : starts) {
+    if (const auto watch = engine->buffers.watch_of(start)) watches.push_back(*watch);
     if (!engine->buffers.remove(start) && !stranger) stranger = start;
   }
   see_out(users);
+  if (std::ranges::any_of(watches, &DeviceWatch::may_still_be_copying)) {
+    throw Failure(Errc::device_failed, "it is unregistered, but its hung GPU may yet write to it");
+  }
   return stranger;
 }
 

@@ -10,7 +10,6 @@
 
 #include "failure.hpp"
 #include "interpreter.hpp"
-#include "stile/device.hpp"
 
 namespace stile::python {
 namespace {
@@ -94,12 +93,6 @@ Memory Memory::owned_by(PyObject* object) const {
   const std::shared_ptr<PyObject> kept(
       Py_NewRef(object), [](PyObject* held) { park_if_exiting([held] { Py_DECREF(held); }); });
   return {bytes, read_only, kept, device};
-}
-
-Memory Memory::located() const {
-  const auto found = device_of(bytes);
-  if (!found) throw Failure(found.error());
-  return {bytes, read_only, owner, *found};
 }
 
 bool Memory::ends_are_readable() const {

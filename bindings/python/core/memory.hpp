@@ -32,7 +32,7 @@ struct Memory {
   [[nodiscard]] static Memory of_tensor(PyObject* capsule, bool any_order, bool known_writable);
   /// The same bytes, and `object` is kept for as long.
   [[nodiscard]] Memory owned_by(PyObject* object) const;
-  /// The same, with its `device` if it has one.
+  /// The same, with its `device` if it has one. Its owner is then kept while that may be copying.
   [[nodiscard]] Memory located() const;
   /// New, and zeroed. It is at `hint` if that is free.
   [[nodiscard]] static Memory mapped(std::uintptr_t hint, std::size_t size_bytes);

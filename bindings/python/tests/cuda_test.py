@@ -1,9 +1,11 @@
 """Memory on a CUDA device, with the stand-in driver of tests/cuda."""
 
 import ctypes
+import gc
 import os
 import sys
 import types
+import weakref
 
 import numpy as np
 import pytest
@@ -160,7 +162,7 @@ def test_an_inbox_keeps_its_blocks_on_a_device(gpu, pair):
         assert slots.read()[block.offset :][: len(block.data)] == noise(MIB).tobytes()
 
 
-def test_the_mooncake_engine_takes_device_pointers(gpu):
+def test_the_mooncake_engine_takes_device_pointers_and_says_when_they_cannot_be_freed(gpu):
     arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
     engines = TransferEngine(), TransferEngine()
     for engine, array in zip(engines, arrays):
@@ -169,6 +171,12 @@ def test_the_mooncake_engine_takes_device_pointers(gpu):
     peer = f"127.0.0.1:{engines[1].get_rpc_port()}"
     assert engines[0].transfer_sync_write(peer, arrays[0].address, arrays[1].address, MIB) == 0
     assert arrays[1].read() == noise(MIB).tobytes()
+
+    gpu.set_health(STALLED)
+    source = engines[0].allocate_managed_buffer(8)
+    assert engines[0].transfer_sync_write(peer, source, arrays[1].address, 8) < 0
+    assert engines[1].unregister_memory(arrays[1].address) < 0
+    gpu.set_health(SOUND)
 
 
 def test_nixl_moves_vram(gpu):
@@ -195,3 +203,23 @@ def test_a_device_that_hangs_fails_its_puts_and_its_revocation(gpu, pair):
         with pytest.raises(stile.DeviceFailed, match="may yet write"):
             revoke()
     gpu.set_health(SOUND)
+
+
+@pytest.mark.parametrize("pulled", [False, True])
+def test_what_a_hung_device_may_yet_write_is_not_freed_until_it_has(gpu, pair, capsys, pulled):
+    array, other = CudaArray(gpu, noise(64)), CudaArray(gpu, noise(64))
+    gpu.set_health(STALLED)
+    with pytest.raises(stile.DeviceFailed):
+        if pulled:
+            pair.origin.pull(pair.target.address, [(array, pair.at(0))]).wait(60)
+        else:
+            with pair.target.register(array) as region:
+                pair.peer.put(b"stalled", region.handle.at(0)).wait(60)
+    kept = weakref.ref(array)
+    del array
+    gc.collect()
+    assert kept() is not None
+    assert "stay allocated" in capsys.readouterr().err
+
+    gpu.set_health(SOUND)
+    eventually(lambda: stile.PagePool(other, 64) and kept() is None)  # Each loan looks again.

@@ -37,7 +37,9 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
     if (map_.overlaps(address, size_bytes) || map.overlaps(address, size_bytes)) return false;
     const auto serial = static_cast<std::uint32_t>(serial_ + at);
     map.insert(address, {size_bytes, region.handle().key, serial});
-    registrations.emplace(address, Registration{std::move(region)});
+    std::optional<DeviceWatch> watch;
+    if (const std::optional<int> device = region.device()) watch.emplace(*device);
+    registrations.emplace(address, Registration{watch, std::move(region)});
   }
   table_.reserve(addresses.size());
 
@@ -53,6 +55,11 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
   map_.merge(map);
   registrations_.merge(registrations);
   return true;
+}
+
+std::optional<DeviceWatch> Buffers::watch_of(std::uint64_t address) const {
+  const auto found = registrations_.find(address);
+  return found == registrations_.end() ? std::nullopt : found->second.watch;
 }
 
 bool Buffers::remove(std::uint64_t address) noexcept {

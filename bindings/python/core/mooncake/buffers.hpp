@@ -7,6 +7,7 @@
 #include <map>
 
 #include "address_map.hpp"
+#include "stile/device.hpp"
 #include "stile/tickets.hpp"
 #include "table.hpp"
 
@@ -20,6 +21,8 @@ class Buffers {
   /// only this engine's own transfers can use them.
   [[nodiscard]] bool add(Node& node, const Numbers& addresses, const Numbers& sizes_bytes,
                          bool for_peers);
+  /// For the buffer that starts there, if it is on a GPU.
+  [[nodiscard]] std::optional<DeviceWatch> watch_of(std::uint64_t address) const;
   /// On return no peer touches it. False if no buffer starts there.
   bool remove(std::uint64_t address) noexcept;
   void clear() noexcept;
@@ -30,6 +33,7 @@ class Buffers {
 
  private:
   struct Registration {
+    std::optional<DeviceWatch> watch;
     Region region;
     std::optional<std::uint32_t> row{};
   };

@@ -1,0 +1,54 @@
+#include "memory/doubt.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "stile/device.hpp"
+#include "values/fork.hpp"
+
+namespace stile {
+namespace {
+
+std::atomic<std::uint64_t> ever_begun{0};
+std::mutex mutex;
+
+// It is never destroyed: a copier's thread may outlive main().
+std::list<memory::Doubt::Entry>& open_doubts() {
+  static union Lasting {
+    Lasting() : entries() {}
+    ~Lasting() {}  // NOLINT(modernize-use-equals-default): that would be deleted.
+    std::list<memory::Doubt::Entry> entries;
+  } lasting;
+  return lasting.entries;
+}
+
+}  // namespace
+
+void memory::Doubt::begin() noexcept {
+  if (own_.empty()) return;
+  const values::ForkHeldOff hold;
+  const std::lock_guard lock(mutex);
+  entry_->serial = ++ever_begun;
+  open_doubts().splice(open_doubts().end(), own_);
+}
+
+void memory::Doubt::end() noexcept {
+  if (!own_.empty()) return;
+  const values::ForkHeldOff hold;
+  const std::lock_guard lock(mutex);
+  own_.splice(own_.end(), open_doubts(), entry_);
+}
+
+DeviceWatch::DeviceWatch(int device) : device_(device), since_(ever_begun) {}
+
+bool DeviceWatch::may_still_be_copying() const {
+  if (ever_begun == since_) return false;
+  const values::ForkHeldOff hold;
+  const std::lock_guard lock(mutex);
+  return std::ranges::any_of(open_doubts(), [&](const memory::Doubt::Entry& each) {
+    return each.device == device_ && each.serial > since_;
+  });
+}
+
+}  // namespace stile
