@@ -24,3 +24,15 @@ On 32 quiet cores pages were pushed at 13.2 GB/s, and slices stayed at 2.7-3.4 h
 reached its limit of slices took 64 KiB more, which was then copied under the session's lock.
 
 The first version also copied such bytes past the end of a slice. The simulator failed in 4,618 of 10,000 seeds, as did three of four tests.
+
+GB/s on those 32 cores with strides alone, with a cluster key. Median and range of three runs.
+
+| A page | Pushed | Pulled |
+|---|---|---|
+| 64 KiB, whole | 13.15 (10.93-15.52) | 5.03 (4.80-5.48) |
+| 16 slices of 256 bytes | 2.69 (2.64-2.87) | 4.90 (4.07-5.04) |
+| 64 | 3.41 (3.37-3.50) | 4.48 (4.20-5.13) |
+| 256 | 3.36 (3.29-3.89) | 4.34 (4.33-5.89) |
+
+Pulls pass the aim of half the rate, though partly because whole pages are pulled slowly. Pushes miss it, at 0.20-0.26. Two changes followed: such a read takes one byte more
+and not 64 KiB, and aligned slices are stored past the cache. They have been timed only together and on the four busy cores, where they made no difference beyond the noise.
