@@ -15,11 +15,13 @@ The last of the 2,000 now fails after 2.1 to 2.2 s, and the lone one after 2.0 t
 
 To count from the arrival of an endpoint's own last answer had been tried, and failed living peers. Sharing the verdict alone left 2.5 to 3.2 s, and did nothing for the lone endpoint.
 
-**Cost.** A reading of the clock when a call finds its endpoint's queue empty, and a `getsockopt` after a read if the peer was last heard over 5 ms before. 50 KiB in each node.
+**Cost.** A reading of the clock when a call finds its endpoint's queue empty, and a `getsockopt` after a read if the peer was last heard over 5 ms before.
 Under such overload a caller may be told of a success, which had long been waiting to be read, and of the failure less than 2 s later.
-Nothing is shared while descriptors are rationed, or by a peer whose place among 512 is also a living peer's. Thousands of *different* busy peers on one thread have not been measured.
+Nothing is shared while descriptors are rationed. Thousands of *different* busy peers on one thread have not been measured.
 
 **What is left.** The first reproducer was run again on 0.2.2, beside other loads. The last failure came after 2.35 to 3.08 s in nine runs of eleven, and with 0.2.1 after 2.39 to 3.59 s in five of eight, not counting the thread's waits for a core.
-That has not been traced, and no fix was tried, for lack of time. tests/known/saturated-node-reports-failure-late shows it in some runs, and is expected to fail.
+On a machine with twice as much work as cores, the median failure comes after 2.2 to 2.3 s in most outages, and the last after 2.3 to 4.3 s. A guess was that the chore passes over endpoints whose own timer or intake waits in line.
+Letting it do both for them changed nothing (the last after 2.5 to 4.3 s in nine outages, against 2.5 to 3.9 s in six with 0.2.2), and was not kept. The next suspect is an old answer that waits unread, which bars the verdict.
+A few endpoints also failed under 1.5 s into an outage, with 0.2.2 too. Neither has been traced. tests/known/saturated-node-reports-failure-late shows it in some runs, and is expected to fail.
 
 **Test.** `SaturationTimed.*` in tests/node/saturation_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "node/devices/stager.hpp"
+#include "node/directory.hpp"
 #include "node/outbound_connection.hpp"
 #include "values/uncancellable.hpp"
 
@@ -252,11 +253,12 @@ void Outbound::issue(const Request& request) {
   } else {
     origin_.issue(request);
   }
-  // It may take every lane's answer to tell whom it is for. And callers ping to connect ahead.
-  const bool is_named = protocol::wire::is_call(request.opcode)
-                            ? wanted() != protocol::Incarnation::unknown
-                            : request.at.owner != 0;
-  if (!is_named) origin_.widen();
+  // Work that any node could do may take every lane's answer to tell whom it is for. And callers
+  // ping to connect ahead.
+  const bool is_anyones = protocol::wire::is_call(request.opcode)
+                              ? wanted() == protocol::Incarnation::unknown
+                              : request.at.key == Directory::kKey;
+  if (is_anyones) origin_.widen();
 }
 
 // What was accepted before the error stuck is not queued, so its outcome takes no memory.

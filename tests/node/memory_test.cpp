@@ -25,9 +25,7 @@ class Memory : public testing::Test {
 
   /// Each peer has a slot of its own, behind the counter.
   void hand_off(std::size_t peer, ConstBytes block) {
-    auto slot = region.handle().at((1 + peer) * kSlotBytes);
-    slot.owner = 0;  // So that every lane is dialled, however small the block.
-    must(endpoints[peer].put(block, slot));
+    must(endpoints[peer].put(block, region.handle().at((1 + peer) * kSlotBytes)));
     endpoints[peer].fence();
     must(endpoints[peer].fetch_add(region.handle().at(0), 1, Tag{}));
   }
@@ -39,6 +37,7 @@ class Memory : public testing::Test {
   /// Too small to be shared between lanes, so that the others are connected and never used.
   void hand_off_a_piece_from_each_in_turn() {
     for (std::size_t peer = 0; peer < kPeers; ++peer) {
+      must(endpoints[peer].reset());  // That dials every lane.
       hand_off(peer, ConstBytes(source).first(kPieceBytes));
       complete(1);
     }

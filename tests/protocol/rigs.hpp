@@ -93,7 +93,7 @@ class OriginRig {
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.
   std::deque<Buffer> buffers;
-  bool dials_every_lane = true;  ///< As a node does for these handles, which name no process.
+  bool dials_every_lane = true;  ///< As after a ping.
   bool challenged = true;  ///< The peer speaks on new connections, so that they can say hello.
 
  private:

@@ -12,11 +12,14 @@ namespace {
 
 /// A few of the kernel's time slices.
 constexpr Duration kLookEvery = std::chrono::milliseconds(10);
+/// Asking costs as much as a small operation, so a thread that runs only now and then seldom does.
+constexpr unsigned kLooksPassedOver = 4;
 
 }  // namespace
 
 void CoreWait::look(Instant now) {
-  if (now - looked_at_ < kLookEvery) return;
+  if (passed_over_++ < kLooksPassedOver || now - looked_at_ < kLookEvery) return;
+  passed_over_ = 0;
   looked_at_ = now;
   // Nanoseconds on a core, and waiting for one: "156417 70037 2".
   const values::File file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));

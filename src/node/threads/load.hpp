@@ -55,6 +55,7 @@ class CoreWait {
   Instant looked_at_{};
   Duration ran_{};
   Duration waited_{};
+  unsigned passed_over_ = 0;  // Looks since then.
   std::atomic<float> share_{0};
 };
 

@@ -95,12 +95,15 @@ bool Dialer::one_lane_will_do(const Times& times) const {
       std::ranges::any_of(paths_.lanes(), is_in_use))
     return false;
   Instant since = times.waiting_since;
+  // More dials would only add to it.
+  Duration own_delay = std::min(excused_, kFabricGrace);
   if (const OriginChannel* const channel = lane->current) {
     const Dial& dial = channel->dial;
+    if (dial.awaits_thread_) own_delay = kFabricGrace;
     since =
         std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
   }
-  return times.now - since < times.probe_timeout;
+  return times.now - since < std::max(times.probe_timeout, own_delay);
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
