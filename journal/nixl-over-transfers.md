@@ -49,3 +49,17 @@ A message that fits goes in its transfer's own notification, and never wakes tha
 - The first long history, which has the timed rules, found a real fault: 1,326 transfers to a dead peer ended late. A message that joined a queue just after a notification had left waited out that one's deadline, and then its own.
   A timer of the queue's own would have had to know, as transfers do, that a full receiver and a stop of this process are not silence. So a queue that stands still for 50 ms sends an empty notification for its newcomers, and they fail when that does.
 - A program that posted a write and ended, without checking it, lost most of it and said nothing. NIXL promises no more, but the rest of Stile does. The exit now waits while bytes are landing, and logs what did not succeed.
+
+## Beside UCX
+
+The aim was five times the rate of NIXL's UCX backend, with pages of 32 KiB. **It was not shown.** The only machine that had NIXL was busy, and gave each side three cores.
+These are milliseconds for 8,192 pages over three `veth` rails, from C++, with NIXL 1.6.0 and a tuned UCX 1.22 over TCP: the median and range of three alternating runs. Only Stile signs its bytes.
+
+| | 32 KiB, write | Read | 4 KiB, write | Read |
+|---|---|---|---|---|
+| NIXL with UCX, which used one rail | 151 (112-152) | 135 (135-141) | 77 (73-80) | 82 (80-89) |
+| NIXL with STILE | 106 (98-152) | 107 (95-148) | 27 (22-33) | 21 (17-26) |
+| Stile's own endpoint | 103 (84-115) | 121 (94-139) | 24 (15-24) | 17 (13-19) |
+
+So it is 1.3 to 1.4 times at 32 KiB, which is within the noise, and 2.8 to 3.9 times at 4 KiB. The plugin is about as fast as the endpoint under it, so any more must come from below, or from more cores.
+On an idle machine with 32 cores, bursts with pauses between them moved only 3 to 4.5 GB/s (docs/nixl.md). One guess, unchecked, is that such bursts end before extra streams have been tried.

@@ -26,6 +26,11 @@ Status check_length(std::string_view message) {
                                                   kMaxMessageBytes, message.size()));
 }
 
+Status wait_until_memory_is_free(const Transfer& transfer) {
+  const Status outcome = transfer.wait();
+  return !outcome && outcome.error().code() == Errc::device_failed ? outcome : Status();
+}
+
 /// One line for all of these that have not succeeded, unless their callers know.
 template <typename Postings>
 void log_unheard(const Postings& postings) {
@@ -115,8 +120,7 @@ Status Backend::deregister_memory(RegionKey key) {
   for (const Transfer& each : users) each.cancel();
   Status status = entry ? entry.mapped().revoke() : Status();
   for (const Transfer& each : users) {
-    const Status outcome = each.wait();
-    if (!outcome && outcome.error().code() == Errc::device_failed) status = outcome;
+    if (const Status freed = wait_until_memory_is_free(each); !freed) status = freed;
   }
   return status;
 }
@@ -263,11 +267,15 @@ void Backend::flush() {
   log_unheard(all);
 }
 
-void Backend::close() {
+Status Backend::close() {
+  Status status;
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
     for (const Running& each : running_) each.transfer.cancel();
+    for (auto& [key, region] : regions_) {
+      if (const Status revoked = region.revoke(); !revoked) status = revoked;
+    }
     regions_.clear();
   }
   messenger_.flush(TransferOptions::kLeastDeadline);
@@ -275,6 +283,10 @@ void Backend::close() {
   messenger_.close();
   const std::lock_guard lock(mutex_);
   log_unheard(running_);
+  for (const Running& each : running_) {
+    if (status) status = wait_until_memory_is_free(each.transfer);
+  }
+  return status;
 }
 
 }  // namespace stile::nixl

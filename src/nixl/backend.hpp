@@ -83,7 +83,8 @@ class Backend {
   /// seconds, and logs what has not succeeded.
   void flush();
   /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
-  void close();
+  /// It can fail only as Region::revoke() does.
+  Status close();
 
  private:
   struct Running : Posting {

@@ -34,9 +34,10 @@ class OwnedAgent {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
   }
 
-  void close() {
+  void close(const py::object& held) {
     if (running_.closed()) return;
-    unlocked([](Agent& agent) { agent.backend().close(); });
+    const Status status = unlocked([](Agent& agent) { return agent.backend().close(); });
+    if (!status) held.inc_ref();  // A device that hangs may yet write it.
     running_.close();
   }
 

@@ -10,7 +10,7 @@ from .._closing import Closing
 from .._config import Config
 from .._errors import NotFound
 from .._node import Node
-from .._services import LaneLog, Service
+from .._services import LaneLog
 from . import _descriptors
 from ._backends import Backends, nixl_agent_config
 from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
@@ -30,13 +30,17 @@ _THIS_AGENT = ("NIXL_INIT_AGENT", "")
 _STRIDED_COLUMNS = 5
 
 
-class _Session(Service[_core.NixlAgent]):
+class _Session(Closing):
     """The node closes it. So it, and not the agent, keeps the tensors that are registered."""
 
     def __init__(self, node: Node, name: Name):
         self.tensors: dict[tuple[int, ...], list[Any]] = collections.defaultdict(list)
-        super().__init__(node, _core.NixlAgent(node._core, name))
+        self._core = _core.NixlAgent(node._core, name)
+        node._adopt(self)
         _sessions.add(self)
+
+    def close(self) -> None:
+        self._core.close(self.tensors)
 
 
 class nixl_agent(Backends, Closing):
