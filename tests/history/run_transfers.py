@@ -69,16 +69,16 @@ def report(check: SimpleNamespace, history: History, short: bool) -> int:
         print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
         for violation in violations[:EXAMPLES]:
             print(f"    ({len(violations)} in all) {violation}".replace("namespace", ""))
-    late = found.pop(rules.every_transfer_ends_in_time, None)
+    late = [rule for rule in rules.OF_LATENESS if found.pop(rule, None)]
     excused = history.with_gaps_as_stops()
-    if any(found.values()) or (late and list(rules.every_transfer_ends_in_time(excused))):
+    if any(found.values()) or any(list(rule(excused)) for rule in late):
         return FAILED
     missed = forgeries.missed(history, check.untimed + check.timed, check.forgeries(history))
     print(*missed or ["Every forgery was caught."], sep="\n")
     if missed or not (short or all(exercised.values())):
         return FAILED
     if late:
-        print("Not judged: a transfer ended late, but only while clients waited for a core.")
+        print("Not judged: work ended late, but only while clients waited for a core.")
         return SKIPPED
     return PASSED
 

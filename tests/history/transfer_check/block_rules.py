@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from types import SimpleNamespace
 
 from .files import BLOCK_WORDS
-from .history import History
+from .history import NEVER, History
 
 NEVER_ARRIVES = ("invalid_argument", "not_found", "cancelled")
-RECOVERY_S = 0.5  # To redial after an outage.
+CLOCK_SLACK_S = 0.02
+RECOVERY_S = 0.5  # To redial after an outage, or to report a death.
 
 
 def _with_sending(history: History, kind: str) -> list[tuple[SimpleNamespace, SimpleNamespace]]:
@@ -48,7 +49,27 @@ def a_blocks_outcome_is_true(history: History) -> Iterator[object]:
             yield each
 
 
+def _longest_silences(history: History) -> dict[int, float]:
+    """Before each block's end. One that succeeded was answered after it was sent."""
+    sent_at = {each.block: each.at for each in history.of["sent"]}
+    pending: collections.Counter[object] = collections.Counter()
+    since, silences = {}, {}
+    for each in history.records:
+        if each.kind not in ("sent", "delivered"):
+            continue
+        outbox = each.life, each.target, each.deadline
+        if not pending[outbox]:
+            since[outbox] = each.at
+        pending[outbox] += 1 if each.kind == "sent" else -1
+        if each.kind == "delivered":
+            silences[each.block] = each.at - since[outbox]
+            if each.code == "ok":
+                since[outbox] = max(since[outbox], sent_at[each.block])
+    return silences
+
+
 def every_block_ends_and_fails_only_for_a_cause(history: History) -> Iterator[object]:
+    silences = _longest_silences(history)
     recalled = {each.block for each in history.of["recalled"]}
     for sent, each in _with_sending(history, "delivered"):
         causes = {
@@ -56,7 +77,7 @@ def every_block_ends_and_fails_only_for_a_cause(history: History) -> Iterator[ob
             "invalid_argument": sent.size_bytes > 8 * BLOCK_WORDS,
             "cancelled": each.block in recalled,
             "peer_restarted": history.retiring[each.target] < each.at,
-            "peer_failed": True,  # The next rule judges it.
+            "peer_failed": silences[each.block] >= each.deadline - CLOCK_SLACK_S,
         }
         if not causes.get(each.code):
             yield sent, each
@@ -70,9 +91,22 @@ def no_block_fails_within_its_deadline(history: History) -> Iterator[object]:
     for each in history.of["delivered"]:
         pair = each.life, each.target
         if each.code == "peer_failed" and each.at < min(history.retiring[life] for life in pair):
-            silent = history.silence(pair, each.at - 2 * each.deadline, each.at)
-            if silent < each.deadline - RECOVERY_S:
+            since = history.running_since(each, each.deadline + RECOVERY_S)
+            if history.unanswered(each, since) < each.deadline - RECOVERY_S:
                 yield each
+
+
+def no_block_waits_past_its_deadline(history: History) -> Iterator[object]:
+    """For a peer that is gone or stopped. One that is cut off may still have answers on the way."""
+    stops = [(e.life, e.since, e.at) for e in history.of["silence"] if e.how == "stop"]
+    stops += [(each.life, each.at, NEVER) for each in history.of["unreachable"]]
+    for sent, each in _with_sending(history, "delivered"):
+        limit = each.deadline + RECOVERY_S
+        for life, since, until in stops if each.at - sent.at > limit else ():
+            since, until = max(since, sent.at), min(until, each.at)
+            if life == each.target and until - since > limit:
+                if until - since - history.silence((each.life,), since, until, ("stop",)) > limit:
+                    yield sent, each
 
 
 UNTIMED = (
@@ -81,7 +115,7 @@ UNTIMED = (
     a_blocks_outcome_is_true,
     every_block_ends_and_fails_only_for_a_cause,
 )
-TIMED = (no_block_fails_within_its_deadline,)
+TIMED = (no_block_fails_within_its_deadline, no_block_waits_past_its_deadline)
 
 
 def cases(history: History) -> dict[str, list[int]]:

@@ -19,20 +19,27 @@ def _one_word(record: SimpleNamespace, mark: int) -> tuple:
     return _changed(record, marks=marks)
 
 
+def _outage(life: int, how: str, since: float, at: float) -> SimpleNamespace:
+    return SimpleNamespace(kind="silence", life=life, how=how, since=since, at=at)
+
+
 def _poor_excuses(begin: SimpleNamespace, end: SimpleNamespace):
     """A cancelled transfer fails its peer, at a time before every real outage."""
-
-    def outage(life: int, how: str, since: float, at: float) -> SimpleNamespace:
-        return SimpleNamespace(kind="silence", life=life, how=how, since=since, at=at)
-
     failure = [
         *_changed(begin, at=-20)[1],
         *_changed(end, kind="cancel", at=-12)[1],
         *_changed(end, code="peer_failed", at=-10)[1],
     ]
-    yield [*failure, outage(end.target, "cut", -19, -15)]
-    yield [*failure, outage(end.target, "cut", -11, -10), outage(end.life, "cut", -11, -10)]
-    yield [*failure, outage(end.life, "stop", -13, -10)]
+    yield [*failure, _outage(end.target, "cut", -19, -15)]
+    yield [*failure, _outage(end.target, "cut", -11, -10), _outage(end.life, "cut", -11, -10)]
+    yield [*failure, _outage(end.life, "stop", -13, -10)]
+
+
+def _unexplained_failures(end: SimpleNamespace, deadline: float) -> Iterator[tuple]:
+    """After the sender's own stop, and after an outage that was over 1.5 s before."""
+    failure = _changed(end, code="peer_failed", at=-10)[1]
+    yield end, [*failure, _outage(end.life, "stop", -10 - deadline, -10)]
+    yield end, [*failure, _outage(end.target, "cut", -11.5 - deadline, -11.5)]
 
 
 def of_transfers(history: History):
@@ -98,6 +105,8 @@ def _of_streams(history: History):
     yield rules.no_notification_is_lost, taken, []
     yield rules.work_reaches_only_its_own_process, *_changed(sent, there=False)
     yield rules.every_failure_has_its_own_cause, *_changed(sent, code="peer_restarted")
+    for forgery in _unexplained_failures(sent, rules.LEAST_DEADLINE_S):
+        yield rules.no_peer_is_failed_while_it_answers, *forgery
 
 
 def _of_blocks(history: History) -> Iterator[tuple]:
@@ -105,9 +114,9 @@ def _of_blocks(history: History) -> Iterator[tuple]:
     good = (each for each in history.of["delivered"] if (each.code, each.target) == ("ok", 0))
     recalled = {each.block for each in history.of["recalled"]}
     end = min((each for each in good if each.block not in recalled), key=lambda each: each.at)
-    arrived, released = (
+    sent, arrived, released = (
         next(each for each in history.of[kind] if each.block == end.block)
-        for kind in ("arrived", "released")
+        for kind in ("sent", "arrived", "released")
     )
     whole = block_rules.a_block_is_whole_until_its_release_and_names_its_sender
     yield whole, *_changed(released, whole=False)
@@ -122,6 +131,13 @@ def _of_blocks(history: History) -> Iterator[tuple]:
     survivors = next(each for each in history.of["delivered"] if each.life in history.survivors)
     yield block_rules.every_block_ends_and_fails_only_for_a_cause, survivors, []
     yield block_rules.no_block_fails_within_its_deadline, *_changed(end, code="peer_failed")
+    for forgery in _unexplained_failures(end, end.deadline):
+        yield block_rules.no_block_fails_within_its_deadline, *forgery
+    first_at = min(each.at for each in history.of["sent"])
+    early = _changed(end, code="peer_failed", at=first_at + end.deadline - 0.1)
+    yield block_rules.every_block_ends_and_fails_only_for_a_cause, *early
+    late = [*_changed(sent, at=-30)[1], _outage(end.target, "stop", -30, end.deadline - 29)]
+    yield block_rules.no_block_waits_past_its_deadline, sent, late
 
 
 def of_everything(history: History) -> list[tuple]:

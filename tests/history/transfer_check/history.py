@@ -70,6 +70,16 @@ class History:
         )
         return self._covered(own, since, record.at)
 
+    def running_since(self, record: SimpleNamespace, seconds: float) -> float:
+        """When its client had so long left to run before it wrote the record."""
+        stops = [each for each in self.of["silence"] if each.how == "stop"] + self.of["gap"]
+        until = record.at
+        for each in sorted(stops, key=lambda each: -each.at):
+            if each.life == record.life and each.since < until and until - each.at < seconds:
+                seconds -= max(0, until - each.at)
+                until = each.since
+        return until - seconds
+
     @staticmethod
     def _covered(own: Iterable[SimpleNamespace], since: float, until: float) -> float:
         total = 0.0

@@ -178,13 +178,13 @@ def no_peer_is_failed_while_it_answers(history: History):
         since, deadline = begin.at, begin.deadline
         if end.name in history.cancels:
             deadline = LEAST_DEADLINE_S
-            since = max(begin.at - deadline, end.at - 2 * deadline)
+            since = max(begin.at - deadline, history.running_since(end, deadline + RECOVERY_S))
         if history.unanswered(end, since) < deadline - RECOVERY_S:
             yield begin, end
     for each in history.of["notified"] + history.of["reset"]:
         pair = each.life, each.target
         if each.code == "peer_failed" and each.at < min(history.retiring[life] for life in pair):
-            since = each.at - 2 * LEAST_DEADLINE_S
+            since = history.running_since(each, LEAST_DEADLINE_S + RECOVERY_S)
             if history.unanswered(each, since) < LEAST_DEADLINE_S - RECOVERY_S:
                 yield each
 
@@ -214,6 +214,7 @@ UNTIMED = (
     *block_rules.UNTIMED,
 )
 TIMED = (no_peer_is_failed_while_it_answers, every_transfer_ends_in_time, *block_rules.TIMED)
+OF_LATENESS = (every_transfer_ends_in_time, block_rules.no_block_waits_past_its_deadline)
 
 
 def exercised(history: History) -> dict[str, int]:
