@@ -80,6 +80,7 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
 }
 
 void Feeder::cancel(Job& job) noexcept {
+  job.cancelled = true;
   if (!job.error) job.error = explain(Errc::cancelled);
   advance(job);
 }
@@ -381,7 +382,9 @@ void Feeder::advance(Job& job) noexcept {
     return;
   } else if ((job.in_doubt || job.serial != 0) && !job.abandoned &&
              job.error->code() != Errc::peer_failed) {
-    // A refusal or a cancellation would say that no more of it arrives.
+    // A refusal or a cancellation would say that no more of it arrives. The reset makes that true,
+    // so a refusal waits for it until the deadline.
+    if (!job.cancelled && job.serial == 0) return;
     job.error = failure_;
   }
   finish(job);

@@ -12,17 +12,36 @@ using handoff::Job;
 struct AFeeder : SenderAndReceiver {
   ~AFeeder() override { feeder.close(); }
 
-  /// Returns after the endpoint's first completion.
-  std::shared_ptr<Job> run_push(Duration deadline) {
+  std::shared_ptr<Job> start_push(Duration deadline, std::size_t offset, std::size_t size_bytes) {
     auto job = std::make_shared<Job>();
     job->deadline = deadline;
-    job->pages =
-        must(handoff::PageMap::make(handoff::Direction::push, Pages(part(0, 8)), {at(0), 8}));
+    job->pages = must(handoff::PageMap::make(handoff::Direction::push, Pages(part(0, size_bytes)),
+                                             {at(offset), size_bytes}));
     feeder.add(job, now);
     feeder.feed(now);
+    return job;
+  }
+
+  /// Returns after the endpoint's first completion.
+  std::shared_ptr<Job> run_push(Duration deadline) {
+    auto job = start_push(deadline, 0, 8);
     const Completion completion = next_completion(sender.completions());
     now += completion.ok() ? 0s : 2s;
     feeder.handle_completion(completion, now);
+    return job;
+  }
+
+  /// Its first batch is refused, and the endpoint then fails with the others.
+  std::shared_ptr<Job> run_refused_push_into_an_outage(Duration deadline) {
+    auto job = start_push(deadline, kBytes, 2 * handoff::kBatchWeight);
+    feeder.handle_completion(next_completion(sender.completions()), now);
+    EXPECT_GT(job->in_flight, 0U);
+    now += 2s;
+    while (job->in_flight > 0) {
+      const Completion lost{.tag = next_completion(sender.completions()).tag,
+                            .code = Errc::peer_failed};
+      feeder.handle_completion(lost, now);
+    }
     return job;
   }
 
@@ -49,6 +68,29 @@ TEST_F(AFeeder, KeepsADeadlineToTheTickAndDoesNotCountItsOwnPause) {
   const Instant woke_at = now;
   while (job->state == TransferState::retrying) feeder.handle_timeout(now = feeder.deadline());
   EXPECT_EQ(now - woke_at, 2900ms);
+  EXPECT_EQ(code_of(Transfer(job).wait(0s)), Errc::peer_failed);
+}
+
+TEST_F(AFeeder, GivesARefusalThatMetAnOutageOnceThePeerIsBack) {
+  const Transfer transfer(run_refused_push_into_an_outage(1h));
+  ASSERT_EQ(transfer.state(), TransferState::retrying);
+  feeder.feed(now);
+  feeder.handle_completion(next_completion(sender.completions()), now);
+  EXPECT_EQ(code_of(transfer.wait(0s)), Errc::out_of_bounds);
+}
+
+TEST_F(AFeeder, LeavesSuchATransferInDoubtAtItsDeadline) {
+  const Transfer transfer(run_refused_push_into_an_outage(5s));
+  const Instant failed_at = now;
+  while (!transfer.done()) feeder.handle_timeout(now = feeder.deadline());
+  EXPECT_EQ(now - failed_at, 3s);
+  EXPECT_EQ(code_of(transfer.wait(0s)), Errc::peer_failed);
+}
+
+TEST_F(AFeeder, LeavesSuchATransferInDoubtAtOnceIfItIsCancelled) {
+  const auto job = run_refused_push_into_an_outage(1h);
+  ASSERT_NE(job->feeder, nullptr);
+  feeder.cancel(*job);
   EXPECT_EQ(code_of(Transfer(job).wait(0s)), Errc::peer_failed);
 }
 
