@@ -171,7 +171,7 @@ class OriginNode::Outbound final : public Task {
   void prepare_to_write() {
     // The node would turn most strangers away here. No promise may depend on that.
     channel_.proved = far_end_.process;
-    origin_.set_spare_threads(world_.spare_threads());
+    world_.describe_threads(origin_);
     if (channel_.state == protocol::OriginChannel::State::dialling)
       node_.deadline_checker_.greeted();
   }

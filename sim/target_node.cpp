@@ -73,7 +73,7 @@ class TargetNode::Inbound final : public Task, Witness {
       if (world_.scenario.rooms && world_.random.one_in(4)) {
         target().set_room({.window_bytes = draw_room(), .opening_bytes = draw_room()});
       }
-      target().set_spare_threads(world_.spare_threads());
+      world_.describe_threads(target());
       Bytes output;
       const bool owed_report = channel_->report_due;
       if (channel_->has_something_to_say())

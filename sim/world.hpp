@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/wire.hpp"
 #include "sim/clock.hpp"
 #include "sim/random.hpp"
 #include "sim/scenario.hpp"
@@ -66,7 +67,14 @@ struct World {
     impairments.push_back({lanes, now(), now() + span});
   }
 
-  /// What a node says when it is asked. Now and then, others want its cores.
+  /// Tells an origin or a target of its node's threads. They are full while it has any to spare.
+  template <typename End>
+  void describe_threads(End& end) {
+    const std::int8_t spare = spare_threads();
+    end.set_spare_threads(spare);
+    end.set_thread_load(spare > 0 ? protocol::wire::kFullLoad : 0);
+  }
+  /// Now and then, others want a node's cores.
   [[nodiscard]] std::int8_t spare_threads() {
     if (!random.one_in(scenario.crowding_odds)) return scenario.spare_threads;
     return static_cast<std::int8_t>(random.pick({-1, 0, 1}));

@@ -112,12 +112,11 @@ std::size_t Link::read(std::span<const MutableBytes> into) {
   return checked(unsealer_.read(stream_, into));
 }
 
-bool Link::read_ahead(std::size_t bytes) {
-  if (!may_read()) return false;
+Link::Ahead Link::read_ahead(std::size_t bytes) {
+  if (!may_read()) return {};
   Transfer result;
   const bool wants_more = unsealer_.read_ahead(stream_, bytes, result);
-  checked(result);
-  return wants_more;
+  return {checked(result), wants_more};
 }
 
 void Link::await(std::size_t bytes) {

@@ -41,8 +41,12 @@ class Link {
   /// As the Socket's.
   void limit_bursts(std::size_t bytes) { stream_.limit_bursts(bytes); }
 
+  struct Ahead {
+    std::size_t bytes = 0;
+    bool wants_more = false;
+  };
   /// As the Unsealer's.
-  [[nodiscard]] bool read_ahead(std::size_t bytes);
+  [[nodiscard]] Ahead read_ahead(std::size_t bytes);
 
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.

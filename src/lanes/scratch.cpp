@@ -22,6 +22,8 @@ MutableBytes Shelf::take() {
 }
 
 void Shelf::leave() {
+  opened.clear();
+  opened_bytes = 0;
   held = {};
   if (std::exchange(taken_, false)) store_->taken.store(false, std::memory_order_release);
 }

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <forward_list>
 #include <memory>
+#include <vector>
 
 #include "lanes/seal.hpp"
 #include "values/pages.hpp"
@@ -19,6 +20,9 @@ namespace stile::lanes {
 /// calls. So that takes memory for each thread, and not for each peer.
 class Shelf {
  public:
+  /// A stream's share of a block, with its seals and the head of what follows.
+  static constexpr std::size_t kBytes = 4 * kBatchBytes + 4 * kMaxChunkBytes;
+
   Shelf() = default;
   Shelf(const Shelf&) = delete;
   Shelf& operator=(const Shelf&) = delete;
@@ -28,12 +32,18 @@ class Shelf {
   [[nodiscard]] MutableBytes take();
   void leave();
 
-  Bytes held;  ///< Its holder's.
+  [[nodiscard]] bool is_taken() const { return taken_; }
+
+  // Its holder's.
+  std::vector<Bytes> opened;  ///< Chunks that have been checked, and not yet passed on.
+  std::size_t opened_bytes = 0;
+  Bytes held;                        ///< What follows them, and is still sealed.
+  const std::byte* front = nullptr;  ///< Of all that, seals included.
 
  private:
   friend class Scratch;
   struct Store {
-    MappedPages pages{3 * kBatchBytes, false};
+    MappedPages pages{kBytes, false};
     std::atomic<bool> taken{false};  // Its holder may have moved to another thread.
   };
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -258,6 +260,19 @@ std::size_t Socket::backlog() const {
 
 std::chrono::microseconds Socket::round_trip() const {
   return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
+}
+
+std::size_t Socket::segment_bytes() const {
+  return std::max<std::size_t>(info_of(fd()).tcpi_snd_mss, 536);
+}
+
+bool Socket::has_all_left() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  int unsent_bytes = 0;
+  return ::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0 &&
+         memory[SK_MEMINFO_WMEM_ALLOC] == 0 && ::ioctl(fd(), SIOCOUTQNSD, &unsent_bytes) == 0 &&
+         unsent_bytes == 0;
 }
 
 std::chrono::milliseconds Socket::quiet_for() const {

@@ -77,6 +77,10 @@ class Socket {
   [[nodiscard]] bool has_ended() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
+  /// What a full packet carries.
+  [[nodiscard]] std::size_t segment_bytes() const;
+  /// None of what has been written waits in the socket, or in its machine's queue.
+  [[nodiscard]] bool has_all_left() const;
   /// Since data last arrived, to within a tick of the kernel's.
   [[nodiscard]] std::chrono::milliseconds quiet_for() const;
 

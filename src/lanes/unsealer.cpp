@@ -11,6 +11,8 @@ namespace {
 /// The caller holds a thread, and regions that may be waiting to be revoked. Chunks of
 /// one byte each would otherwise make it hold them for half a million reads.
 constexpr int kMostReadsPerCall = 8;
+/// Likewise, the list of such chunks would be nearly as large as the shelf.
+constexpr std::size_t kMostChunksAhead = 512;
 
 }  // namespace
 
@@ -19,20 +21,42 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   const std::size_t wanted = total_size(into);
   const std::size_t for_good_bytes = wanted - into.back().size();
   StreamingCopier for_good;  // It is why the stop on the way is free.
-  Bytes held = left_over();
   Transfer result;
+  const auto pass_on = [&](Bytes from) {
+    const MutableBytes to = cursor.take(from.size());
+    if (result.bytes < for_good_bytes) {
+      for_good.copy(from.first(to.size()), to.data());
+    } else {
+      std::memcpy(to.data(), from.data(), to.size());
+    }
+    result.bytes += to.size();
+    return to.size();
+  };
+
+  if (uses_shelf()) {
+    auto chunk = shelf_->opened.begin();
+    while (chunk != shelf_->opened.end() && result.bytes < wanted) {
+      *chunk = chunk->subspan(pass_on(*chunk));
+      if (chunk->empty()) ++chunk;
+    }
+    shelf_->opened.erase(shelf_->opened.begin(), chunk);
+    shelf_->opened_bytes -= result.bytes;
+    if (shelf_->opened_bytes > kMaxChunkBytes) {
+      shelf_->front = shelf_->opened.front().data();
+      return result;
+    }
+    unshelve();
+  }
+
+  Bytes held = kept_;
   int reads = 0;
-  for (bool drained = false; result.bytes < wanted;) {
-    if (open_bytes_ > 0 || open_chunk(held)) {
-      const MutableBytes to = cursor.take(open_bytes_);
-      if (result.bytes < for_good_bytes) {
-        for_good.copy(held.first(to.size()), to.data());
-      } else {
-        std::memcpy(to.data(), held.data(), to.size());
-      }
-      held = held.subspan(to.size());
-      open_bytes_ -= static_cast<std::uint32_t>(to.size());
-      result.bytes += to.size();
+  // If the shelf had all that is to land, others are waiting to hear so. The socket can wait.
+  for (bool drained = for_good_bytes > 0 && result.bytes >= for_good_bytes;
+       result.bytes < wanted;) {
+    if (open_bytes_ > 0 || (error_ == 0 && open_chunk(held))) {
+      const std::size_t count = pass_on(held.first(open_bytes_));
+      held = held.subspan(count);
+      open_bytes_ -= static_cast<std::uint32_t>(count);
     } else if (error_ != 0 || drained || reads == kMostReadsPerCall) {
       break;
     } else {
@@ -52,11 +76,8 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
 }
 
 void Unsealer::keep(Bytes held, bool has_moved) {
-  if (uses_shelf() && !has_moved && held.size() > 2 * kMaxChunkBytes) {
-    shelf_->held = held;
-  } else if (uses_shelf() || has_moved) {
+  if (has_moved) {
     kept_.assign(held.begin(), held.end());
-    if (shelf_) shelf_->leave();
   } else {
     kept_.erase(kept_.begin(), kept_.end() - std::ssize(held));
   }
@@ -65,27 +86,61 @@ void Unsealer::keep(Bytes held, bool has_moved) {
 }
 
 bool Unsealer::read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result) {
-  // The seals too, and the head of what follows.
-  const std::size_t wanted =
-      std::min(bytes + bytes / 256 + kMaxChunkBytes / 8, 3 * kBatchBytes - kCacheLineBytes);
-  const Bytes held = left_over();
-  if (error_ != 0 || held.size() >= std::min(bytes, wanted)) return false;
+  if (error_ != 0 || (!uses_shelf() && kept_.size() >= bytes)) return false;
   if (!shelf_) shelf_ = std::make_unique<Shelf>();
+  const bool begins = !shelf_->is_taken();
   const MutableBytes whole = shelf_->take();
   if (whole.empty()) return false;
+  if (begins) shelve(whole);
 
-  const MutableBytes buffer = whole.subspan((position_ - held.size()) % kCacheLineBytes, wanted);
-  if (!held.empty() && held.data() != buffer.data())
-    std::memmove(buffer.data(), held.data(), held.size());
-  const MutableBytes room = buffer.subspan(held.size());
-  result = socket.read({&room, 1});
-  position_ += result.bytes;
-  active_ |= result.bytes > 0;
-  shelf_->held = buffer.first(held.size() + result.bytes);
-  kept_.clear();
-  if (shelf_->held.empty()) shelf_->leave();
+  Bytes& held = shelf_->held;
+  const auto room = [&] { return whole.subspan(held.data() + held.size() - whole.data()); };
+  const auto wants_more = [&] {
+    return error_ == 0 && shelf_->opened_bytes < bytes && !room().empty() &&
+           shelf_->opened.size() < kMostChunksAhead;
+  };
+  if (wants_more()) {
+    // The seals too, and the head of what follows.
+    const std::size_t missing = std::min(bytes - shelf_->opened_bytes, kBatchBytes);
+    const MutableBytes into =
+        room().first(std::min(missing + missing / 256 + kMaxChunkBytes / 8, room().size()));
+    result = socket.read({&into, 1});
+    position_ += result.bytes;
+    active_ |= result.bytes > 0;
+    held = {held.data(), held.size() + result.bytes};
+    open_on_shelf();
+  }
+  const bool more = wants_more();
+  if (kept_bytes() == 0 && error_ == 0) shelf_->leave();
   unread_.store(uses_shelf(), std::memory_order_relaxed);
-  return shelf_->held.size() < std::min(bytes, wanted);
+  return more;
+}
+
+// What is kept moves there, keeping its place in the cache line.
+void Unsealer::shelve(MutableBytes shelf) {
+  const MutableBytes to = shelf.subspan((position_ - kept_.size()) % kCacheLineBytes, kept_.size());
+  std::copy(kept_.begin(), kept_.end(), to.begin());
+  kept_.clear();
+  shelf_->held = to;
+  shelf_->front = to.data();
+  open_on_shelf();
+}
+
+void Unsealer::open_on_shelf() {
+  Bytes& held = shelf_->held;
+  while (open_bytes_ > 0 || open_chunk(held)) {
+    shelf_->opened.push_back(held.first(open_bytes_));
+    shelf_->opened_bytes += open_bytes_;
+    held = held.subspan(std::exchange(open_bytes_, 0));
+  }
+}
+
+// The little that is left goes back, so that another connection may have the shelf.
+void Unsealer::unshelve() {
+  for (const Bytes chunk : shelf_->opened) kept_.insert(kept_.end(), chunk.begin(), chunk.end());
+  open_bytes_ = static_cast<std::uint32_t>(kept_.size());
+  if (error_ == 0) kept_.insert(kept_.end(), shelf_->held.begin(), shelf_->held.end());
+  shelf_->leave();
 }
 
 // False if too little is held, or after setting the error.

@@ -31,12 +31,13 @@ class Unsealer {
   /// is readable.
   [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into);
 
-  /// For a reader that has to wait before it may have the next `bytes`. They are taken from the
-  /// socket meanwhile, which is most of the work. True if it would take more, once they are there.
+  /// For a reader that has to wait before it may have the next `bytes`. Meanwhile each call takes a
+  /// batch of them from the socket and checks it, so that only the last copy is left for its turn.
+  /// True if it would take more, once they are there.
   [[nodiscard]] bool read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result);
 
-  /// One of its own, or zero.
-  [[nodiscard]] int error() const { return error_; }
+  /// One of its own, or zero. It comes after all the sound bytes ahead of it have been read.
+  [[nodiscard]] int error() const { return uses_shelf() ? 0 : error_; }
 
   /// Whether the socket has delivered anything since this was last asked, even
   /// if it was too little to pass on.
@@ -45,14 +46,18 @@ class Unsealer {
   [[nodiscard]] bool has_unread_bytes() const { return unread_.load(std::memory_order_relaxed); }
 
   /// Taken from the socket, and not yet passed on.
-  [[nodiscard]] std::size_t kept_bytes() const { return left_over().size(); }
+  [[nodiscard]] std::size_t kept_bytes() const {
+    return uses_shelf() ? shelf_->held.data() + shelf_->held.size() - shelf_->front : kept_.size();
+  }
 
   /// Gives back the memory that has nothing in it.
   void trim();
 
  private:
-  [[nodiscard]] bool uses_shelf() const { return shelf_ && !shelf_->held.empty(); }
-  [[nodiscard]] Bytes left_over() const { return uses_shelf() ? shelf_->held : Bytes(kept_); }
+  [[nodiscard]] bool uses_shelf() const { return shelf_ && shelf_->is_taken(); }
+  void shelve(MutableBytes shelf);
+  void open_on_shelf();
+  void unshelve();
   void keep(Bytes held, bool has_moved);
   // `held` is what has been read from the socket and not yet dealt with.
   [[nodiscard]] bool open_chunk(Bytes& held);

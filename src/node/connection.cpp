@@ -3,7 +3,10 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "protocol/wire.hpp"
 
 namespace stile::node {
 
@@ -26,7 +29,7 @@ Task::Next Connection::run(std::uint32_t events) {
   if (!turn.over && !link_->failure()) {
     Next next{.again = turn.again,
               .move = turn.move,
-              .in_step = turn.in_step,
+              .extra = turn.extra,
               .in_handshake = turn.in_handshake,
               .batch = turn.bytes >= kBatchBytes,
               .bulk_bytes = turn.bulk_bytes};
@@ -85,6 +88,11 @@ std::int8_t Connection::spare_threads() const {
   if (survey.starved) return -1;
   return static_cast<std::int8_t>(
       std::min<std::size_t>({survey.free_threads, context_.cap->room(), INT8_MAX}));
+}
+
+std::uint8_t Connection::thread_load() {
+  const float load = std::min(IoThread::survey().own_load, 1.0F);
+  return static_cast<std::uint8_t>(std::lround(load * protocol::wire::kFullLoad));
 }
 
 bool Connection::await(const lanes::Interest& interest) {

@@ -35,7 +35,7 @@ class Connection : public Task {
     lanes::Interest interest{};
     // As in Task::Next.
     Move move = Move::stay;
-    bool in_step = false;
+    bool extra = false;
     bool in_handshake = false;
     std::size_t bulk_bytes = 0;
   };
@@ -59,6 +59,8 @@ class Connection : public Task {
 
   /// For the protocol. An extra stream is not worth closing another peer's connection for.
   [[nodiscard]] std::int8_t spare_threads() const;
+  /// Likewise, as in wire::Ack.
+  [[nodiscard]] static std::uint8_t thread_load();
 
   [[nodiscard]] bool ran_out_of_memory() const { return ran_out_of_memory_; }
   static constexpr std::string_view kCutOff = "our own port is down";

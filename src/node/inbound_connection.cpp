@@ -15,6 +15,7 @@ using Centiseconds = std::chrono::duration<std::int64_t, std::centi>;
 
 /// Longer than a dialler keeps trying.
 constexpr std::chrono::seconds kHelloTimeout{3};
+constexpr float kSharedThreadLoad = 1.5F;
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
@@ -79,7 +80,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   }
   if (must_bring_news()) return {.over = true};
 
-  Turn turn;
+  Turn turn{.extra = channel_->hello.stream != 0};
   Step got = Step::nothing;
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
@@ -96,7 +97,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   const bool reading = got != Step::unwanted;
   const bool hung_up = (events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0;
   turn.over = hung_up && !reading && !turn.again;
-  const bool ahead = !turn.again && parked_bytes_ > 0 && link_->read_ahead(parked_bytes_);
+  const bool ahead = !turn.again && parked_bytes_ > 0 && read_ahead(turn);
   turn.interest = {.readable = reading || ahead,
                    .writable = blocked_,
                    .hangup = !reading,
@@ -105,6 +106,14 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   link_->await(awaited_bytes_);
   if (awaited_bytes_ > 0) turn.interest.until = clock_now() + protocol::kHeartbeat;
   return turn;
+}
+
+// True if it would read more.
+bool InboundConnection::read_ahead(Turn& turn) {
+  const auto [bytes, wants_more] = link_->read_ahead(parked_bytes_);
+  if (bytes >= kLongCopyBytes) turn.bulk_bytes += bytes;
+  turn.again = wants_more && bytes >= lanes::kBatchBytes;
+  return wants_more;
 }
 
 // False if there will never be one.
@@ -223,7 +232,6 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   untold_bytes_ = static_cast<std::uint32_t>(count);
   const auto target = access();
   end_read(target, now);
-  turn.in_step |= turn.bulk_bytes > 0 && target->is_in_step();
   if (channel_->is_waiting()) return Step::unwanted;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
@@ -252,8 +260,12 @@ void InboundConnection::note_channel(const Session::Access& target) {
   owes_ = channel_->has_something_to_say();
   parked_until_ = channel_->parked_until;
   awaited_bytes_ = channel_->awaited_bytes;
-  // With few streams that gains nothing, and a share no longer fits in the caches.
-  parked_bytes_ = target->is_in_step() ? channel_->parked_bytes() : 0;
+  // A thread or a core that has others to serve loses nothing by waiting, and keeps its caches.
+  // But where there are extra streams, the origin counts on it.
+  const Survey survey = IoThread::survey();
+  const bool has_time = !survey.starved && survey.own_load < kSharedThreadLoad;
+  parked_bytes_ = channel_->parked_bytes();
+  if (parked_bytes_ > 0 && !has_time && target->extra_streams() == 0) parked_bytes_ = 0;
 }
 
 // False if there were none to fill.
@@ -280,6 +292,7 @@ bool InboundConnection::write(Turn& turn) {
     const auto target = access();
     target->set_room(room_for_each(IoThread::survey().waiting_tasks, context_.cap->count()));
     target->set_spare_threads(spare_threads());
+    target->set_thread_load(thread_load());
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;

@@ -54,6 +54,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool must_bring_news();
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
+  [[nodiscard]] bool read_ahead(Turn& turn);
   void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
   [[nodiscard]] bool fill_replies();

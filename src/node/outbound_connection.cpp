@@ -6,19 +6,6 @@
 #include "values/check.hpp"
 
 namespace stile::node {
-namespace {
-
-// Linux lets each socket have two bursts in its own machine's queue. They are of 64 KiB for one
-// that has ever seen that queue empty, and of two packets for one that came when it was full. So
-// where trains share a slow link, all keep to about what it drains in an eighth of a millisecond.
-std::size_t burst_bytes(protocol::Rate rate, unsigned trains) {
-  constexpr std::size_t kUnitBytes = std::size_t{6} * 1448;  // Whole packets, at the usual MTU.
-  if (trains < 2) return 0;
-  const std::size_t bytes = rate.bytes_in(std::chrono::microseconds(125)) * trains;
-  return bytes >= 64 << 10 ? 0 : std::max<std::size_t>(bytes / kUnitBytes, 1) * kUnitBytes;
-}
-
-}  // namespace
 
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
@@ -43,11 +30,13 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
 
 OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   std::span<const Bytes> slices;
+  protocol::Rate rate = protocol::kFastestLane;
   {
     const auto origin = access();
     origin.top_up();
     origin->set_spare_threads(spare_threads());
-    turn.in_step = origin->is_in_step();
+    origin->set_thread_load(thread_load());
+    turn.extra = channel_.is_extra();
     turn.in_handshake = !channel_.is_up();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
@@ -57,10 +46,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
       origin.peer().ports().heard(dialled_, now - channel_.dial.began_at(), now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
-    if (channel_.route != 0) {
-      link_->limit_bursts(
-          burst_bytes(origin->rate(channel_), context_.trains.load(std::memory_order_relaxed)));
-    }
+    if (channel_.route != 0) rate = origin->rate(channel_);
     sound_ = channel_.is_up() && !channel_.is_suspect();
   }
   blocked_ = false;
@@ -70,7 +56,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   // A caller that changes a buffer too soon breaks its seal, and would every time.
   const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
                                  .snapshot = channel_.reissuing};
-  const std::size_t count = link_->write(slices, handling);
+  const std::size_t count = write_fairly(slices, handling, rate);
   turn.bytes += count;
   if (offered >= kLongCopyBytes) turn.bulk_bytes += count;
   blocked_ = count < offered;
@@ -80,6 +66,28 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
   set_standing(origin.standing(now));
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
+}
+
+// Linux lets each socket have two bursts in its own machine's queue. They are of 64 KiB for one
+// that has ever seen that queue empty, and of two packets for one that came when it was full. So
+// where trains share a slow link, all keep to about what it drains in an eighth of a millisecond.
+std::size_t OutboundConnection::write_fairly(std::span<const Bytes> slices,
+                                             lanes::Handling handling, protocol::Rate rate) {
+  const unsigned trains = context_.trains.load(std::memory_order_relaxed);
+  const std::size_t bytes = rate.bytes_in(std::chrono::microseconds(125)) * trains;
+  link_->limit_bursts(0);
+  if (trains < 2 || bytes >= 64 << 10 || total_size(slices) <= kBatchBytes)
+    return link_->write(slices, handling);
+
+  const lanes::Socket& socket = link_->stream().socket();
+  const std::size_t unit_bytes = 6 * socket.segment_bytes();
+  // With jumbo frames, the kernel's longest burst is hardly longer than our shortest.
+  if (unit_bytes >= 48 << 10) return link_->write(slices, handling);
+  if (meets_own_queue_)
+    link_->limit_bursts(std::max<std::size_t>(bytes / unit_bytes, 1) * unit_bytes);
+  const std::size_t count = link_->write(slices, handling);
+  meets_own_queue_ = !socket.has_all_left();
+  return count;
 }
 
 OutboundConnection::Step OutboundConnection::read(Turn& turn) {

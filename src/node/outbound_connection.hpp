@@ -40,6 +40,8 @@ class OutboundConnection final : public Connection {
 
   // Carrying its bytes.
   [[nodiscard]] Step write(Turn& turn);
+  [[nodiscard]] std::size_t write_fairly(std::span<const Bytes> slices, lanes::Handling handling,
+                                         protocol::Rate rate);
   [[nodiscard]] Step read(Turn& turn);
   void note_heard(Peer& peer, bool is_answer, Instant now);
   void land_replies();
@@ -56,8 +58,9 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
-  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
-  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
+  bool meets_own_queue_ = true;  // If not, a slow lane is slow for want of cores, or further on.
+  bool connecting_ = false;      // The protocol is to be told when TCP has connected.
+  bool sound_ = false;           // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

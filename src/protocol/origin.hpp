@@ -186,12 +186,12 @@ class Origin {
   void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
+  /// That of the thread which is calling, as in wire::Ack.
+  void set_thread_load(std::uint8_t load) { streams_.set_own_load(load); }
   /// At which this connection's path is believed to carry puts. A slow one's trials presume more.
   [[nodiscard]] Rate rate(const OriginChannel& channel) const {
     return paths_[channel][Direction::out].sober_rate(tuning_.piece_bytes);
   }
-  /// Extra streams carry its blocks, and the fences keep them all in step.
-  [[nodiscard]] bool is_in_step() const { return stripe_.behind_a_fence && streams_.carry(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
@@ -288,9 +288,9 @@ class Origin {
   [[nodiscard]] PathSet::Mask takers_beyond_window(Sequence next) const;
   [[nodiscard]] PathSet::Mask able_to_take(Sequence next) const;
   [[nodiscard]] PathSet::Mask takers_of(Sequence next) const;
-  /// Only if the lanes are not even.
-  [[nodiscard]] std::size_t allotment(const OriginChannel& channel, Sequence next,
-                                      const PathSet::Mask& able) const;
+  /// Among lanes that are not even.
+  [[nodiscard]] std::size_t bytes_to_allot(Sequence next) const;
+  [[nodiscard]] std::size_t least_share() const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;

@@ -49,14 +49,15 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     return;
   }
   handle_activity(channel, now);
-  if (count == channel.read_bytes)
-    channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
+  const bool cramped = count == channel.read_bytes && count < kLargestRead;
+  if (cramped) channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
   channel.input.commit(count);
   channel.reports_read = 0;
   const bool replies =
       channel.reply_bytes > 0 ||
       wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
   if (replies && !channel.replies_in_vain) channel.replied_bytes += count;
+  if (channel.reply_bytes > 0 && !cramped) detector_.handle_replies_read(channel, count);
   take_frames(channel, now);
 }
 
@@ -209,6 +210,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   room_ = ack.room;
   dialer_.set_target_crowded(ack.crowded != 0);
   streams_.set_target_spare_threads(ack.spare_threads);
+  streams_.set_target_load(ack.load);
   queue_.acknowledge({Sequence{0}, ack.floor});
   for (unsigned at = 0; at < frame.header.count; ++at) {
     Range range;

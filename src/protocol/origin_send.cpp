@@ -101,8 +101,8 @@ std::size_t Origin::window_bytes() const {
       paths_.carriers_that([&](const Path& each) { return each[way_].queues(); }).any();
   Rate capacity = striper().capacity();
   if (queues && pace_ > Rate(0)) capacity = std::min(capacity, pace_);
-  const std::size_t least_bytes =
-      std::min(tuning_.opening_bytes, capacity.bytes_in(kLongestQueueTime + loop));
+  const std::size_t least_bytes = std::min(tuning_.opening_bytes * (2 * streams_.per_lane() - 1),
+                                           capacity.bytes_in(kLongestQueueTime + loop));
   // Until the pace is known, the round trip must not be what limits it.
   const std::size_t bytes =
       pace_ > Rate(0) ? pace_.bytes_in(kQueueTime + loop)
@@ -172,7 +172,7 @@ void Origin::invite_lanes(OriginChannel* running) {
   std::size_t wanted = lanes.size();
   if (run.begin == unsent_) {
     const auto bytes = has_backlog() ? std::min<std::uint64_t>(unsent_bytes_, window_room()) : 0;
-    wanted = std::max<std::size_t>(1, bytes / tuning_.bundle_bytes);
+    wanted = std::max<std::size_t>(1, bytes / least_share());
   }
 
   const auto is_free = [&](const OriginChannel* channel) {
@@ -367,14 +367,18 @@ PathSet::Mask Origin::able_to_take(Sequence next) const {
   return needed.any() ? needed : able;
 }
 
-std::size_t Origin::allotment(const OriginChannel& channel, Sequence next,
-                              const PathSet::Mask& able) const {
+std::size_t Origin::bytes_to_allot(Sequence next) const {
   const bool reissue = next < unsent_;
   const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
-  return striper().allotment(paths_[channel], reissue ? bytes : std::min(bytes, window_room()),
-                             able);
+  return reissue ? bytes : std::min(bytes, window_room());
+}
+
+// Each stream that has a share of a block must be woken when the fence ahead of it is passed, and
+// the next block waits for the last of them. So few share each, while the others read ahead.
+std::size_t Origin::least_share() const {
+  return tuning_.bundle_bytes * (stripe_.behind_a_fence && streams_.carry() ? 4 : 1);
 }
 
 // A bundle cannot be taken back, so it is no more than the lane will soon have sent.
@@ -386,7 +390,7 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   if (way_ == Direction::out && (untried || lane.pacer.is_crowded())) return tuning_.piece_bytes;
   if (takers_beyond_window(next).any()) return tuning_.piece_bytes;
   if (!stripe_.range.empty()) {
-    const std::size_t shares = std::max<std::size_t>(stripe_.bytes / tuning_.bundle_bytes, 1);
+    const std::size_t shares = std::max<std::size_t>(stripe_.bytes / least_share(), 1);
     share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
   if (next >= unsent_) share = std::min(share, striper().headroom(lane));
@@ -394,7 +398,12 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   if (lane[way_].is_measured() || way_ == Direction::in)
     share = std::min(share, window_bytes() / (3 * able_to_take(next).count()));
   if (striper().are_even()) return share;
-  return std::min(share, allotment(channel, next, able_to_take(next)));
+  // Replies free the window a little at a time. To ask for as little would cost more than to be off
+  // by so much.
+  const std::size_t least_bytes =
+      way_ == Direction::in ? lane[way_].rate().bytes_in(tuning_.reissue_after) : 0;
+  return std::min(share, std::max(least_bytes, striper().allotment(lane, bytes_to_allot(next),
+                                                                   able_to_take(next))));
 }
 
 // The lanes that may begin a bundle with this operation.
@@ -406,9 +415,7 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   if (const PathSet::Mask beyond = takers_beyond_window(next); beyond.any()) {
     takers = beyond;
   } else if (!striper().are_even()) {
-    takers = paths_.carriers_that([&](const Path& each) {
-      return takers[paths_.place(*each.current)] && allotment(*each.current, next, able) > 0;
-    });
+    takers = striper().allotted(bytes_to_allot(next), able);
   }
 
   // Gets never fill a socket, so the first lane to wake would ask for the whole window.
@@ -432,10 +439,13 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
              (may_wait && striper().is_full(each));
     });
   }
+  if (streams_.carry() && queue_[next].barrier > queue_.floor() && stripe_.bytes > 0 &&
+      (takers & free).any()) {
+    return takers & striper().next_in_turn(takers & free);
+  }
   // A share may be so quickly written that the first lane to wake would take them all, and
   // leave the target to copy them on one thread.
-  const bool spread =
-      stripe_.range.contains(next) && (streams_.carry() ? stripe_.behind_a_fence : stripe_.lend);
+  const bool spread = stripe_.range.contains(next) && stripe_.lend && !streams_.carry();
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return takers;
 }

@@ -56,6 +56,9 @@ class Rate {
   }
   static constexpr std::uint64_t scale(std::uint64_t value, std::uint64_t times,
                                        std::uint64_t over) {
+    // A wide division is a call, and takes several times as long.
+    std::uint64_t product = 0;
+    if (!__builtin_mul_overflow(value, times, &product)) return std::min(product / over, kHighest);
     __extension__ using Wide = unsigned __int128;
     return static_cast<std::uint64_t>(std::min<Wide>(Wide{value} * times / over, kHighest));
   }

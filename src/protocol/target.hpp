@@ -110,11 +110,11 @@ class Target {
   /// For welcomes and acknowledgements to pass on.
   void set_room(wire::Room room) { room_ = room; }
   void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
+  void set_thread_load(std::uint8_t load) { thread_load_ = load; }
   void set_crowded(bool crowded) { crowded_ = crowded; }
   /// Its origin says that it leaves its other lanes unused, and has not lost them.
   [[nodiscard]] bool keeps_to_one_lane() const { return one_lane_; }
-  /// Extra streams bring its blocks, and the fences keep them all in step.
-  [[nodiscard]] bool is_in_step() const { return fenced_ && extra_streams() > 0; }
+  [[nodiscard]] std::size_t extra_streams() const;
 
   /// The connection is gone, by our wish or not, and perhaps between a begin_ call and
   /// its end_ call. The channel is freed.
@@ -158,7 +158,6 @@ class Target {
   // target.cpp: which connections are let in.
   [[nodiscard]] bool is_outdated(const wire::Hello& hello) const;
   void begin_era(const wire::Hello& hello) noexcept;
-  [[nodiscard]] std::size_t extra_streams() const;
   void close(TargetChannel& channel);
   void volunteer_news(Instant if_heard_since) noexcept;
   void wake(TargetChannel& channel);
@@ -274,9 +273,9 @@ class Target {
   std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.
 
   std::int8_t spare_threads_ = 0;  // As in wire::Ack.
+  std::uint8_t thread_load_ = 0;   // Likewise.
   bool crowded_ = false;           // Likewise.
   bool one_lane_ = false;          // As in the header of the latest bundle.
-  bool fenced_ = false;  // The latest bulk put left before the fence ahead of it was passed.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

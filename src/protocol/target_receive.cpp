@@ -247,7 +247,6 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   if (frame.header.flush) flushes_.insert(last);
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {
-    fenced_ = put->barrier > bundle->confirmed;
     channel.lookahead_bytes =
         static_cast<std::uint32_t>(std::max(kShortLookahead, frame.size() + frame.size() / 2));
   }

@@ -111,6 +111,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
                       .spare_threads = spare_threads_,
                       .crowded = crowded_,
                       .running_out = lease_.is_running_out(),
+                      .load = thread_load_ & wire::kFullLoad,
                       .first_written = first_written() & 0xff'ffffU,
                       .room = room_,
                       .clock = lease_.time()};
@@ -143,9 +144,13 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
   const std::uint64_t arrived = channel.read_bytes + unread;
   if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))
     channel.delivered_at = now;
+  // Its gets wait for our thread, and not for room in the socket.
+  const bool replying = channel.wait == Wait::output && channel.is_about_to_answer() &&
+                        !host_.sockets.is_neglected(channel);
   // An answer that is about to leave excuses a lane only for its probe.
-  const bool busy = unread > channel.awaited_bytes || channel.reading || awaits_device(channel) ||
-                    (channel.is_waiting() && !stuck) || (!stuck && next_due() != nullptr);
+  const bool busy = unread > channel.awaited_bytes || channel.reading || replying ||
+                    awaits_device(channel) || (channel.is_waiting() && !stuck) ||
+                    (!stuck && next_due() != nullptr);
   const std::int64_t quiet =
       busy || (!stuck && channel.is_about_to_answer()) ? 0 : (now - channel.delivered_at) / 1us;
   return {.arrived_bytes = arrived,

@@ -138,9 +138,9 @@ struct Tuning {
   std::size_t window_bytes = 8 << 20;
   std::size_t window_operations = 1 << 16;
 
-  /// A train is timed over so much before its lanes get another stream, and then over more.
+  /// A train's threads are watched for so much each time that its streams are counted anew.
   std::size_t round_bytes = 16 << 20;
-  /// Config::streams. Unless it is zero, each lane gets so many after one round, with no trial.
+  /// Config::streams. Unless it is zero, each lane gets so many after one round, whatever the load.
   std::size_t streams = 0;
 
   /// What a target holds for one origin, ahead of its barriers.

@@ -26,6 +26,7 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 /// *bulk*, and goes from the caller's buffer to the socket to the region.
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
+inline constexpr unsigned kFullLoad = 15;
 inline constexpr std::size_t kMaxAckRanges = 256;
 /// Deadlines are in the target's clock (see lease.hpp). No origin of ours grants this one.
 inline constexpr Duration kNoDeadline = Duration::max();
@@ -170,7 +171,9 @@ struct Ack {
   std::uint32_t crowded : 1 = 0;
   /// Less than half of a lease's term is left.
   std::uint32_t running_out : 1 = 0;
-  std::uint32_t unused : 6 = 0;
+  /// For how much of its time this connection's thread has lately had work, up to kFullLoad.
+  std::uint32_t load : 4 = 0;
+  std::uint32_t unused : 2 = 0;
   /// From `rejected` on, the first operation that may have changed memory: one more than how far
   /// on it is, or zero if there is none.
   std::uint32_t first_written : 24 = 0;

@@ -12,6 +12,7 @@
 #include <thread>
 #include <utility>
 
+#include "values/core_claim.hpp"
 #include "values/pages.hpp"
 #include "values/signals_blocked.hpp"
 
@@ -35,6 +36,7 @@ class ThreadReserve {
 /// It takes none of the application's signals. Throws as the constructor of `Thread` does.
 template <typename Thread = std::thread, typename Body>
 [[nodiscard]] Thread start_thread(Body body) {
+  CoreClaim::release_this_threads();
   const auto reserve = std::make_shared<ThreadReserve>();
   const SignalsBlocked blocked;
   Thread thread([reserve, body = std::move(body)](auto... stop) mutable {

@@ -34,7 +34,7 @@ struct Reader : SealedPair {
       const Bytes unsent = Bytes(stream).first(end).subspan(sent_bytes);
       if (!unsent.empty()) sent_bytes += sending->write({&unsent, 1}).bytes;
       more = read_ahead();
-      return unsealer.kept_bytes() >= std::min(end, kShareBytes);
+      return unsealer.kept_bytes() >= std::min(end, kShareBytes) || (sent_bytes == end && !more);
     });
     return more;
   }

@@ -21,6 +21,7 @@ struct CoreBoundRig : NetworkRig {
     socket_bytes = 64 * kBlockBytes;
     from.origin.set_spare_threads(spare_threads);
     to.target.set_spare_threads(spare_threads);
+    to.target.set_thread_load(wire::kFullLoad);
   }
 
   void step() {
@@ -30,7 +31,10 @@ struct CoreBoundRig : NetworkRig {
       to.target.set_spare_threads(static_cast<std::int8_t>(cores - std::min(busy, cores)));
     }
     for (TargetEnd& end : to.ends) {
-      end.readable_bytes = core_rate.bytes_in(kStep) * cores / std::max(busy, cores);
+      // One that waits at a fence reads its share ahead, as a node's connections do.
+      const std::size_t ahead_bytes = end.is_closed() ? 0 : end.channel->parked_bytes();
+      end.readable_bytes = std::min(end.readable_bytes, ahead_bytes) +
+                           core_rate.bytes_in(kStep) * cores / std::max(busy, cores);
       to.run(&end);
     }
     advance(kStep);
@@ -109,7 +113,7 @@ struct CoreBoundRig : NetworkRig {
 
 class Streams : public testing::Test, public CoreBoundRig {};
 
-TEST_F(Streams, SpreadEvenlyOverTheFabricAndStayWhileTheyMakeTheTrainFaster) {
+TEST_F(Streams, SpreadEvenlyOverTheFabricAndMakeTheTrainFaster) {
   CoreBoundRig narrow(0);
   widen();
   EXPECT_GT(train(300ms), narrow.train(300ms) * 3 / 2);
@@ -131,13 +135,24 @@ TEST_F(Streams, NeverMakeMoreThanSixteenConnections) {
   finish();
 }
 
-TEST_F(Streams, ThatDoNotHelpAreClosedAndTriedAgainAfterARest) {
-  cores = 3;
-  ASSERT_TRUE(train_until([&] { return widest == 3 && extra_streams().empty(); }));
-  train(kLapse / 2);
-  EXPECT_EQ(counters().streams_opened, 3U);
-  EXPECT_TRUE(train_until([&] { return counters().streams_opened == 6; }, kLapse));
-  finish();
+TEST_F(Streams, OpenWhenEitherEndsThreadsAreFullAndCloseWhenBothEndsMostlySleep) {
+  for (const bool origin : {true, false}) {
+    CoreBoundRig rig;
+    const auto set_load = [&](std::uint8_t load) {
+      rig.from.origin.set_thread_load(origin ? load : 0);
+      rig.to.target.set_thread_load(origin ? 0 : load);
+    };
+    set_load(wire::kFullLoad / 2);
+    rig.train(200ms);
+    EXPECT_EQ(rig.counters().streams_opened, 0U);
+    set_load(wire::kFullLoad);
+    ASSERT_TRUE(rig.train_until([&] { return rig.widest == 3; }, kLapse));
+    set_load(0);
+    EXPECT_TRUE(rig.train_until([&] { return rig.extra_streams().empty(); }, kLapse));
+    rig.train(200ms);
+    EXPECT_EQ(rig.counters().streams_opened, 3U);
+    rig.finish();
+  }
 }
 
 TEST_F(Streams, DoNotOpenForOneBlockAtATime) {
@@ -146,21 +161,28 @@ TEST_F(Streams, DoNotOpenForOneBlockAtATime) {
   EXPECT_EQ(counters().streams_opened, 0U);
 }
 
-TEST_F(Streams, OnTrialAreClosedIfTheTrainCatchesUpWithItsCaller) {
+TEST_F(Streams, AreClosedASecondAfterTheTrainHasCaughtUpWithItsCaller) {
   ASSERT_TRUE(train_until([&] { return widest > 0; }));
   finish();
-  step();
+  depth = 1;
+  train(kStableAfter + kLapse);
   EXPECT_TRUE(extra_streams().empty());
+  finish();
 }
 
-TEST_F(Streams, ThatAreOpenCarryNothingOfAShortBurst) {
+TEST_F(Streams, ThatAreOpenCarryABacklogFromItsStartAndNothingOfLess) {
   widen();
   finish();
   ASSERT_FALSE(extra_streams().empty());
-  hand_off(3);
+  hand_off(2);
   step();
   for (const OriginEnd* stream : extra_streams()) EXPECT_TRUE(stream->channel->flights.empty());
   EXPECT_FALSE(from.origin.idle());
+  finish();
+  hand_off(4);
+  step();
+  for (const OriginEnd* stream : extra_streams()) EXPECT_FALSE(stream->channel->flights.empty());
+  finish();
 }
 
 TEST_F(Streams, OpenOnlyIfBothEndsHaveThreadsToSpareAndNoMoreThanThat) {
@@ -267,7 +289,7 @@ TEST_F(Streams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) {
   finish();
 }
 
-/// Three on each lane, where no trial would open or keep any: both ends are starved, and the
+/// Three on each lane, where the load would open or keep none: both ends are starved, and the
 /// target has one core.
 class SetStreams : public testing::Test, public CoreBoundRig {
  protected:

@@ -23,6 +23,7 @@
 #include "node/threads/scheduler.hpp"
 #include "node/threads/work_log.hpp"
 #include "values/check.hpp"
+#include "values/core_claim.hpp"
 #include "values/spin.hpp"
 #include "values/thread.hpp"
 #include "values/uncancellable.hpp"
@@ -35,8 +36,6 @@ constexpr std::chrono::microseconds kTimerGrain{500};
 constexpr std::chrono::microseconds kPollEvery{5};
 /// What it takes to sleep and be woken, at both ends, on a virtual machine.
 constexpr Duration kSleepCost = std::chrono::microseconds(75);
-/// A few blocks' time.
-constexpr Duration kAwaitStep = std::chrono::microseconds(400);
 constexpr std::chrono::milliseconds kSurveyEvery{1};
 /// No run takes so long by its own work, and seldom for want of a core.
 constexpr std::chrono::milliseconds kStuckAfter{250};
@@ -45,12 +44,17 @@ constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
 constexpr std::chrono::milliseconds kLongestInLine{100};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
-constexpr float kAnyLoad = std::numeric_limits<float>::max();
+/// A thread keeps its core through a pause of so long. One that has lost it rests as long.
+constexpr std::chrono::milliseconds kClaimLasts{100};
+/// It loses it by waiting there for this much of its time.
+constexpr float kContestedShare = 0.15F;
+constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
 struct Figures {
   Survey survey;
   WorkLog work_log;
+  values::CoreClaim core;
 };
 thread_local Figures* figures = nullptr;
 
@@ -243,7 +247,9 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began);
+    keep_to_a_core(began);
     figures->survey = scheduler_.survey(began);
+    figures->survey.own_load = load_.at(began);
   }
   const std::optional<Task::Next> next = call(task, began);
   if (next) requeue(task, *next, began);
@@ -263,8 +269,9 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   task.in_handshake_ = next.in_handshake;
   task.note_run(next.batch);
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
+  if (next.extra && next.bulk_bytes > 0 && worked_at_ - scheduler_.wide_at_.load() >= kSurveyEvery)
+    scheduler_.wide_at_ = worked_at_;
   if (next.finished) return finish(task);
-  if (next.in_step) in_step_until_ = worked_at_ + kAwaitStep;
   if (hand_over(task, wanted_place(task, next))) return;
 
   add_timer(task, next.at);
@@ -351,14 +358,28 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
   return true;
 }
 
+// While extra streams are at work, each thread that copies has a core of its own, unless another
+// process turns out to want that one.
+void IoThread::keep_to_a_core(Instant now) {
+  values::CoreClaim& core = figures->core;
+  const bool wanted = now - scheduler_.wide_at_.load() < kClaimLasts;
+  if (core.is_held() && (!wanted || core_wait_.share() > kContestedShare)) {
+    core.release();
+    if (wanted) may_claim_at_ = now + kClaimLasts;
+  } else if (!core.is_held() && wanted && in_bulk_ && now >= may_claim_at_) {
+    if (core.take()) return core_wait_.forget(now);
+    may_claim_at_ = now + kClaimLasts;
+  }
+}
+
 // Where small work has been coming back sooner than a thread can sleep and wake, staying awake for
-// it is no dearer, and quicker. Bulk work would only be read in smaller pieces, unless others wait
-// for it. None of this if another thread could use the core.
+// it is no dearer, and quicker. Bulk work would only be read in smaller pieces.
+// None of this if another thread could use the core.
 Instant IoThread::stay_awake_until() const {
   const Instant polling = worked_at_ + scheduler_.busy_poll();
   if (survey().starved) return polling;
   const Duration expected = usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
-  return std::max({polling, in_step_until_, worked_at_ + expected});
+  return std::max(polling, worked_at_ + expected);
 }
 
 void IoThread::wait_for_work() {

@@ -30,6 +30,7 @@ struct Survey {
   std::size_t waiting_tasks = 0;
   unsigned free_threads = 0;  ///< That have little to do, or have yet to be started.
   bool starved = false;       ///< Those that work are kept waiting for cores.
+  float own_load = 0;         ///< Its own Load.
 };
 
 class IoThread {
@@ -93,6 +94,7 @@ class IoThread {
   /// False if `to` is nobody else.
   bool hand_over(Task& task, IoThread* to);
 
+  void keep_to_a_core(Instant now);
   [[nodiscard]] Instant stay_awake_until() const;
   void wait_for_work();
   void poll(bool block);
@@ -131,9 +133,9 @@ class IoThread {
   Instant polled_at_{};
   Instant worked_at_{};
   Duration usual_wait_ = std::chrono::milliseconds(1);
-  Instant in_step_until_{};
   Instant surveyed_at_{};
   Instant promoted_at_{};
+  Instant may_claim_at_{};
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
   bool in_bulk_ = false;  // The last connection that it ran.

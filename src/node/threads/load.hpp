@@ -48,6 +48,12 @@ class CoreWait {
   void look(Instant now);
   /// The next look is by another thread.
   void restart() { ran_ = waited_ = Duration(); }
+  /// The thread has moved to where its earlier waits say nothing.
+  void forget(Instant now) {
+    looked_at_ = {};
+    look(now);
+    share_.store(0, std::memory_order_relaxed);
+  }
   /// From any thread. Zero if the system does not say.
   [[nodiscard]] float share() const { return share_.load(std::memory_order_relaxed); }
 

@@ -1,6 +1,7 @@
 #include "node/threads/scheduler.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <mutex>
 #include <new>
 #include <utility>
@@ -13,6 +14,8 @@ namespace {
 constexpr std::uint8_t kRunsInAHandshake = 4;
 /// With a load below this, a thread counts as free.
 constexpr float kLightLoad = 0.25F;
+/// Below this, it has had nothing to do for some milliseconds.
+constexpr float kIdleShare = 0.05F;
 /// Threads that wait for a core for this much of their time would only be joined there by more.
 constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
@@ -137,6 +140,8 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
            (line == Line::bulk || std::ranges::count(homes_, &thread) > 0);
   };
   const std::lock_guard lock(mutex_);
+  // An extra stream is there to use another thread, and not one that a sibling has half filled.
+  const float light = std::isinf(load) ? kIdleShare : kLightLoad;
   IoThread* best = nullptr;
   float least = load;
   for (const auto& thread : threads()) {
@@ -146,10 +151,10 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
       best = thread.get();
     }
     // The first will do, so that as few are kept warm as can be.
-    if (least < kLightLoad) break;
+    if (least < light) break;
   }
   if (least + 1 >= load) best = nullptr;
-  if (line == Line::bulk && least >= kLightLoad && !survey(now).starved) {
+  if (line == Line::bulk && least >= light && !survey(now).starved) {
     if (IoThread* const fresh = recruit(cores)) best = fresh;
   }
   if (best != nullptr) best->load_.shift(1, now);
@@ -198,6 +203,8 @@ Survey Scheduler::survey(Instant now) const {
   }
   // However little it has to do, the thread that asks is not to spare.
   survey.free_threads = std::min(survey.free_threads, most_threads_ - 1);
+  // Nor are the last few. The application and the kernel want cores too.
+  survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
   survey.starved = starving > kStarvedShare * working;
   return survey;
 }

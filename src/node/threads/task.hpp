@@ -56,8 +56,7 @@ class Task : public Queued {
     bool finished = false;
     bool again = false;  ///< There is more to do, after others have had a turn.
     Move move = Move::stay;
-    /// It works in step with tasks on other threads, and they would all wait for it to wake.
-    bool in_step = false;
+    bool extra = false;  ///< It is an extra stream, so there were cores to spare when it opened.
     /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
     /// front of that line, or in a crowd every handshake would be given up half done.
     bool in_handshake = false;

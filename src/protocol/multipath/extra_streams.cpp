@@ -12,11 +12,8 @@ void ExtraStreams::set_backlog(bool backlog, Instant now) {
   has_backlog_ = backlog;
   // The first round begins with the first progress, so that dialling and waking are not in it.
   if (widening_) {
-    widening_->round_began_at = kNever;
-    if (std::exchange(widening_->lasts, false)) {
-      widening_->needed_at = now;
-      widening_->width.observe_drained(paths_.carrying_lanes(), now);
-    }
+    widening_->round = {};
+    if (std::exchange(widening_->lasts, false)) widening_->needed_at = now;
   }
   fit(now);
 }
@@ -27,33 +24,28 @@ void ExtraStreams::observe_progress(std::size_t bytes, Instant now) {
   const std::int8_t spare = std::min(own_spare_threads_, target_spare_threads_);
   if (!widening_ && spare <= 0 && tuning_.streams == 0) return;
   if (!widening_) widening_ = std::make_unique<Widening>(Widening{.needed_at = now});
-  auto& [width, began_at, round_bytes, lasts, needed_at] = *widening_;
-  if (began_at == kNever) {
-    began_at = now;
-    round_bytes = 0;
-    return;
+  auto& [width, round, lasts, needed_at] = *widening_;
+  if (round.began_at == kNever) {
+    round.began_at = now;
+    return width.observe_start(now);
   }
-  round_bytes += bytes;
-  if (tuning_.streams > 0) {
-    if (round_bytes < tuning_.round_bytes) return;
-    round_bytes = 0;
-    lasts = true;
-    return fit(now);
+  round.bytes += bytes;
+  round.own_load += bytes * own_load_;
+  round.target_load += bytes * target_load_;
+  if (round.bytes < tuning_.round_bytes) return;
+  if (tuning_.streams == 0) {
+    // New streams need so long to connect.
+    if (now - round.began_at <= kRoundTripsPerDial * paths_.min_rtt()) return;
+    const std::size_t lanes = std::max<std::size_t>(paths_.carrying_lanes(), 1);
+    const std::size_t most = spare < 0 || links_are_the_limit()
+                                 ? 0
+                                 : std::max(width.streams(), paths_.carriers() + spare);
+    const auto load =
+        static_cast<unsigned>(std::max(round.own_load, round.target_load) / round.bytes);
+    width.observe_round(load, lanes, std::min(most, kMaxStreams), now);
   }
-  // The wider it is, the less a further step can gain, and the longer that takes to see.
-  const std::size_t lanes = std::max<std::size_t>(paths_.carrying_lanes(), 1);
-  const std::size_t factor = std::min<std::size_t>(per_lane(), 4);
-  if (round_bytes < factor * factor * tuning_.round_bytes ||
-      now - began_at <= 4 * paths_.min_rtt()) {
-    return;
-  }
-  const std::size_t most =
-      spare < 0 || links_are_the_limit() ? 0 : std::max(width.streams(), paths_.carriers() + spare);
-  const Rate rate = Rate::of(std::exchange(round_bytes, 0), now - std::exchange(began_at, now));
-  // Streams that are open from an earlier backlog have had no part in this one's first round.
-  if (std::exchange(lasts, true) || width.streams() == 0 || most == 0) {
-    width.observe_round(rate, lanes, std::min(most, kMaxStreams), now);
-  }
+  round = {.began_at = now};
+  lasts = true;
   fit(now);
 }
 
@@ -64,8 +56,8 @@ bool ExtraStreams::links_are_the_limit() const {
   });
 }
 
-// A number found by trial is the endpoint's and not a lane's, so when a port dies the others take
-// up its cores.
+// A number that follows the load is the endpoint's and not a lane's, so when a port dies the others
+// take up its cores.
 void ExtraStreams::fit(Instant now) {
   const std::size_t lanes = paths_.carrying_lanes();
   const std::size_t found = widening_ ? widening_->width.streams() : 0;
@@ -73,7 +65,7 @@ void ExtraStreams::fit(Instant now) {
       tuning_.streams > 0 ? std::min(tuning_.streams * lanes, kMaxStreams) : found;
   const std::size_t wanted = width - std::min(width, lanes);
   const bool lasts = widening_ && widening_->lasts;
-  paths_.use_extra_streams(lasts);
+  paths_.use_extra_streams(widening_ && has_backlog_);
   std::size_t kept = 0;
   for (Path& stream : paths_.extra_streams()) {
     if (stream.current == nullptr) continue;

@@ -20,6 +20,9 @@ class ExtraStreams {
   /// How many more threads each end could give this endpoint. Below zero, it should use fewer.
   void set_own_spare_threads(std::int8_t count) { own_spare_threads_ = count; }
   void set_target_spare_threads(std::int8_t count) { target_spare_threads_ = count; }
+  /// Of one of the endpoint's threads at each end, as in wire::Ack.
+  void set_own_load(std::uint8_t load) { own_load_ = load; }
+  void set_target_load(std::uint8_t load) { target_load_ = load; }
   void observe_progress(std::size_t bytes, Instant now);
   /// Those that are silent, or are no longer wanted and have finished their work.
   void close_spent();
@@ -36,11 +39,17 @@ class ExtraStreams {
   }
 
  private:
+  struct Round {
+    Instant began_at = kNever;
+    std::size_t bytes = 0;
+    // The loads at each end, summed over those bytes.
+    std::uint64_t own_load = 0;
+    std::uint64_t target_load = 0;
+  };
   /// Apart, since most endpoints never have a train that could use it.
   struct Widening {
-    Width width;
-    Instant round_began_at = kNever;
-    std::size_t round_bytes = 0;
+    Width width{};
+    Round round{};
     bool lasts = false;   ///< This backlog has lasted for a round.
     Instant needed_at{};  ///< When the last that did so ended.
   };
@@ -57,6 +66,8 @@ class ExtraStreams {
   Generation generation_ = Generation::none;  // Of the last one, on any lane.
   std::int8_t own_spare_threads_ = 0;
   std::int8_t target_spare_threads_ = 0;
+  std::uint8_t own_load_ = 0;
+  std::uint8_t target_load_ = 0;
   bool has_backlog_ = false;
 };
 

@@ -51,7 +51,7 @@ bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) cons
 
 // A path is waited for as long as its copy would take. So copies add no more to a full link than
 // the path would have, had it kept going. Its jitter is added, but a poor path's must not excuse
-// it.
+// it: one that has always lagged gets none, or each of its trials would leave the others idle.
 Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
   Duration copy{};
   for (const Direction way : {Direction::out, Direction::in}) {
@@ -59,7 +59,15 @@ Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
     for (const Path& each : paths_.all()) best = std::max(best, each[way].proven());
     if (best > Rate(0)) copy += best.time_for(path.current->owed_bytes(way));
   }
-  const Duration jitter = std::min(path.rtt.jitter(), sibling.rtt.timeout());
+  const Direction its_way = path.current->reply_bytes > 0 ? Direction::in : Direction::out;
+  const bool poor = std::max(path[its_way].proven(), path[its_way].rate()) * kLagFactor <
+                    sibling[its_way].proven();
+  // Nor does one that reports have shown to stand still, beside a sibling that has met no queue. On
+  // fast paths, jitter is mostly the time that the target took to report.
+  const bool stalled = path[its_way].rate() * kLagFactor < path[its_way].proven() &&
+                       !sibling[its_way].is_measured() && sibling.current->is_idle();
+  const Duration jitter =
+      poor || stalled ? 0ns : std::min(path.rtt.jitter(), sibling.rtt.timeout());
   copy = std::max({copy, sibling.rtt.smoothed(), tuning_.reissue_after});
   return std::min((path.rtt.minimum() + jitter + copy) * backoff_, kLongestTimeout);
 }
@@ -205,10 +213,25 @@ void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, 
   for (Path& path : paths_.all()) bound_reply_rate(path, now);
 }
 
+// A slow link brings a packet or a burst of them at a time. What one stream finds goes for all on
+// its lane: one that was believed slow would be asked for too little to show otherwise.
+void LossDetector::handle_replies_read(const OriginChannel& channel, std::size_t bytes) {
+  paths_[channel.lane][Direction::in].observe_read(bytes >= 2 * tuning_.piece_bytes);
+  if (!outruns_threads(channel)) return;
+  for (Path& path : paths_.all()) {
+    if (path[Direction::in].is_measured() && path.is_up() && path.current->lane == channel.lane)
+      path[Direction::in].presume_fast();
+  }
+}
+
+bool LossDetector::outruns_threads(const OriginChannel& channel) const {
+  return paths_[channel.lane][Direction::in].outruns_threads();
+}
+
 // Replies show a rate only once a whole flight has them. Until then a slow path would be presumed
 // fast, and be given all the work.
 void LossDetector::bound_reply_rate(Path& path, Instant now) const {
-  if (!path.works()) return;
+  if (!path.works() || outruns_threads(*path.current)) return;
   const Instant due = now - path.rtt.minimum();
   const Flight* oldest = path.current->oldest_pull();
   if (oldest == nullptr || oldest->sent_at > due - tuning_.reissue_after) return;
@@ -226,7 +249,7 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
   }
   if (way == Direction::in) {
     const Duration queued = took - path.rtt.minimum();
-    if (queued < tuning_.reissue_after) {
+    if (queued < tuning_.reissue_after || outruns_threads(channel)) {
       path[way].observe_kept_up(flight.backlog_bytes, took, memory_bytes());
     } else {
       STILE_RARE("lanes: replies show a lane's rate");
@@ -271,7 +294,10 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
     estimator.observe_kept_up(delivered, elapsed, memory_bytes());
   }
   // It shows its rate only if it cannot have run dry between two reports.
-  if (behind && was_due > arrived) {
+  // A fast path that is less than a piece short has no queue: the end of a chunk awaits our thread.
+  const bool loose_end = due < arrived + tuning_.piece_bytes && !estimator.is_measured() &&
+                         estimator.proven().time_for(tuning_.piece_bytes) < tuning_.reissue_after;
+  if (behind && was_due > arrived && !loose_end) {
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());
     if (!channel.is_silent()) estimator.rest(elapsed, now);

@@ -21,6 +21,8 @@ class LossDetector {
   void handle_report(const wire::Report& report, OriginChannel& bearer, Instant now);
   /// Some of the channel's flights have been settled, and taken out.
   void handle_settled(OriginChannel& channel, const Flight& newest, Instant now);
+  /// A read has found so many bytes, on a channel that is owed replies.
+  void handle_replies_read(const OriginChannel& channel, std::size_t bytes);
   /// A suspect has had nothing to say for itself. It loses its work, until it answers a probe.
   void hedge(OriginChannel& channel, Instant now);
   /// Until then, each hedge doubles the wait for the next.
@@ -36,6 +38,7 @@ class LossDetector {
   [[nodiscard]] Duration return_delay() const { return return_delay_; }
 
  private:
+  [[nodiscard]] bool outruns_threads(const OriginChannel& channel) const;
   void handle_answer(OriginChannel& channel, Instant now);
   void observe_delivery(OriginChannel& channel, const Flight& flight, Instant when);
   void bound_reply_rate(Path& path, Instant now) const;

@@ -50,6 +50,15 @@ class RateEstimator {
 
   void observe_at_most(Rate rate) { rate_ = std::min(rate_, rate); }
 
+  void presume_fast() { rate_ = kFastestLane; }
+
+  /// For replies: a read has found `plenty` waiting, or not.
+  void observe_read(bool plenty) {
+    lead_ = static_cast<std::int8_t>(std::clamp(lead_ + (plenty ? 2 : -1), -kLead, kLead));
+  }
+  /// Then the time that its replies take is spent waiting for threads, and is not the path's.
+  [[nodiscard]] bool outruns_threads() const { return lead_ > 0; }
+
   /// Work has waited so long for the path. That puts off its next trial.
   void rest(Duration waited, Instant now) {
     const Duration rest = kRestPerDelay * std::min(waited, kLongestRest);
@@ -65,6 +74,8 @@ class RateEstimator {
   }
 
  private:
+  static constexpr int kLead = 6;
+
   [[nodiscard]] Rate mean_with(std::size_t bytes, Duration time, std::size_t memory_bytes) const {
     const Duration memory = std::min(rate_.time_for(memory_bytes), kLongestRtt);
     return std::min(rate_.followed_by(bytes, time, memory), kFastestLane);
@@ -74,6 +85,7 @@ class RateEstimator {
   Rate proven_{0};
   Instant trial_at_{};
   bool on_trial_ = false;
+  std::int8_t lead_ = 0;  // Of reads that found plenty, over the others.
 };
 
 }  // namespace stile::protocol

@@ -6,7 +6,9 @@ namespace {
 /// The paths as vessels of different widths, some of them part full, and a block poured over them.
 class Pouring {
  public:
-  void add(Rate rate, std::uint64_t ahead_bytes) { vessels_[count_++] = {rate, ahead_bytes}; }
+  void add(Rate rate, std::uint64_t ahead_bytes) {
+    vessels_[count_++] = {rate, ahead_bytes, rate.time_for(ahead_bytes)};
+  }
 
   /// When they would finish `bytes` more, shared out as well as can be.
   [[nodiscard]] Duration level(std::uint64_t bytes) const {
@@ -16,11 +18,13 @@ class Pouring {
       Rate rate(0);
       std::uint64_t total_bytes = bytes;
       for (const Vessel& vessel : std::span(vessels_).first(count_)) {
-        if (vessel.rate.time_for(vessel.ahead_bytes) > level) continue;
+        if (vessel.level > level) continue;
         rate = rate + vessel.rate;
         total_bytes += vessel.ahead_bytes;
       }
-      level = std::min(level, rate.time_for(total_bytes));
+      const Duration lower = rate.time_for(total_bytes);
+      if (lower >= level) break;
+      level = lower;
     }
     return level;
   }
@@ -29,6 +33,7 @@ class Pouring {
   struct Vessel {
     Rate rate{0};
     std::uint64_t ahead_bytes = 0;
+    Duration level{};
   };
 
   std::array<Vessel, kMaxLanes + kMaxStreams> vessels_;
@@ -68,23 +73,57 @@ Duration Striper::detour(const Path& path) const {
   return longer < std::max(tuning_.reissue_after, queueing / 2) ? 0ns : longer;
 }
 
-// One with a queue is not like one without. Its socket would take the whole window, and the window
-// would then shrink to that one path's rate.
-bool Striper::are_alike(const Path& a, const Path& b) const {
-  const auto queue = [&](const Path& path) {
-    return path[way_].is_measured() ? rate(path).time_for(path.current->owed_bytes(way_)) : 0ns;
-  };
-  return std::min(rate(a), rate(b)) * 4 >= std::max(rate(a), rate(b)) * 3 &&
-         detour(a) == detour(b) && rest(a) == rest(b) &&
-         std::chrono::abs(queue(a) - queue(b)) < tuning_.reissue_after;
+/// What a path is compared by, worked out once for all the comparisons.
+struct Striper::Outlook {
+  // One with a queue is not like one without. Its socket would take the whole window, and the
+  // window would then shrink to that one path's rate.
+  [[nodiscard]] bool is_like(const Outlook& other, Duration noise) const {
+    return std::min(rate, other.rate) * 4 >= std::max(rate, other.rate) * 3 &&
+           detour == other.detour && rest == other.rest &&
+           std::chrono::abs(queue - other.queue) < noise;
+  }
+
+  std::size_t place = 0;
+  Rate rate{0};
+  Duration detour{};
+  Duration rest{};
+  Duration queue{};
+  /// A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.
+  std::uint64_t ahead_bytes = 0;
+  Duration finish{};  ///< Of one more piece.
+};
+
+struct Striper::Outlooks {
+  Outlooks(const Striper& striper, const PathSet::Mask& able) {
+    for (std::size_t at = 0; const Path& path : striper.paths_.all()) {
+      if (able[at++]) storage[count++] = striper.outlook(path);
+    }
+  }
+  [[nodiscard]] std::span<const Outlook> all() const { return std::span(storage).first(count); }
+
+  std::array<Outlook, kMaxLanes + kMaxStreams> storage;
+  std::size_t count = 0;
+};
+
+Striper::Outlook Striper::outlook(const Path& path) const {
+  Outlook its{.place = paths_.place(*path.current),
+              .rate = rate(path),
+              .detour = detour(path),
+              .rest = rest(path)};
+  const std::size_t owed_bytes = path.current->owed_bytes(way_);
+  if (path[way_].is_measured()) its.queue = its.rate.time_for(owed_bytes);
+  its.ahead_bytes = owed_bytes + its.rate.bytes_in(its.detour + its.rest);
+  its.finish = its.rate.time_for(its.ahead_bytes + tuning_.piece_bytes);
+  return its;
 }
 
 bool Striper::are_even() const {
-  const Path* first = nullptr;
+  std::optional<Outlook> first;
   return std::ranges::all_of(paths_.all(), [&](const Path& path) {
     if (!paths_.carries(path)) return true;
-    if (first == nullptr) first = &path;
-    return are_alike(*first, path);
+    const Outlook its = outlook(path);
+    if (!first) first = its;
+    return first->is_like(its, tuning_.reissue_after);
   });
 }
 
@@ -109,10 +148,14 @@ PathSet::Mask Striper::redundant(const Path& used_last) const {
   const auto merit = [&](const Path& path) {
     return std::pair(&path == &used_last ? rate(path) * 4 : rate(path), &path);
   };
+  const auto is_slow = [&](const Path& path) {
+    return path[way_].queues() && paths_.carries(path) &&
+           rate(path).bytes_in(kLongestQueueTime) < tuning_.window_bytes;
+  };
+  if (std::ranges::none_of(paths_.all(), is_slow)) return {};
   const auto replaces = [&](const Path& other, const Path& path) {
-    return &other != &path && other[way_].queues() && paths_.carries(other) &&
-           other.current->route == path.current->route && merit(other) > merit(path) &&
-           rate(other).bytes_in(kLongestQueueTime) < tuning_.window_bytes;
+    return &other != &path && is_slow(other) && other.current->route == path.current->route &&
+           merit(other) > merit(path);
   };
   return paths_.carriers_that([&](const Path& path) {
     return path.current->route != 0 && std::ranges::any_of(paths_.all(), [&](const Path& other) {
@@ -141,16 +184,29 @@ bool Striper::is_full(const Path& path, std::size_t more_bytes) const {
          path[way_].queues();
 }
 
+// A target reads one share ahead on each stream, so a stream's shares must be some blocks apart. If
+// the order were strict, each would wait for the thread before it to wake.
+PathSet::Mask Striper::next_in_turn(const PathSet::Mask& free) const {
+  const auto latest = [](const Path& path) {
+    const Ring<Flight>& flights = path.current->flights;
+    return flights.empty() ? Sequence{} : flights[flights.tail() - 1].range.end;
+  };
+  std::array<Sequence, kMaxLanes + kMaxStreams> storage{};
+  std::size_t count = 0;
+  for (std::size_t at = 0; const Path& path : paths_.all()) {
+    if (free[at++]) storage[count++] = latest(path);
+  }
+  const auto ends = std::span(storage).first(count);
+  std::ranges::sort(ends);
+  return paths_.carriers_that(
+      [&](const Path& path) { return latest(path) <= ends[(count - 1) / 3]; });
+}
+
 PathSet::Mask Striper::starved() const {
   if (ceiling_ == kFastestLane) return {};
   return paths_.carriers_that([&](const Path& path) {
     return path.current->flights.empty() && path[way_].proven() * kLagFactor > ceiling_;
   });
-}
-
-// A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.
-std::uint64_t Striper::ahead_bytes(const Path& path) const {
-  return path.current->owed_bytes(way_) + rate(path).bytes_in(detour(path) + rest(path));
 }
 
 std::size_t Striper::share(const Path& taker, std::size_t block_bytes) const {
@@ -162,25 +218,36 @@ std::size_t Striper::share(const Path& taker, std::size_t block_bytes) const {
   return rate(taker).bytes_in(pouring.level(block_bytes) - detour(taker));
 }
 
-// Paths that are alike go as one, so that whichever has a thread first can take the work.
 std::size_t Striper::allotment(const Path& taker, std::size_t bytes,
                                const PathSet::Mask& able) const {
+  return allotment(outlook(taker), bytes, Outlooks(*this, able));
+}
+
+PathSet::Mask Striper::allotted(std::size_t bytes, const PathSet::Mask& able) const {
+  const Outlooks outlooks(*this, able);
+  PathSet::Mask takers;
+  for (const Outlook& each : outlooks.all())
+    takers[each.place] = allotment(each, bytes, outlooks) > 0;
+  return takers;
+}
+
+// Paths that are alike go as one, so that whichever has a thread first can take the work.
+std::size_t Striper::allotment(const Outlook& taker, std::size_t bytes,
+                               const Outlooks& able) const {
   const std::size_t piece_bytes = tuning_.piece_bytes;
   Pouring pouring;
   Rate pooled_rate(0);
   std::uint64_t pooled_bytes = 0;
-  Duration own_finish = Duration::max();  // Of one more piece.
+  Duration own_finish = Duration::max();
   Duration others_finish = Duration::max();
-  for (std::size_t at = 0; const Path& path : paths_.all()) {
-    if (!able[at++]) continue;
-    const Duration finish = rate(path).time_for(ahead_bytes(path) + piece_bytes);
-    if (are_alike(path, taker)) {
-      pooled_rate = pooled_rate + rate(path);
-      pooled_bytes += ahead_bytes(path);
-      own_finish = std::min(own_finish, finish);
+  for (const Outlook& each : able.all()) {
+    if (each.is_like(taker, tuning_.reissue_after)) {
+      pooled_rate = pooled_rate + each.rate;
+      pooled_bytes += each.ahead_bytes;
+      own_finish = std::min(own_finish, each.finish);
     } else {
-      pouring.add(rate(path), ahead_bytes(path));
-      others_finish = std::min(others_finish, finish);
+      pouring.add(each.rate, each.ahead_bytes);
+      others_finish = std::min(others_finish, each.finish);
     }
   }
   if (others_finish == Duration::max()) return SIZE_MAX;

@@ -22,25 +22,33 @@ class Striper {
   /// them, which include itself, would finish the rest.
   [[nodiscard]] std::size_t allotment(const Path& taker, std::size_t bytes,
                                       const PathSet::Mask& able) const;
+  /// Those of them for which that is anything.
+  [[nodiscard]] PathSet::Mask allotted(std::size_t bytes, const PathSet::Mask& able) const;
   /// How much new work a carrier may take, whatever its rate is presumed to be.
   [[nodiscard]] std::size_t headroom(const Path& path) const;
   /// It is slow, and owes enough, or will with so many more.
   [[nodiscard]] bool is_full(const Path& path, std::size_t more_bytes = 0) const;
   /// The carriers that new work should keep off, since another crosses the same slow links.
   [[nodiscard]] PathSet::Mask redundant(const Path& used_last) const;
+  /// The carriers that have gone as long without work as the first third of the `free` ones.
+  [[nodiscard]] PathSet::Mask next_in_turn(const PathSet::Mask& free) const;
   /// Where all carriers trickle, those that have nothing to send and are about as good as any.
   [[nodiscard]] PathSet::Mask starved() const;
   /// How much longer its round trip is than the best path's.
   [[nodiscard]] Duration detour(const Path& path) const;
 
  private:
+  struct Outlook;
+  struct Outlooks;
+
   [[nodiscard]] Rate rate(const Path& path) const { return std::min(path[way_].rate(), ceiling_); }
   [[nodiscard]] Duration rest(const Path& path) const {
     return way_ == Direction::out ? path.pacer.rest_left() : 0ns;
   }
   [[nodiscard]] bool is_untried(const Path& path) const;
-  [[nodiscard]] bool are_alike(const Path& a, const Path& b) const;
-  [[nodiscard]] std::uint64_t ahead_bytes(const Path& path) const;
+  [[nodiscard]] Outlook outlook(const Path& path) const;
+  [[nodiscard]] std::size_t allotment(const Outlook& taker, std::size_t bytes,
+                                      const Outlooks& able) const;
 
   const PathSet& paths_;
   const Tuning& tuning_;
