@@ -33,6 +33,7 @@ Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Dura
     most_threads_ = most_threads;
     busy_poll_ = busy_poll;
     assign_homes(lanes);
+    home_count_ = std::min(static_cast<unsigned>(count_), most_threads_);
     if (Status started = watchdog_.start(); !started) return started;
     if (Status started = threads_.front()->start(); !started) return started;
   }
@@ -201,8 +202,8 @@ Survey Scheduler::survey(Instant now) const {
     survey.waiting_tasks += thread->waiting_tasks_.load(std::memory_order_relaxed);
     if (load >= kLightLoad) --survey.free_threads;
   }
-  // However little it has to do, the thread that asks is not to spare.
-  survey.free_threads = std::min(survey.free_threads, most_threads_ - 1);
+  // However little they have to do, the lanes' own threads are not to spare.
+  survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
   survey.starved = starving > kStarvedShare * working;

@@ -82,6 +82,7 @@ class Scheduler {
   }
 
   // Fixed once it has started.
+  unsigned home_count_ = 1;
   unsigned most_threads_ = 1;
   Duration busy_poll_{};
   /// By our lane's number. The last is for connections that cross none.
