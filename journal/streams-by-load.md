@@ -14,6 +14,7 @@ The machine is that of [the entry on the fence](through-the-fence.md). Times are
 
 Acks carry their thread's load. The width doubles while the busier end is over three quarters full, and falls by one a lane under a half. With thresholds an eighth higher a fenced train did 8.0 GB/s, not 9.6.
 It first ran to sixteen on sixteen cores, with two streams on some threads, since a thread that waits at fences looks free. So a quarter of the threads are never spare, and a new stream wants a thread that has been idle.
+On four cores the lanes' own threads looked free between trains, and p99 of the scoreboard's `cores` rose by 15 to 40%. With those never spare it is 29, 21 and 35 ms for three seeds, against 46, 19 and 47 before, for the same CPU time.
 Streams that are open now carry a backlog from its start, which by itself took the 32 KiB write from 40 to 33. A wider opening window for them took the 4 KiB read from 11.1 to 8.5.
 
 ## Gets
@@ -43,7 +44,10 @@ With 32 processes, long trains and port faults, p99 was 313 ms before, 316 now a
 ## Short bursts
 
 [They](bugs/late-train-starves-on-its-own-link.md) are six of the connection's own packets, so there are none with jumbo frames. They also stop while all that a connection writes leaves the machine at once,
-since then a lane is slow for want of cores.
+since then a lane is slow for want of cores. That second rule matters only at an MTU of 1,500, and has not been timed.
+
+In one round of the scoreboard, with everything here, the CPU time of `full` fell from 4.82 times that of plain sockets to 3.26, with p99 0.98 from 1.06. `pull` was 1.06, from 1.04.
+`port`, `rails`, `short`, `slow` and `neighbour` were not run.
 
 ## Tests replaced
 
