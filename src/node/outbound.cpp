@@ -44,8 +44,9 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
   if (valid) peer.guess(*context->ports.states());
   const std::vector<bool> fallbacks = valid ? peer.fallbacks() : std::vector{false};
 
-  auto outbound = std::make_shared<Outbound>(std::move(context), std::move(peer), fallbacks,
-                                             std::move(completions));
+  // In one block with it, the counts would take a whole cache line.
+  std::shared_ptr<Outbound> outbound = std::make_unique<Outbound>(
+      std::move(context), std::move(peer), fallbacks, std::move(completions));
   if (valid) {
     outbound->context_->scheduler.adopt(outbound);
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.

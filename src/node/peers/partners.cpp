@@ -9,20 +9,23 @@ Total& grown_to(std::vector<Total>& totals, std::size_t lane) {
   return totals[lane];
 }
 
-std::uint64_t sent_bytes(const protocol::Origin& origin, std::size_t lane) {
-  return origin.sent_bytes(protocol::LaneId{static_cast<std::uint8_t>(lane)});
-}
-
 }  // namespace
+
+std::uint64_t Partners::uncounted_bytes(const protocol::Origin& origin, std::size_t lane) const {
+  return origin.sent_bytes(protocol::LaneId{static_cast<std::uint8_t>(lane)}) -
+         (lane < counted_.size() ? counted_[lane].of_lane : 0);
+}
 
 void Partners::update(std::span<const ports::Partner> pairing, const protocol::Origin& origin) {
   if (lanes_.size() < pairing.size()) lanes_.resize(pairing.size());
   for (std::size_t at = 0; at < pairing.size(); ++at) {
     Lane& lane = lanes_[at];
-    if (lane.partner && lane.partner != pairing[at]) {
-      const std::uint64_t bytes = sent_bytes(origin, at) - lane.counted_bytes;
-      if (bytes > 0) grown_to(counted_bytes_, *lane.partner) += bytes;
-      lane.counted_bytes += bytes;
+    const std::uint64_t bytes =
+        lane.partner && lane.partner != pairing[at] ? uncounted_bytes(origin, at) : 0;
+    if (bytes > 0) {
+      grown_to(counted_, std::max<std::size_t>(at, *lane.partner));
+      counted_[*lane.partner].of_own_lane += bytes;
+      counted_[at].of_lane += bytes;
     }
     lane.partner = pairing[at];
   }
@@ -38,13 +41,14 @@ std::bitset<kMaxLanes + 1> Partners::in_use() const {
 
 void Partners::add_sent_bytes(const protocol::Origin& origin,
                               std::vector<LaneTotals>& totals) const {
-  for (std::size_t own = 0; own < counted_bytes_.size(); ++own) {
-    grown_to(totals, own).sent_bytes += counted_bytes_[own];
+  for (std::size_t own = 0; own < counted_.size(); ++own) {
+    if (const std::uint64_t bytes = counted_[own].of_own_lane)
+      grown_to(totals, own).sent_bytes += bytes;
   }
   for (std::size_t at = 0; at < lanes_.size(); ++at) {
     const Lane& lane = lanes_[at];
     if (!lane.partner) continue;
-    grown_to(totals, *lane.partner).sent_bytes += sent_bytes(origin, at) - lane.counted_bytes;
+    grown_to(totals, *lane.partner).sent_bytes += uncounted_bytes(origin, at);
   }
 }
 

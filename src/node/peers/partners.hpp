@@ -42,12 +42,19 @@ class Partners {
  private:
   struct Lane {
     ports::Partner partner;
-    bool unheard = false;             // Its last dial was on trial, and has had no answer.
-    std::uint64_t counted_bytes = 0;  // What it sent with earlier partners.
+    bool unheard = false;  // Its last dial was on trial, and has had no answer.
+  };
+  /// What lanes sent with earlier partners.
+  struct Counted {
+    std::uint64_t of_lane = 0;
+    std::uint64_t of_own_lane = 0;
   };
 
+  [[nodiscard]] std::uint64_t uncounted_bytes(const protocol::Origin& origin,
+                                              std::size_t lane) const;
+
   std::vector<Lane> lanes_;
-  std::vector<std::uint64_t> counted_bytes_;  // The same bytes, by own lane. Usually empty.
+  std::vector<Counted> counted_;  // By either number. Usually empty.
 };
 
 }  // namespace stile::node

@@ -53,7 +53,7 @@ PeerLanes::PeerLanes(Address given, Purpose purpose, lanes::NameDigest claim)
       purpose_(purpose),
       claim_(claim),
       follows_(is_lone() && purpose != Purpose::address),
-      layout_{original_, 0, original_.lanes.empty() ? SocketAddress() : first()} {}
+      layout_{{}, 0, original_.lanes.empty() ? SocketAddress() : first()} {}
 
 void PeerLanes::guess(const PortStates& own) {
   if (!is_lone() || own.ports.empty()) return;
@@ -64,6 +64,7 @@ void PeerLanes::guess(const PortStates& own) {
 }
 
 void PeerLanes::adopt(PeerLanes&& fresh) {
+  Address lanes = fresh.address();
   redirected_ = std::make_shared<const Address>(fresh.given());
   ++redirects_;
   follows_ = fresh.follows_;
@@ -73,6 +74,7 @@ void PeerLanes::adopt(PeerLanes&& fresh) {
   laid_out_for_ = protocol::Incarnation::unknown;
   formers_.clear();
   layout_ = std::move(fresh.layout_);
+  layout_.address = std::move(lanes);
 }
 
 void PeerLanes::adopt(Layout&& layout) noexcept {
@@ -153,8 +155,11 @@ bool PeerLanes::is_as_given(LaneId lane, const lanes::Answerer& answerer) const 
 
 void PeerLanes::turn_to(protocol::Incarnation process) {
   if (process == laid_out_for_) return;
-  if (laid_out_for_ != protocol::Incarnation::unknown)
-    formers_.push_back({laid_out_for_, alias_, layout_});
+  if (laid_out_for_ != protocol::Incarnation::unknown) {
+    Former former{laid_out_for_, alias_, layout_};
+    former.layout.address = address();
+    formers_.push_back(std::move(former));
+  }
   laid_out_for_ = process;
   std::erase_if(formers_, [&](const Former& each) { return each.process == process; });
   if (formers_.size() > kMostFormers) formers_.erase(formers_.begin() + 1);

@@ -83,7 +83,9 @@ class PeerLanes {
   /// How often it has been redirected. It wraps.
   [[nodiscard]] std::uint16_t redirects() const { return redirects_; }
   /// The lanes that are in use: as given or guessed, until the peer has said otherwise.
-  [[nodiscard]] const Address& address() const { return layout_.address; }
+  [[nodiscard]] const Address& address() const {
+    return layout_.address.lanes.empty() ? original_ : layout_.address;
+  }
   [[nodiscard]] const SocketAddress& name() const { return address().lanes.front().socket; }
 
   /// What this node can dial of the address that the peer has told: none of it if the peer has only
@@ -95,7 +97,9 @@ class PeerLanes {
   [[nodiscard]] protocol::LaneId lane(unsigned number) const {
     return protocol::LaneId{static_cast<std::uint8_t>(layout_.trade(number))};
   }
-  [[nodiscard]] std::vector<bool> fallbacks() const { return layout_.fallbacks(); }
+  [[nodiscard]] std::vector<bool> fallbacks() const {
+    return Layout{address(), layout_.first_given}.fallbacks();
+  }
   [[nodiscard]] const SocketAddress& socket(protocol::LaneId lane) const;
   [[nodiscard]] lanes::Sought sought(protocol::LaneId lane, protocol::Incarnation process) const;
 
@@ -142,7 +146,7 @@ class PeerLanes {
   std::uint16_t redirects_ = 0;
   SocketAddress alias_;  // Who last answered at the anchor, if that is not its own.
   protocol::Incarnation expected_ = protocol::Incarnation::unknown;
-  Layout layout_;
+  Layout layout_;  // It has no address while that is the original.
   protocol::Incarnation laid_out_for_ = protocol::Incarnation::unknown;
   std::vector<Former> formers_;  // The first, and the latest few.
 };

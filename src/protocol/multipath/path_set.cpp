@@ -10,6 +10,11 @@ PathSet::PathSet(const std::vector<bool>& fallbacks)
 }
 
 void PathSet::trim() {
+  channels_.shrink_to_fit();
+  const std::size_t woken = wakeups_.size();
+  wakeups_.resize(channels_.size());
+  wakeups_.shrink_to_fit();
+  wakeups_.resize(woken);
   if (std::ranges::any_of(channels_, &OriginChannel::is_extra)) return;
   paths_.resize(lane_count_);
   paths_.shrink_to_fit();
