@@ -12,7 +12,7 @@
 
 It rises eightfold at a time, since each growth of the kernel's table stops threads that want a descriptor for 15 to 30 ms. A limit that the program has lowered since Stile was loaded is kept to.
 
-The nine issues remain under a *hard* limit of 1,024. Their tests now set that, and are still expected to fail. The README has one row for them, and docs/scale.md the list.
+The nine issues remain under a *hard* limit of 1,024. Their rig now sets that, and their tests are still expected to fail. The README has one row for them, and docs/scale.md the list.
 
 ## Queues
 

@@ -12,7 +12,7 @@ a living one kept a quarter of its rate.
   `Peers::find(incarnation)` is a second index, filled by handshakes. It is how a new endpoint with one dead lane finds the others.
 - **Debts stay in their ring.** A debt must outlive every endpoint, and be recorded when memory has run out. An evicted one only raises the node's cutoff.
 - **Round trips and rates stay with each endpoint.** Sharing them would help only a second endpoint to the same peer, and the cold case is the first.
-- **The grades of a match stay.** Each of the six is still read by a rule that has a scene in tests/ports, and calls have since come to depend on them.
+- **The grades of a match stay.** Removing them was not tried: calls have since come to depend on them.
 
 ## The budget
 
@@ -25,7 +25,7 @@ a living one kept a quarter of its rate.
 Peers are counted, not endpoints, so a crowd of endpoints to one peer behaves as before. The gap never exceeds the silence so far, so a short outage at most doubles.
 
 It is not a hard cap. Promise 6 needs each lane tried at the last moment, and the simulator holds that a lane which is sound for 600 ms is found. So a dead peer still costs about 45 dials in its two seconds,
-where it cost over 300. Sending only one scout for each lane would save a quarter of those, but 1,024 of them fall due together and make the timers late, and a scout that is late is never sent.
+where it cost over 200. Sending only one scout for each lane would save a quarter of those, but 1,024 of them fall due together and make the timers late, and a scout that is late is never sent.
 
 After a split, each peer would be found up to 400 ms late. So the first that answers lifts the budget for 40 ms, at most once a second.
 
