@@ -48,6 +48,8 @@ A message that fits goes in its transfer's own notification, and never wakes tha
 - With its progress thread, NIXL's UCX backend (UCX 1.22, TCP) lost its receiver at first contact in two of our first three starts. The kernel logged one of those as a segmentation fault in `libuct`.
 - The first long history, which has the timed rules, found a real fault: 1,326 transfers to a dead peer ended late. A message that joined a queue just after a notification had left waited out that one's deadline, and then its own.
   A timer of the queue's own would have had to know, as transfers do, that a full receiver and a stop of this process are not silence. So a queue that stands still for 50 ms sends an empty notification for its newcomers, and they fail when that does.
+- With that mended, the same seed met a fault of transfers themselves, since mended there: one that was refused just before an outage said `peer_failed` before its deadline.
+  A third run kept every rule but one, which it could not judge: nine transfers were seen to end late, each while its client was kept from running. No long run has yet passed outright.
 - A program that posted a write and ended, without checking it, lost most of it and said nothing. NIXL promises no more, but the rest of Stile does. The exit now waits while bytes are landing, and logs what did not succeed.
 
 ## Beside UCX
@@ -62,4 +64,5 @@ These are milliseconds for 8,192 pages over three `veth` rails, from C++, with N
 | Stile's own endpoint | 103 (84-115) | 121 (94-139) | 24 (15-24) | 17 (13-19) |
 
 So it is 1.3 to 1.4 times at 32 KiB, which is within the noise, and 2.8 to 3.9 times at 4 KiB. The plugin is about as fast as the endpoint under it, so any more must come from below, or from more cores.
-On an idle machine with 32 cores, bursts with pauses between them moved only 3 to 4.5 GB/s (docs/nixl.md). One guess, unchecked, is that such bursts end before extra streams have been tried.
+On an idle machine with 32 cores, nine runs of tests/nixl/run.py's bursts wrote only 3.5 to 4.5 GB/s, and read 3.0 to 3.9. One guess, unchecked, is that such bursts ended before extra streams had been tried.
+All these figures are from before [streams followed the load](streams-by-load.md), and should be taken again.
