@@ -25,7 +25,9 @@ static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_PORT_DOWN, LaneEvent::port_down) &&
               same(STILE_EVENT_PORT_UP, LaneEvent::port_up) &&
               same(STILE_EVENT_PORT_SHARED, LaneEvent::port_shared) &&
-              same(STILE_EVENT_SLOW, LaneEvent::slow) && kLaneEvents == STILE_EVENT_SLOW + 1);
+              same(STILE_EVENT_SLOW, LaneEvent::slow) &&
+              same(STILE_EVENT_NEIGHBOURS_FULL, LaneEvent::neighbours_full) &&
+              kLaneEvents == STILE_EVENT_NEIGHBOURS_FULL + 1);
 
 namespace {
 
@@ -144,7 +146,8 @@ const char* stile_lane_state_name(stile_lane_state state) {
 }
 
 const char* stile_lane_event_name(stile_lane_event event) {
-  return is_up_to(LaneEvent::slow, event) ? name(static_cast<LaneEvent>(event)).data() : "unknown";
+  return is_up_to(LaneEvent::neighbours_full, event) ? name(static_cast<LaneEvent>(event)).data()
+                                                     : "unknown";
 }
 
 const char* stile_held_name(stile_held held) {

@@ -22,6 +22,7 @@ using ports::PortName;
 
 /// For what no message will announce: a failure to look or to listen, or having no netlink.
 constexpr int kRetryAfterMs = 1000;
+constexpr int kNeighboursEveryMs = 30'000;
 
 bool is_on_a_card(const PortName& name) {
   return !name.is_loopback() && !name.is_wildcard();
@@ -289,14 +290,34 @@ void PortKeeper::follow() {
                                     {.fd = changes_ ? changes_->fd() : -1, .events = POLLIN}}};
   // The first look may have failed, so there is a second.
   for (bool settled = false;;) {
-    ::poll(watched.data(), watched.size(), settled ? -1 : kRetryAfterMs);
+    const int ready =
+        ::poll(watched.data(), watched.size(), settled ? kNeighboursEveryMs : kRetryAfterMs);
     if (watched[0].revents != 0) return;
     if (changes_) changes_->clear();
     try {
-      settled = refresh();
+      if (ready != 0 || !settled) settled = refresh();
+      watch_neighbours();
     } catch (const std::bad_alloc&) {
       settled = false;
     }
+  }
+}
+
+void PortKeeper::watch_neighbours() {
+  const auto states = context_.ports.states();
+  for (const bool ipv4 : {false, true}) {
+    const auto port = std::ranges::find_if(states->ports, [&](const Port& any) {
+      return any.address && !any.address->is_loopback() && any.address->is_ipv4() == ipv4;
+    });
+    if (port == states->ports.end()) continue;
+    const auto table = ports::NeighbourTable::read(ipv4);
+    if (!table) continue;
+    std::string warning =
+        ports::neighbour_warning(std::exchange(neighbours_[ipv4 ? 1 : 0], table), *table);
+    if (warning.empty()) continue;
+    context_.news.tell({.event = LaneEvent::neighbours_full,
+                        .lane = static_cast<unsigned>(port - states->ports.begin())},
+                       warning);
   }
 }
 

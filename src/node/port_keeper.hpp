@@ -2,14 +2,17 @@
 //
 // It has a thread of its own, which sleeps until netlink says that something has changed:
 // asking the kernel about links can wait for a driver, which an I/O thread must never do.
+// Nothing announces that the table of neighbours is filling, so it looks at that now and then.
 // A node that is all on loopback or wildcards has no thread and no netlink socket.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <thread>
 #include <vector>
 
+#include "lanes/ports/neighbours.hpp"
 #include "lanes/ports/ranks.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
@@ -51,6 +54,7 @@ class PortKeeper {
   void issue_address();
   void follow();
   [[nodiscard]] bool refresh();
+  void watch_neighbours();
 
   Context& context_;
   Directory& directory_;
@@ -59,6 +63,7 @@ class PortKeeper {
   std::vector<Lane> lanes_;
   std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.
   std::optional<ports::HostChanges> changes_;         // Empty in a sandbox without netlink.
+  std::array<std::optional<ports::NeighbourTable>, 2> neighbours_;  // IPv6's and IPv4's.
   values::File stop_signal_;
   std::thread thread_;
 };

@@ -183,7 +183,6 @@ class Examination {
     }
   }
 
-  // Past the last threshold the kernel drops packets to a new neighbour, which then seems dead.
   void check_neighbours(bool ipv4) {
     std::set<std::string> cards;
     for (const Port& port : ports_) {
@@ -191,13 +190,11 @@ class Examination {
     }
     if (cards.empty()) return;
     const std::uint64_t needed = std::uint64_t{cluster_.hosts} * cards.size();
-    const std::string stem = fmt::format("net.ipv{}.neigh.default.gc_thresh", ipv4 ? 4 : 6);
-    const std::uint64_t room = std::max<std::uint64_t>(std::bit_ceil(needed), 512);
-    std::string remedy =
-        fmt::format("sysctl {0}1={1} {0}2={2} {0}3={3}", stem, room, 2 * room, 4 * room);
+    std::string remedy = ports::neighbour_remedy(ipv4, needed);
     constexpr std::uint64_t kByDefault = 1024;
-    if (const auto have = sysctl(stem + "3")) {
-      check_enough("neighbours", Level::fault, *have, needed, std::move(remedy));
+    const auto table = std::ranges::find(machine_.neighbours, ipv4, &ports::NeighbourTable::ipv4);
+    if (table != machine_.neighbours.end()) {
+      check_enough("neighbours", Level::fault, table->limit, needed, std::move(remedy));
     } else if (needed > kByDefault) {
       add(Level::advice, "neighbours",
           fmt::format("{} entries may be needed, and only the host can see the limit", needed),

@@ -11,7 +11,8 @@ LogLevel level_of(LaneEvent event) {
   if (is_routine(event)) return LogLevel::debug;
   const bool bad = event == LaneEvent::down || event == LaneEvent::refused ||
                    event == LaneEvent::damaged || event == LaneEvent::port_down ||
-                   event == LaneEvent::port_shared || event == LaneEvent::slow;
+                   event == LaneEvent::port_shared || event == LaneEvent::slow ||
+                   event == LaneEvent::neighbours_full;
   return bad ? LogLevel::warning : LogLevel::info;
 }
 

@@ -22,13 +22,14 @@ Machine Machine::read() {
   }
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0)
     machine.most_descriptors = limit.rlim_max;
-  for (const char* name :
-       {"net.core.somaxconn", "net.ipv4.ip_local_port_range", "net.ipv4.neigh.default.gc_thresh3",
-        "net.ipv6.neigh.default.gc_thresh3"}) {
+  for (const char* name : {"net.core.somaxconn", "net.ipv4.ip_local_port_range"}) {
     std::string path = name;
     std::ranges::replace(path, '.', '/');
     if (std::uint64_t value = 0; std::ifstream("/proc/sys/" + path) >> value)
       machine.sysctls[name] = value;
+  }
+  for (const bool ipv4 : {true, false}) {
+    if (const auto table = ports::NeighbourTable::read(ipv4)) machine.neighbours.push_back(*table);
   }
   machine.has_gpu = ::access("/dev/nvidiactl", F_OK) == 0;
   if (const auto driver = memory::Driver::load("libcuda.so.1"); !driver)

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lanes/ports/host.hpp"
+#include "lanes/ports/neighbours.hpp"
 #include "stile/checkup.hpp"
 
 namespace stile::operations {
@@ -18,6 +19,7 @@ struct Machine {
   std::uint64_t most_descriptors = 0;     ///< The hard limit.
   /// Those that a checkup needs, by name. A container is not shown them all.
   std::map<std::string, std::uint64_t> sysctls{};
+  std::vector<ports::NeighbourTable> neighbours{};
   bool has_gpu = false;
   std::optional<Error> driver_error{};
 

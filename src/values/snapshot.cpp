@@ -44,6 +44,8 @@ std::string_view name(LaneEvent event) {
       return "port_down";
     case LaneEvent::port_up:
       return "port_up";
+    case LaneEvent::neighbours_full:
+      return "neighbours_full";
     case LaneEvent::port_shared:
       return "port_shared";
     case LaneEvent::slow:

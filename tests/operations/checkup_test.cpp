@@ -36,10 +36,10 @@ class ACheckup : public testing::Test {
     return lines;
   }
 
-  Machine machine{.most_descriptors = 1 << 20,
-                  .sysctls = {{"net.core.somaxconn", 4096},
-                              {"net.ipv4.ip_local_port_range", 32768},
-                              {"net.ipv4.neigh.default.gc_thresh3", 1024}}};
+  Machine machine{
+      .most_descriptors = 1 << 20,
+      .sysctls = {{"net.core.somaxconn", 4096}, {"net.ipv4.ip_local_port_range", 32768}},
+      .neighbours = {{.limit = 1024}}};
   Config config{.key = ClusterKey::generate()};
 };
 

@@ -79,7 +79,7 @@ class LaneChange:
 
     event: Literal[
         "connected", "closed", "silent", "down", "recovered", "replaced", "refused",
-        "damaged", "port_down", "port_up", "port_shared", "slow",
+        "damaged", "port_down", "port_up", "port_shared", "slow", "neighbours_full",
     ]  # fmt: skip
     lane: int
     inbound: bool

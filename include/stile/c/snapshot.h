@@ -39,6 +39,8 @@ enum {
   STILE_EVENT_PORT_UP,      ///< It has both again, or has another address.
   STILE_EVENT_PORT_SHARED,  ///< Its bytes may take the same card as another lane's.
   STILE_EVENT_SLOW,         ///< It works so much worse than its siblings that it gets little work.
+
+  STILE_EVENT_NEIGHBOURS_FULL,  ///< The machine's table of neighbours is full, or nearly.
 };
 
 /// Such as "recovered". The text is static.
