@@ -44,8 +44,8 @@ TEST(Config, ReadsEverySetting) {
   EXPECT_EQ(config->max_connections, 900U);
   using testing::FieldsAre;
   EXPECT_THAT(config->lanes,
-              testing::ElementsAre(FieldsAre("0.0.0.0:7000", "10.0.0.1:7000", false, "0-3"),
-                                   FieldsAre("10.0.1.1:7000", "", true, "")));
+              testing::ElementsAre(FieldsAre("0.0.0.0:7000", "10.0.0.1:7000", false, "0-3", ""),
+                                   FieldsAre("10.0.1.1:7000", "", true, "", "")));
 }
 
 TEST(Config, ZeroCopyIsOneOfThreeWords) {
