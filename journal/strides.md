@@ -35,4 +35,13 @@ GB/s on those 32 cores with strides alone, with a cluster key. Median and range 
 | 256 | 3.36 (3.29-3.89) | 4.34 (4.33-5.89) |
 
 Pulls pass the aim of half the rate, though partly because whole pages are pulled slowly. Pushes miss it, at 0.20-0.26. Two changes followed: such a read takes one byte more
-and not 64 KiB, and aligned slices are stored past the cache. They have been timed only together and on the four busy cores, where they made no difference beyond the noise.
+and not 64 KiB, and aligned slices are stored past the cache. They were timed only together. On four cores they made no difference beyond the noise. On 32:
+
+| A page | `push` | `pull` |
+|---|---|---|
+| 64 KiB, whole | 8.39 (7.33-10.43) | 5.35 (5.12-5.70) |
+| 16 slices of 256 bytes | 4.30 (4.27-5.01) | 3.79 (3.68-4.03) |
+| 64 | 6.01 (5.70-6.83) | 4.17 (1.63-4.68) |
+| 256 | 6.32 (6.10-7.86) | 4.84 (2.50-5.06) |
+
+Pushes are now at 0.51-0.75. But this was another machine and a later commit, and whole pages were slower there. Against the earlier 13.15 they would be 0.33-0.48.
