@@ -65,4 +65,5 @@ These are milliseconds for 8,192 pages over three `veth` rails, from C++, with N
 
 So it is 1.3 to 1.4 times at 32 KiB, which is within the noise, and 2.8 to 3.9 times at 4 KiB. The plugin is about as fast as the endpoint under it, so any more must come from below, or from more cores.
 On an idle machine with 32 cores, nine runs of tests/nixl/run.py's bursts wrote only 3.5 to 4.5 GB/s, and read 3.0 to 3.9. One guess, unchecked, is that such bursts ended before extra streams had been tried.
-All these figures are from before [streams followed the load](streams-by-load.md), and should be taken again.
+All these figures are from before [streams followed the load](streams-by-load.md). A second series after that, while 6 to 12% of the cores' time was stolen, was no better.
+At 32 KiB, UCX took 150 and 176 ms, STILE 199 and 129, and the endpoint 195 and 171. Only an idle machine with NIXL can settle it.
