@@ -20,7 +20,7 @@ a living one kept a quarter of its rate.
 |---|---|
 | A token bucket for all redials | Not built. A living peer that refuses for 50 ms would wait behind 1,024 dead lanes, for up to 2 s |
 | Turning dials down in the node, as for spare lanes | Not built. Each still costs a task, and the simulator would not see it |
-| **Count the unheard peers, and tell each dialer its gap** | 3,800 dials a second, and the living peer kept 94% of its rate (one run, on a busy machine) |
+| **Count the unheard peers, and tell each dialer its gap** | 3,700 to 3,800 dials a second. The living peer kept 94, 68, 43 and 73% of its rate, on a machine that was busy with builds, so the aim of 90% is not shown |
 
 Peers are counted, not endpoints, so a crowd of endpoints to one peer behaves as before. The gap never exceeds the silence so far, so a short outage at most doubles.
 

@@ -48,7 +48,10 @@ class PeerClock {
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
   /// `chosen` is how long we would have waited before asking in any case.
   void excuse_delay_in_asking(Duration chosen, Instant now) {
+    const Instant before = since_ - slow_to_ask_for_;
     put_off_to(now - std::max(chosen, kLapse));
+    slow_to_ask_for_ = std::chrono::floor<decltype(slow_to_ask_for_)>(
+        std::min(since_ - before, kProgressDeadline));
   }
   void handle_asked() { asked_ = true; }
   /// A port has come back, and our own thread keeps us from dialling it. Until a dial has left,
@@ -69,6 +72,10 @@ class PeerClock {
   }
   /// We were stopped or starved for so long.
   void excuse(Duration away, Instant now) {
+    // If a connection ran before the timer, the same stop has been excused as a delay in asking.
+    // But that left us kLapse behind, and any more time may have been a later stop.
+    away = std::max({away - std::exchange(slow_to_ask_for_, {}),
+                     std::min(away, now - since_ - kLapse), Duration::zero()});
     const Instant before = std::exchange(since_, std::min(now, since_ + away));
     stopped_for_ += std::chrono::ceil<Span>(std::max(since_ - before, Duration::zero()));
   }
@@ -79,7 +86,8 @@ class PeerClock {
   }
   /// The peer has spoken in a handshake.
   void handle_opening(Duration own_wait, Instant now) {
-    if (own_wait > kLapse && !std::exchange(opening_excused_, true)) {
+    if (own_wait > kLapse && !opening_excused_) {
+      opening_excused_ = true;
       since_ = std::min(now, since_ + own_wait - kLapse);
     }
   }
@@ -100,7 +108,7 @@ class PeerClock {
   void put_off_to(Instant at) {
     if (at < since_) return;
     since_ = at;
-    stopped_for_ = {};
+    stopped_for_ = slow_to_ask_for_ = {};
   }
   void handle_proof(Instant heard_us_at, Instant now) {
     if (heard_us_at + kLongestWayBack >= now) return restart(now);
@@ -120,10 +128,12 @@ class PeerClock {
   Duration boot_clock_{};
   Instant greeted_at_ = kNever;
   Span stopped_for_{};  // How much of `since_` is owed to excuse().
-  bool asked_ = false;
-  bool opening_excused_ = false;  // Once in a silence, or handshakes alone could keep it going.
-  bool return_excused_ = false;   // Likewise.
-  bool returns_slowly_ = false;
+  std::chrono::duration<std::uint16_t, std::milli>
+      slow_to_ask_for_{};  // And to a later delay in asking.
+  bool asked_ : 1 = false;
+  bool opening_excused_ : 1 = false;  // Once in a silence, or handshakes alone could keep it going.
+  bool return_excused_ : 1 = false;   // Likewise.
+  bool returns_slowly_ : 1 = false;
 };
 
 }  // namespace stile::protocol

@@ -195,8 +195,11 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   const OriginChannel& rival = *lane.rival;
   const Duration trip =
       rival.state == State::dialling ? 0ns : rival.last_step() - rival.dial.began_at_;
+  // Our own stops are no round trip. But they may have come before this dial.
+  const Duration stopped = clock_.since() - clock_.since_but_for_stops();
+  const Duration guess = std::min(trip / 2, std::max((trip - stopped) / 2, kLongestDial));
   const Duration welcome =
-      with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : trip / 2);
+      with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : guess);
   return now - std::max(since, rival.last_step()) >=
          std::max({pause, welcome, last_chance_ ? 0ns : queued});
 }
