@@ -8,14 +8,17 @@ Someone who wrote none of these listed what their guides promise, and tried each
   inboxes with other sizes, while they are stopped, cut off, killed, replaced by standbys and given new keys. Outages cluster round the two-second deadline. Every buffer is scribbled on when it is done, and every slot is painted while it is held.
   The checker wants each byte right, each arrival once and in order, each success true, and a cause for each error.
 - **A soak of Mooncake senders** that take turns at the same bytes, and are killed while their writes are held in the network. Each reads back what the last one was told had landed.
+- **Fenced trains** that overwrite one slot, signed, encrypted and lent, while the target compares its words with the counter.
 - **Single scenes:** the agent's inbox, asyncio, C, `fork`, fairness among 202 outboxes, leaks, neighbours, 16 NIXL ranks that restart within one range of ports, keys that are rotated node by node,
   first dials to dead lanes, CUDA events, and devices that stall, block or fail at either end. Those of [the check before](breaking-identity-and-transfers.md) were played again on the new dialer.
+
+One of those fails as it did then: a reset does not find a successor that has only the third of its predecessor's lanes.
 
 Not tried: a real GPU, RDMA lanes, the NIXL plugin, Mooncake's names in etcd, and any sanitizer.
 
 ## What broke
 
-The soaks found nothing. Every bug but the last was at an ending: an exit, a close, or a helper that had stopped. Each is fixed, has a test, and was tried again.
+The soaks found nothing. Every bug but the last was at an ending: an exit, a close, or a helper that had stopped. Each is fixed, and was tried again.
 
 | Scene | What happened |
 |---|---|
@@ -43,6 +46,17 @@ Left as they are, since they cost only time: an endpoint with one lane took 3.2 
 | `APeerBoard.*`, `RedialPace.*`, `Signed.*`; planted bugs whose lines moved | The same scenes and assertions |
 | `Memory.*` and the protocol's rigs | They dial every lane on purpose, so they test what they did. The simulator covers one lane |
 | The simulator counts a device's work as motion | Only in weathers that are new |
+| `AWidth.*` and three tests of `Streams` | They follow a [new rule](streams-by-load.md) |
+| The two failover tests of `Streams` | **Looser.** Their bound is a three-lane control, which the new rig makes slower |
+
+Those two fail on the old rig. A widened train does fail over more slowly than before streams followed the load, on either rig. This is open. Its longest gap in simulated ms, for one moment of stalling, with the control's in brackets:
+
+| What stalls | Rig | Before | After |
+|---|---|---|---|
+| One lane | Old | 2.2 (2.2) | 7.5 (2.2) |
+| One lane | New | 4.6 (10.3) | 5.7 (6.6) |
+| The fabric | Old | 5.3 (5.3) | 10.8 (5.3) |
+| The fabric | New | 5.8 (11.4) | 11.4 (11.4) |
 
 The rules for blocks in the transfers' history were looser than the manual, and are tightened. Each case has a forgery.
 
