@@ -166,7 +166,7 @@ void Handshake::set_link(const LinkParameters& parameters) {
     reply_.response.link = parameters;
     respond();
   } else {
-    verdict_.link = parameters;
+    verdict_->link = parameters;
     give_verdict(true);
     step_ = Step::done;
   }
@@ -243,13 +243,14 @@ Status Handshake::handle_share() {
 }
 
 void Handshake::respond() {
+  verdict_ = std::make_unique<Verdict>();
   const std::uint64_t sought = reply_.response.incarnation;
   awaits_verdict_ = needs_link() || (sought != 0 && sought != fingerprint(share_.key));
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_seal_keys();
   output_ = bytes_of(reply_).subspan(offsetof(Reply, share));
-  input_ = room_for(verdict_);
+  input_ = room_for(*verdict_);
   step_ = Step::verdict;
 }
 
@@ -259,21 +260,21 @@ Status Handshake::handle_response() {
 
   // Agreeing is dear, so it is not done for whoever asks.
   const bool has_key = vouched_for_ && agree_on_secret() && same(response.mac, response_mac());
-  verdict_ = has_key ? judge(response) : Verdict();
+  verdict_ = std::make_unique<Verdict>(has_key ? judge(response) : Verdict());
   note_link(response.link);
-  if (has_key && needs_link() && verdict_.recognition != Recognition::someone_else) {
+  if (has_key && needs_link() && verdict_->recognition != Recognition::someone_else) {
     step_ = Step::link;
     return {};
   }
   give_verdict(has_key);
 
   if (!has_key) return wrong_key();
-  if (verdict_.lacks_claim != 0) {
+  if (verdict_->lacks_claim != 0) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for a name that this node has not claimed",
                             dialler_name().to_string()));
   }
-  if (verdict_.recognition == Recognition::someone_else) {
+  if (verdict_->recognition == Recognition::someone_else) {
     return fail(Errc::not_found,
                 fmt::format("{} is looking for {}, which no longer has this port",
                             dialler_name().to_string(), response.sought.sockets[0].to_string()));
@@ -285,10 +286,10 @@ Status Handshake::handle_response() {
 void Handshake::give_verdict(bool has_key) {
   if (has_key) {
     derive_seal_keys();
-    verdict_.mac = verdict_mac();
+    verdict_->mac = verdict_mac();
   }
-  verdict_.checksum = checksum_of(verdict_);
-  output_ = bytes_of(verdict_);
+  verdict_->checksum = checksum_of(*verdict_);
+  output_ = bytes_of(*verdict_);
 }
 
 Handshake::Verdict Handshake::judge(const Response& response) const {
@@ -311,15 +312,15 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
 }
 
 Status Handshake::handle_verdict() {
-  if (verdict_.checksum != checksum_of(verdict_)) return fail_as_damaged();
-  if (!same(verdict_.mac, verdict_mac())) return wrong_key();
-  note_link(verdict_.link);
-  if (verdict_.recognition == Recognition::someone_else) {
+  if (verdict_->checksum != checksum_of(*verdict_)) return fail_as_damaged();
+  if (!same(verdict_->mac, verdict_mac())) return wrong_key();
+  note_link(verdict_->link);
+  if (verdict_->recognition == Recognition::someone_else) {
     met_someone_else_ = true;
     return fail(Errc::not_found,
                 fmt::format("another node, {}, answers at this port{}",
-                            verdict_.address.sockets[0].to_string(),
-                            verdict_.lacks_claim != 0 ? ", and has not claimed the name" : ""));
+                            verdict_->address.sockets[0].to_string(),
+                            verdict_->lacks_claim != 0 ? ", and has not claimed the name" : ""));
   }
   step_ = Step::done;
   return {};
@@ -335,12 +336,12 @@ Address Handshake::dialler_address() const {
 }
 
 Answerer Handshake::answerer() const {
-  return {.address = unpack(verdict_.address, fingerprint(peer_key())),
-          .lane = verdict_.lane,
-          .recognition = verdict_.recognition,
-          .outgrown = verdict_.outgrown != 0,
+  return {.address = unpack(verdict_->address, fingerprint(peer_key())),
+          .lane = verdict_->lane,
+          .recognition = verdict_->recognition,
+          .outgrown = verdict_->outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
-          .absent_lanes = verdict_.absent_lanes};
+          .absent_lanes = verdict_->absent_lanes};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's
@@ -387,7 +388,7 @@ Handshake::Mac Handshake::response_mac() const {
 // The response's MAC stands for everything before it.
 Handshake::Mac Handshake::verdict_mac() const {
   return hmac(secret_, {bytes_of(kAcceptorLabel), bytes_of(reply_.response.mac),
-                        bytes_of(verdict_).first(offsetof(Verdict, mac))});
+                        bytes_of(*verdict_).first(offsetof(Verdict, mac))});
 }
 
 }  // namespace stile::lanes

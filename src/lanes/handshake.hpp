@@ -182,7 +182,7 @@ class Handshake {
   [[nodiscard]] const Terms& terms() const { return terms_; }
   /// Once admitted.
   [[nodiscard]] const LinkParameters& peer_link() const {
-    return role_ == Role::dialler ? verdict_.link : reply_.response.link;
+    return role_ == Role::dialler ? verdict_->link : reply_.response.link;
   }
 
   /// Of the key in use. An acceptor has none until the dialler's opening is in.
@@ -245,7 +245,7 @@ class Handshake {
   Opening challenge_;  // The acceptor's,
   Share share_;        // and its share.
   Reply reply_;
-  Verdict verdict_;
+  std::unique_ptr<Verdict> verdict_;  // Made late: thousands of strangers may be kept waiting.
   Terms terms_;
   Keyring::Entry key_;
   Mac secret_{};
