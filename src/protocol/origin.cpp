@@ -421,7 +421,8 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
     LaneSnapshot& out = snapshot.lanes.emplace_back();
     out.fallback = lane.fallback;
     out.sent_bytes = lane.sent_bytes;
-    if (lane[way_].is_measured()) out.bytes_per_second = lane[way_].rate().bytes_per_second();
+    const Rate rate = lane.poor_spells == 2 ? lane[way_].shown_rate() : lane[way_].rate();
+    if (lane[way_].is_measured()) out.bytes_per_second = rate.bytes_per_second();
     out.round_trip = lane.rtt.minimum();
     const OriginChannel* channel = lane.current;
     out.generation = raw(channel != nullptr ? channel->generation : lane.generation);

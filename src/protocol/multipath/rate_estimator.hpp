@@ -27,6 +27,12 @@ class RateEstimator {
     const bool slow = proven_ > Rate(0) && proven_.time_for(piece_bytes) > kTrickleTime / 4;
     return slow ? std::min(rate_, proven_) : rate_;
   }
+  /// For operators. A trial presumes far more than the path has shown, and on a slow machine the
+  /// next may begin before samples have undone that.
+  [[nodiscard]] Rate shown_rate() const {
+    const Rate best_seen = std::max(proven_, Rate(std::uint64_t{queued_kib_per_s_} << 10U));
+    return best_seen > Rate(0) ? std::min(rate_, best_seen) : rate_;
+  }
 
   /// A backlog of so many bytes took so long, from sending to delivery. That is only a lower
   /// bound, so a better sample is believed at once, and a worse one weighs against `memory_bytes`.
@@ -40,6 +46,8 @@ class RateEstimator {
   void observe_behind(std::size_t bytes, Duration time, std::size_t memory_bytes) {
     rate_ = mean_with(bytes, time, memory_bytes);
     on_trial_ = false;
+    const Rate sample = std::min(Rate::of(bytes, time), kFastestLane);
+    queued_kib_per_s_ = static_cast<std::uint32_t>(sample.bytes_per_second() >> 10U);
   }
   /// It had time to spare, so the sample can only raise the rate. It weighs no more for that, or a
   /// lossy path would be believed to be as fast as it is between its losses.
@@ -85,7 +93,8 @@ class RateEstimator {
   Rate proven_{0};
   Instant trial_at_{};
   bool on_trial_ = false;
-  std::int8_t lead_ = 0;  // Of reads that found plenty, over the others.
+  std::int8_t lead_ = 0;                // Of reads that found plenty, over the others.
+  std::uint32_t queued_kib_per_s_ = 0;  // What it delivered when bytes last waited for it.
 };
 
 }  // namespace stile::protocol
