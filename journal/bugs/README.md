@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 34 fixed in part and 379 fixed.
-The README's [known issues](../../README.md#known-issues) ranks what is left. Earlier bugs are in [one list](../bugs-found.md).
+[Known issues](../../docs/known-issues.md) has what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
