@@ -3,8 +3,8 @@ set_target_properties(handoff PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURREN
 target_link_libraries(handoff PRIVATE stile::stile)
 
 add_test(NAME examples.HandoffDeliversTheWholeBlock COMMAND handoff)
-add_test(NAME examples.TheReadmeShowsHandoffAsItIs
-  COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/README.md
+add_test(NAME examples.TheManualShowsHandoffAsItIs
+  COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/docs/start.md
           -DEXAMPLE=${CMAKE_CURRENT_SOURCE_DIR}/handoff.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/check_copy.cmake)
 add_test(NAME examples.TheFragmentsAboutDiscoveryCompile
   COMMAND ${CMAKE_COMMAND} -DDOCUMENT=${PROJECT_SOURCE_DIR}/docs/discovery.md -DCOMPILER=${CMAKE_CXX_COMPILER}
