@@ -1,4 +1,4 @@
-"""`stile-bench pair --op handoff` from Python, under the same rules (docs/pair.md).
+"""`stile-bench pair --op handoff` from Python, under the same rules (docs/internals/pair.md).
 
 Two processes; each block is a batch of 32 puts of 64 KiB, a fence and an add; both sides rotate
 through a ring; the first and last word of every piece are new in each block, and are checked when

@@ -1,6 +1,6 @@
 # A siege without turns
 
-*Overtaken: a target now [shares out its link](../docs/protocol.md#a-crowded-link), and [the bug's entry](bugs/k17-siege-steps-take-over-three-seconds.md) has what is left.* The short run in the gate has no siege. No answer was wrong in any run.
+*Overtaken: a target now [shares out its link](../docs/internals/protocol.md#a-crowded-link), and [the bug's entry](bugs/k17-siege-steps-take-over-three-seconds.md) has what is left.* The short run in the gate has no siege. No answer was wrong in any run.
 
 **The problem.** In the [siege](../tests/history/README.md#on-congested-links), 96 endpoints send to one node for 45 s, over links of 410 or 600 Mbit/s in all. It was written so that holds would outlast 30 s.
 Turns let a few trains run and held the others, and the check did not count holds. Now all of them are on the link at once, and each gets about a hundredth of it.

@@ -112,5 +112,5 @@ A full run of the transfer history kept its timed rules too. The gate's short ru
 
 Two things stay wider than the promises. `Timeline.expiring` is as described above. And a cancelled transfer or a stream may blame 1.5 s of silence anywhere in its last four seconds, where an operation needs 1.65 s of its last two.
 
-**The 15 scenes** now all [run on separate processes](../docs/testing.md#scenes-that-must-lose-no-data), and are judged by memory. With the target's check of expiry taken out, both new scenes of a paused peer fail on memory.
+**The 15 scenes** now all [run on separate processes](../docs/internals/testing.md#scenes-that-must-lose-no-data), and are judged by memory. With the target's check of expiry taken out, both new scenes of a paused peer fail on memory.
 At first their put was no longer in any socket when the peer woke: the origin had reset the connections as it failed. That may be why 13 older tests did not notice. The new ones cut the peer off first.

@@ -274,7 +274,7 @@ Each was checked by a second reader. None changed a seed or a load.
 - It took a `reset()` for a hit though the train had just run out, and failed because nothing was cancelled. Such a strike is dealt again.
 - A pulled cable left only 0.7 s in which snapshots were judged. It now stays out for 3 s, not 2.
 - Under TSan a node with one thread takes up to 0.96 s over a block with no fault at all, so it could not also move one to the fallback in a second; nor could it at older commits.
-  [It now runs twice](../docs/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. ([Since cured](overdue-endpoints-go-first.md), and it runs once.)
+  [It now runs twice](../docs/internals/testing.md#what-the-sanitizers-are-not-asked). The system is not blameless: such a node takes a silent fabric for a congested one, waits 375 ms to hedge, and narrows its window to 256 KiB. ([Since cured](overdue-endpoints-go-first.md), and it runs once.)
 
 ## A test of holds assumed that they never lift
 

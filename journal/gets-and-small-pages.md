@@ -3,7 +3,7 @@
 **Problem.** Inference engines move up to 120,000 scattered pages in a transfer, and vLLM pulls them. Gets ran at a third of the
 rate of puts, and pages of 1,152 bytes at 0.12 of the rate of 64 KiB ones. Both were copied under a lock at each end, so three threads did the work of one.
 
-All rates are GB/s from `pair --depth 8 --threads 3 --page-bytes N`, with and without [`--pull`](../docs/pair.md#scattered-pages). The machine is
+All rates are GB/s from `pair --depth 8 --threads 3 --page-bytes N`, with and without [`--pull`](../docs/internals/pair.md#scattered-pages). The machine is
 a virtual one, on which the same program runs at 7 or at 10 GB/s from one second to the next. So the worst figures are mostly the machine's.
 
 | Page | Puts before | Puts now (worst) | Gets before | Gets now (worst) |

@@ -21,7 +21,7 @@ It is 1,600 lines, of which 294 are extra streams. We had hoped for 1,100, but [
 ## The race
 
 The other side is 4a431a7 with the known cures: a stopped lane's hedge is free, a sound peer has no lull, gets that still arrive pay, and short trains pass a long line.
-Medians of three [scoreboard](../docs/benchmarks.md#the-scoreboard) rounds in turn, by its forerunner, on 32 cores of an AMD EPYC, with the worst in brackets.
+Medians of three [scoreboard](../docs/internals/benchmarks.md#the-scoreboard) rounds in turn, by its forerunner, on 32 cores of an AMD EPYC, with the worst in brackets.
 
 | Row | Cured | One rule | Target |
 |---|---|---|---|

@@ -25,7 +25,7 @@ None but the last was built.
 
 The two ends differ in what must survive. Nothing of an origin's need: it fails, which was already a path that throws away
 every lane and every operation. A target's record must, so `apply` makes room first, and all the rest belongs to connections,
-which are closed. [threads.md](../docs/threads.md#when-memory-runs-out) has the rules.
+which are closed. [threads.md](../docs/internals/threads.md#when-memory-runs-out) has the rules.
 
 **Completions are reserved when the operation is issued**, not retried when memory is back: `close()` promises that they are
 all in the queue when it returns, and must not hang. That is one compare-and-swap for each tagged operation.

@@ -52,7 +52,7 @@ For 5, the first version counted a socket as late whenever it had been full for 
 ## With threads that own their connections
 
 Fix 2 was not kept: [bulk turns](threads-that-own-their-connections.md) are now by bytes, and small pages go as bulk. Under TSan the node with one thread still broke the limit of 3 s in 3 runs of 7 on a loaded machine. Its thread was 93% busy: 30% in page faults
-of TSan's shadow memory, a quarter in the shaped links' interrupts, and a quarter in TSan's checks. Huge pages for the shadow did not help. That limit assumes nodes that can fill their links, so [under TSan](../docs/testing.md#what-the-sanitizers-are-not-asked)
+of TSan's shadow memory, a quarter in the shaped links' interrupts, and a quarter in TSan's checks. Huge pages for the shadow did not help. That limit assumes nodes that can fill their links, so [under TSan](../docs/internals/testing.md#what-the-sanitizers-are-not-asked)
 it is now judged on nodes with more threads, where the longest wait was 1.4 s. In the release build it is 1.4 to 2.3 s, for gets that share a link with twenty other connections. Hedging those after 750 ms whatever the budget gained nothing.
 
 ## What is left

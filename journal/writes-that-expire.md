@@ -9,7 +9,7 @@ The scene came first: the simulator's `takeover` weather, in which the old proce
 
 ## The design
 
-[protocol.md](../docs/protocol.md#leases-and-debts) has it: a lease in the target's clock for writes that have not begun, and a debt for the copy that has. Each alone is a planted bug, and is caught:
+[protocol.md](../docs/internals/protocol.md#leases-and-debts) has it: a lease in the target's clock for writes that have not begun, and a debt for the copy that has. Each alone is a planted bug, and is caught:
 without the wait at seed 35, and without the debt at seed 284.
 
 ### What the target does with an expired write

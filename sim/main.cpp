@@ -1,4 +1,4 @@
-// stile-sim runs the protocol under simulated faults (docs/simulator.md).
+// stile-sim runs the protocol under simulated faults (docs/internals/simulator.md).
 #include <malloc.h>
 #include <unistd.h>
 

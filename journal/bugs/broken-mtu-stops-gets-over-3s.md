@@ -14,7 +14,7 @@ That last took the waits of over 3 s from 7 in three runs of 50 s to 2, and thos
 
 **What is left.** With the fabric simply dead the longest wait on those links is 2.5 s, where an even share gives 0.5 s. So most of it is TCP's uneven sharing among the replies, and one try of the fabric is enough to pass 3 s.
 Giving the fallback first claim on reissues during probation changed nothing, with the bound or without: 4 such waits in four runs, and 8 in three.
-What has not been tried is [rests](../../docs/protocol.md#a-crowded-link) for gets, which their origin would have to name.
+What has not been tried is [rests](../../docs/internals/protocol.md#a-crowded-link) for gets, which their origin would have to name.
 
 **Cost.** A fabric so congested that all its lanes lose work, with no progress for 750 ms, now shares the work with the fallback for 2 s.
 

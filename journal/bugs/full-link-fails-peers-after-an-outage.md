@@ -6,7 +6,7 @@
 
 **How it showed.** 180 trains went into links of 100 Mbit/s, and the target's lanes were killed for 1.5 s, three times. Up to 50 endpoints got `peer_failed`. With 16 trains, or at 1 Gbit/s, none did.
 
-**Cause.** The [rest](../../docs/protocol.md#a-crowded-link) ran down during the outage, at both ends. So those who got back first sent whole windows, and the queue dropped the handshakes of the others.
+**Cause.** The [rest](../../docs/internals/protocol.md#a-crowded-link) ran down during the outage, at both ends. So those who got back first sent whole windows, and the queue dropped the handshakes of the others.
 That was reasoned, and not traced.
 
 **Fix.** A link that falls silent while connections trickle keeps its rest, for as long as their deadlines last (`Crowd::outage_until`). And a lane whose connection has been replaced begins with a random part of a rest.

@@ -9,7 +9,7 @@ So did that node's own gets of 3 MiB, at up to 10.5 s. No answer was wrong, and 
 
 **Cause.** Nothing limited how many trains were on a link. So TCP shared it a hundred ways, and unevenly.
 
-**Fix.** The target [shares out its link](../../docs/protocol.md#a-crowded-link), by naming a rest after each piece. One run of each, on six cores; the history's siege was cut to 22 s.
+**Fix.** The target [shares out its link](../../docs/internals/protocol.md#a-crowded-link), by naming a rest after each piece. One run of each, on six cores; the history's siege was cut to 22 s.
 
 | Seconds | Before | After |
 |---|---|---|

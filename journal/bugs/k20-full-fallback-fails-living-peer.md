@@ -11,7 +11,7 @@ With the first cause cured, 11 endpoints in a run of 50 s still finished no piec
 And 400 connections have less than a packet each of that queue. So TCP timed out several times in a piece, and a connection that was replaced lost its part of one.
 
 **Fix.** After 200 ms of silence the probe of a rival that has won goes alone, and its bundle waits for the answer, unless it is small. [Gets need that too](k20-gets-fail-on-full-fallback.md).
-And the target [shares out a crowded link](../../docs/protocol.md#a-crowded-link): it names a rest after each piece, so that only some twenty connections send at once.
+And the target [shares out a crowded link](../../docs/internals/protocol.md#a-crowded-link): it names a rest after each piece, so that only some twenty connections send at once.
 The link stays about full, and drops 500 to 1,500 packets a second where it dropped 5,400. A fallback's first bundles are of one piece, since all come to it before its target can know of a crowd.
 
 Leaving TCP 4 s to recover did not help. Nor did shortening the rest whenever the link's rate fell: lost packets lower that rate too, and so the overload came back.

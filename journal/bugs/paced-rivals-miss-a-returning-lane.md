@@ -11,7 +11,7 @@ With 20 endpoints none failed there. But some did at a round trip of 160 ms with
 **Cause.** A lane had one rival at a time, every 150 ms, and each was hung up for the next. On a long path the rest of the handshake did not fit in the 250 ms for which it was waited for.
 And a node let only 500 rivals a second go to a silent port, but told the endpoints that it had held back nothing of what those found.
 
-**Fix.** [Scouts](../../docs/protocol.md#a-lane-that-comes-back) are dials that hold no place, so none displaces another. They close in on the last moment at which one can succeed. Endpoints share news of a port, and dial as soon as it is back.
+**Fix.** [Scouts](../../docs/internals/protocol.md#a-lane-that-comes-back) are dials that hold no place, so none displaces another. They close in on the last moment at which one can succeed. Endpoints share news of a port, and dial as soon as it is back.
 A handshake is waited for as long as its lane's round trips need. With 400 endpoints at 90 ms, and a lane back 0.35 s before the cut was two seconds old, over 300 used to fail in each outage, and now none does.
 
 **Cost.** A dead peer gets about three more dials on each lane, and six on one that has never been measured. It is still reported at 2 s. But on a path of over 60 ms that passes only handshakes,

@@ -11,7 +11,7 @@ With 16,384 descriptors none failed, nor in one run with 400 endpoints.
 It also showed when 511 endpoints began at once, to a peer 100 ms away, and two lanes connected and then dropped packets of over 100 bytes. About 200 failed beside two sound lanes.
 That too needs busy cores: it did not show in two runs by themselves.
 
-**Cause.** An endpoint that has one descriptor gives the next turn to a lane whose port [has answered another endpoint](../../docs/protocol.md#a-lane-that-comes-back), and of several such to the first in order.
+**Cause.** An endpoint that has one descriptor gives the next turn to a lane whose port [has answered another endpoint](../../docs/internals/protocol.md#a-lane-that-comes-back), and of several such to the first in order.
 A port counts as having come back if this endpoint has not connected to it for a second. In a crowd the broken lanes answer somebody all the time, and a turn on each takes 250 ms and a handshake.
 So once three turns took a second, one of them was always due again. A trace showed endpoints that went round the fabric for their whole two seconds, and never dialled the fallback.
 

@@ -10,7 +10,7 @@
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 200206, 53044, 714867, 907007 | The checker's. Time for which the first question after an answer waits for the origin's own thread [does not count](../../docs/protocol.md#the-two-seconds). The checker learnt of that wait only when that very question left. In these it was given up, lost with its connection, or overtaken by another | It is told then too, within the same bounds |
+| 200206, 53044, 714867, 907007 | The checker's. Time for which the first question after an answer waits for the origin's own thread [does not count](../../docs/internals/protocol.md#the-two-seconds). The checker learnt of that wait only when that very question left. In these it was given up, lost with its connection, or overtaken by another | It is told then too, within the same bounds |
 | 993473 | The origin was stopped in both steps of a handshake, and took 1.3 s for the lane's round trip. It then allowed 4.8 s for the rest. That needs no ration | If its stops can explain the figure, it allows what a lane of 500 ms needs |
 | 800025 | After an answer that brought no progress, the next silence did not begin with glances, but with a second full turn | Any answer begins a round |
 | 862889 | A round of glances was interrupted for the fallback's sake, though there was none | Only if there is one |

@@ -4,7 +4,7 @@
 
 **Found by** the simulator's `assault` weather, in 2 seeds of 1,000, once a change to the sharing of lanes had moved them.
 
-**How it showed.** The target stopped while an endpoint [rested](../../docs/protocol.md#a-crowded-link), and the error was 3 and 9 ms overdue. It was not seen on real sockets.
+**How it showed.** The target stopped while an endpoint [rested](../../docs/internals/protocol.md#a-crowded-link), and the error was 3 and 9 ms overdue. It was not seen on real sockets.
 
 **Cause.** A resting endpoint asked at its first tick after 100 ms of silence. What was beyond the 100 ms counted as its own delay in asking, and was added to the deadline.
 

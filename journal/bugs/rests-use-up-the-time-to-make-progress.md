@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** reading the code, to see whether a [rest](../../docs/protocol.md#a-crowded-link) could ever fail a living peer.
+**Found by** reading the code, to see whether a [rest](../../docs/internals/protocol.md#a-crowded-link) could ever fail a living peer.
 
 **How it showed.** Only on the protocol's own clock. In a crowd whose rest is 8 s, a piece that was lost with its connection waited for a whole rest before each new try. Four such losses would give `peer_failed`.
 

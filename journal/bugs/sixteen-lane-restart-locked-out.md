@@ -9,7 +9,7 @@
 **Cause.** The host ids are in the room that a verdict's address leaves, and 16 lanes leave none.
 
 **Fix.** With no host ids, the origin receives the same if the peer is paused and cut off, and its other cards have gone to a machine of the same name. A reset must not succeed there, so the ids must be sent.
-In wire version 8, a node of over 12 lanes follows its verdict with an [annex](../../docs/protocol.md#admission) that has them all. With fewer lanes, only the version's number differs from 7.
+In wire version 8, a node of over 12 lanes follows its verdict with an [annex](../../docs/internals/protocol.md#admission) that has them all. With fewer lanes, only the version's number differs from 7.
 
 **Cost.** Wire version 8, and 120 bytes in each such handshake. There is no further round trip.
 

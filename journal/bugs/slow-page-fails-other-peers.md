@@ -9,7 +9,7 @@
 **Cause.** A thread that waited for a page served nobody. Small operations are applied under the session's lock, so the stuck origin's probes and dials then stopped every other lane's thread too.
 
 **Fix.** `Session::Access` waits 20 ms, and then throws `HeldUp`, which ends the run; the task tries again every 5 ms. That left nodes of one thread, slow pages on every thread, and an origin's own buffers.
-For those a watchdog starts a [stand-in](../../docs/threads.md#a-blocked-run), which takes over all that the blocked thread had but the one task. Nothing is done about that task, so its pins and locks hold as before,
+For those a watchdog starts a [stand-in](../../docs/internals/threads.md#a-blocked-run), which takes over all that the blocked thread had but the one task. Nothing is done about that task, so its pins and locks hold as before,
 and a completion, a reset or `revoke()` still waits for it. Not to touch a page that is absent would need a system call for each copy, and it could still be evicted in between.
 
 A sweep for descriptors that met `HeldUp` while closing was cut short, and forgot that descriptors had run out. It now goes on. That takes a page which is met within the sweep, and has no test.

@@ -2,7 +2,7 @@
 
 **Status:** fixed in part: a sender that is itself slow still rests for a piece of each machine in a crowd, though it does not share their queue.
 
-**Found by** independent testing of the core, soon after targets began to [share out a crowded link](../../docs/protocol.md#a-crowded-link).
+**Found by** independent testing of the core, soon after targets began to [share out a crowded link](../../docs/internals/protocol.md#a-crowded-link).
 
 **How it showed.** A machine with cards of 20 Mbit/s ran 200 trains to a target. Another, 5 ms away on fast links, needed over 12 s for a block that had taken 0.05 s.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Any byte on a welcomed connection was an answer as of its arrival. A target writes only when it has just heard us, but TCP may deliver that seconds later.
 
-**Fix.** [One definition](../../docs/protocol.md#the-two-seconds) of an answer, in `PeerClock`. Progress counts as of now, a report as of when the target's clock says that it was written, and other bytes as of
+**Fix.** [One definition](../../docs/internals/protocol.md#the-two-seconds) of an answer, in `PeerClock`. Progress counts as of now, a report as of when the target's clock says that it was written, and other bytes as of
 the connection's previous burst. Dating every answer by its *question* was rejected: a living target that took 1.1 s over each of two probes would fail. One case is left to the letter of the promise:
 the first report of an era cannot be dated, and counts as of now if its probe was sent in the same silence. Late progress counts as of now too.
 

@@ -7,7 +7,7 @@
 **How it showed.** Twelve new endpoints began trains from a node with two full lanes of 200 Mbit/s and one of 10. Each gave a third of its first block to the slow lane, where it had about 80 KiB/s.
 Two waited 3.1 and 3.7 s for that block, with nothing in flight on their other lanes. The same start, repeated in a release build, took over 3 s in 4 tries of 24, and in about half on cores that were shared. Version 0.2.0 did so too.
 
-**Cause.** [The rule for a late lane](../../docs/protocol.md#lane-health) was thwarted in two ways.
+**Cause.** [The rule for a late lane](../../docs/internals/protocol.md#lane-health) was thwarted in two ways.
 
 - A report that the target is busy with a lane excused all the time since the last report. But a lane that trickles is often caught being read: by about one report in three, and more if the target waits for a core.
 - A sibling counted as idle only once its work had settled, which it cannot do behind the slow lane's. So the slow lane was held only to an eighth of what the siblings had proved in slow start.

@@ -18,7 +18,7 @@ Sending the oldest piece by the lane that is delivering was tried first, and cha
 **Cost.** None was seen, in one round on six cores: the scoreboard's `pull` went from 1.07 to 1.06, its `slow` from 1.2 to 1.1, and handoffs on loopback were level.
 
 **What is left.** In a seed of lockstep (433, on earlier code) another machine's packets take each place in the queue as it comes free. For a second no full-sized packet of the victim's gets through, on any of seven connections.
-No choice of lane can help that. The winner would have to hold back, and nothing asks it to: its pieces arrive quickly, so the target sees no [crowd](../../docs/protocol.md#a-crowded-link).
+No choice of lane can help that. The winner would have to hold back, and nothing asks it to: its pieces arrive quickly, so the target sees no [crowd](../../docs/internals/protocol.md#a-crowded-link).
 In a seed of the siege (20, on earlier code) a train's first window leaves before any lane is known to be slow. When the crowd comes, the oldest piece waits for the one lane that is left to drain its part of that.
 
 Since [lanes that all trickle are shared better](new-trains-use-slow-lanes-badly.md), 7 of the siege's first 750 seeds fail. So do 8 of lockstep's first 5,640, as many as with 0.2.1.

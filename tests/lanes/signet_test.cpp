@@ -87,7 +87,8 @@ TEST_P(Signed, EveryBitOfATagCounts) {
   }
 }
 
-// Against the formula in docs/protocol.md. A sender goes back when a full socket took nothing.
+// Against the formula in docs/internals/protocol.md. A sender goes back when a full socket took
+// nothing.
 TEST_P(Signed, EachStretchHasItsOwnKeyInWhateverOrderTheyAreUsed) {
   Signet sender;
   sender.set_key(kKey, GetParam());
