@@ -15,4 +15,4 @@ benchmarks. It does not send ahead, and takes 100 ms to give up on a silent lane
 | small, depth 256 | 1.34 M (1.15 M) | 157 | 282 | 0.0056 |
 | fetch-add | 29,772 (25,418) | 30.2 | 92.2 | 0.222 |
 
-[docs/performance.md](../docs/performance.md) has what became of them.
+[docs/performance.md](older-figures/performance.md) has what became of them.

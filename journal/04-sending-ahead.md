@@ -22,7 +22,7 @@ Release ordering buys nothing that we can measure once fenced work is sent ahead
 which is what leaving the fences out gave before lanes had equal shares.
 
 Later, at 8d3c458, `./dev bench trade-offs` ran uneven trains at both distances: five rounds, a trace for each, and half the load at 2 ms,
-where the relay needs cores too. These are medians of the ratio to sending ahead; [results.md](../docs/results.md#trade-offs) has the times.
+where the relay needs cores too. These are medians of the ratio to sending ahead; [results.md](older-figures/results.md#trade-offs) has the times.
 
 | | Train p99, loopback | At 2 ms | CPU a handoff, loopback | At 2 ms |
 |---|---|---|---|---|

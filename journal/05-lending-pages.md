@@ -64,7 +64,7 @@ which neither end sees as its own problem. So the node looks at the number of ru
 threshold, a third of the cores and at least ten, comes from this one kind of machine.
 
 Later, at 8d3c458, five rounds of uneven trains at both distances, as medians of the ratio to automatic
-([results.md](../docs/results.md#trade-offs) has the times):
+([results.md](older-figures/results.md#trade-offs) has the times):
 
 | | Train p99, loopback | At 2 ms | CPU a handoff, loopback | At 2 ms |
 |---|---|---|---|---|

@@ -18,7 +18,7 @@ A lane that keeps up shows only a lower bound, so lanes are presumed fast until 
 That is why nothing changes on loopback: no lane is ever measured, and the old even shares apply.
 
 With one lane at 1 Mbit/s to 2.5 Gbit/s, losing 1% or 10%, or 20 ms longer, the first complete version ran at 0.98 to 1.25 of the rate with that lane dead.
-[performance.md](../docs/performance.md#on-a-network-that-pushes-back) has the final figures, and [the simulator's entry](congestion-in-the-simulator.md) the many ways in which it first went wrong.
+[performance.md](older-figures/performance.md#on-a-network-that-pushes-back) has the final figures, and [the simulator's entry](congestion-in-the-simulator.md) the many ways in which it first went wrong.
 
 **Gets** have no reports, and at first no estimates. The independent history check saw a batch crawl for 3.4 s on a lane that was called slow, while two sound ones idled.
 Putting the time of every bundle of gets into the lane's estimate made sound lanes look 25 times slower than they were, because it includes the wait behind earlier bundles, and the target's own time. So a bundle is timed

@@ -40,7 +40,7 @@ Doubling, judged over 16 MiB, always ran to sixteen: such rounds differ by a thi
 | ...only once a backlog has lasted for 16 MiB | 3.7 to 3.9 |
 | ...and a trial fails if the train catches up with its caller | 3.5 to 4.6, median 3.7 |
 
-[performance.md](../docs/performance.md#using-the-cores) has the result.
+[performance.md](older-figures/performance.md#using-the-cores) has the result.
 
 Streams also opened beside a slow lane, where the links were the limit but not every lane had fallen behind. Each was presumed fast and then hedged: 1.1 to 2.8% was sent twice, against 0.6 to 1.3% without them.
 None opens now while one lane has under a third of another's rate. The figures above are from before that rule.

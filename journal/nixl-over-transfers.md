@@ -16,7 +16,7 @@ An engine lists every page of its cache, once for each peer, and then picks up t
 - `Pages` takes 64 bytes for a page that is appended alone, never merges it with its neighbour, and is copied at each post. `PageList` turns descriptors back into a pool and indices: 8 bytes a page, shared between posts, and merged by the transfer.
 - Tuples must be read under Python's lock. Giving it up and taking it straight back would not do: CPython's waiter wakes, finds it taken, and starts its 5 ms again. So the reader sleeps for 50 µs after each 32,768 numbers.
 
-`bench/python_nixl.py` measures the calls; docs/nixl.md has its table.
+`bench/python_nixl.py` measures the calls; [its table](older-figures/layers.md#nixl) is with the other figures.
 
 ## Notifications
 

@@ -72,7 +72,7 @@ In the simulator, each changed by itself, on the version of the time. So a row's
 
 ## What is left
 
-[performance.md](../docs/performance.md#on-a-network-that-pushes-back) has the scoreboard as it stands.
+[performance.md](older-figures/performance.md#on-a-network-that-pushes-back) has the scoreboard as it stands.
 
 - `slow` misses its target. With fixed threads it is better than the old policy's, so we suspect the search for streams, but have not shown that.
 - A mended lane can take 1.2 s to be in full use. In the one such run that we traced, pauses of 6 ms ended two trials, and each was followed by a rest of 400 ms.

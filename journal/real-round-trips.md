@@ -5,7 +5,7 @@
 **Problem.** The timers were tuned on loopback, where a round trip is always about as short as the shortest. Between 16 virtual
 machines, with plain sockets at 78 blocks a second each, it was 1 to 3 ms when idle and 18 to 93 ms at p99. The first section
 is from four network namespaces behind a delay line with a round trip of 2 ms, one run each. The others are from such machines, whose
-network is tunnelled and varies; [scale.md](../docs/scale.md#separate-machines) has the final figures.
+network is tunnelled and varies; [scale.md](older-figures/scale.md#separate-machines) has the final figures.
 
 ## When is a quiet lane silent?
 
@@ -96,7 +96,7 @@ each bundle and delays every reissue, to save about 1% of these machines' CPU. O
 
 ## Runs at earlier commits
 
-The load and the columns are those of [scale.md](../docs/scale.md#separate-machines). Here Stile is commit 9588bdc, and "before" is 1825371,
+The load and the columns are those of [scale.md](older-figures/scale.md#separate-machines). Here Stile is commit 9588bdc, and "before" is 1825371,
 which did not wait out lulls.
 
 | No fault, three times in turn | Done | p50 | p99 | p99.9 | CPU | Reissued | Staged | Peer failures |

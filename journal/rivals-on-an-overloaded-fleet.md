@@ -38,7 +38,7 @@ All were first contacts. In the dumps, the four lanes of an endpoint had reached
 Knowing of TCP's connection was the plan. Beside staggering it gains too little for a packet and a wake-up more on every new connection. The smaller window had once seemed to halve the failures; that was chance,
 which is why we counted silences too. The last two rows also let rivals keep their time up to the deadline. We put back the quicker dials of the last 600 ms, which a short outage on a LAN needs.
 
-With all of it, on another cluster, [no peer failed in eleven runs](../docs/scale.md#64-any-to-any).
+With all of it, on another cluster, [no peer failed in eleven runs](older-figures/scale.md#64-any-to-any).
 
 ## What is left
 

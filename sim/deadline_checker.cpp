@@ -245,7 +245,7 @@ void DeadlineChecker::welcomed(std::size_t lane) {
 }
 
 // On a ration, a lane that is longer than it seems is found only if it has one of the few long
-// turns (docs/scale.md).
+// turns (docs/internals/descriptors.md).
 Instant DeadlineChecker::findable_since(std::size_t lane) const {
   const Scenario& scenario = world_.scenario;
   const Duration trip = round_trip(scenario, lane);

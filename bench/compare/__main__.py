@@ -55,9 +55,9 @@ def parse_options(words):
         command = commands.add_parser(name, help=suite.TITLE, allow_abbrev=False)
         add_suite_options(command.add_argument, suite)
     add = commands.add_parser("report", help="Tables and plots from records").add_argument
-    saved = sorted((ROOT / "docs/results").glob("*.txt"))
-    add("files", nargs="*", type=Path, default=saved, help="default: docs/results/*.txt")
-    add("--out", type=Path, default=ROOT / "docs", help="for results.md and plots; default: docs")
+    saved = sorted((ROOT / "build/comparison").glob("*.txt"))
+    add("files", nargs="*", type=Path, default=saved, help="default: build/comparison/*.txt")
+    add("--out", type=Path, default=ROOT / "build/comparison", help="default: build/comparison")
     if not words or (words[0].startswith("--") and words[0] != "--help"):
         words = ["pair", *words]
     return parser.parse_args(words)

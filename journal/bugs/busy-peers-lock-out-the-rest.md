@@ -10,7 +10,7 @@ long as those stayed busy. An origin with 350 busy endpoints did the same to its
 **Cause.** Each endpoint held three connections though its adds kept to one, and the only way to make room was to close
 an endpoint that was idle on all of them.
 
-**Fix.** The node has one budget ([scale.md](../../docs/scale.md#too-few-descriptors)). When closing the idle is not
+**Fix.** The node has one budget ([scale.md](../../docs/internals/descriptors.md#too-few-descriptors)). When closing the idle is not
 enough, every endpoint from or to it keeps to one lane; the origin hangs up the others, since a target that did would
 only be dialled again. Beyond one descriptor a peer, connections take turns. Dials wait in line: when they were refused
 and tried again, some lost that lottery for two seconds. Accepting goes further than dialling: the other way round, two

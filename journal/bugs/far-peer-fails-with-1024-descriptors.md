@@ -6,7 +6,7 @@
 
 **How it showed.** 511 endpoints each made an add every 300 ms. At a round trip of 300 ms, 55 to 191 of them got `peer_failed`, again and again. At 250 ms about 100 did when the fabric was cut, though the fallback worked.
 
-**Cause.** An endpoint counted as unheard after 200 ms, so on such a path every operation did. The node then [rationed](../../docs/scale.md#too-few-descriptors) them all as if the peer were dead, and their dials waited in line.
+**Cause.** An endpoint counted as unheard after 200 ms, so on such a path every operation did. The node then [rationed](../../docs/internals/descriptors.md#too-few-descriptors) them all as if the peer were dead, and their dials waited in line.
 
 **Fix.** An endpoint is not unheard before its shortest lane could have answered (`Rationer::unheard_from`). In one run each, 7 failed at 300 ms, once each, against 235 failures beside it. None did at 250 ms with the fabric cut.
 

@@ -6,7 +6,7 @@
 
 **How it showed.** Of the 200,000 seeds from 20001, one fails: 24710. Its work stands still for 1.7 s beside a sound fallback. It has not been seen on real sockets.
 
-**Cause.** In that seed the origin is paused at every step of its handshakes, so its lanes look long. With too few descriptors, [lanes take turns](../../docs/scale.md#too-few-descriptors) that go by their round trips.
+**Cause.** In that seed the origin is paused at every step of its handshakes, so its lanes look long. With too few descriptors, [lanes take turns](../../docs/internals/descriptors.md#too-few-descriptors) that go by their round trips.
 TCP seems to take 470 ms to connect, so each dead lane's glance lasts 590 ms, where 5 would do.
 
 **Fix.** A handshake whose steps both took 100 ms or more says nothing of how long TCP takes to connect, if the origin has been stopped in this silence (`Scouts::handle_opening`).

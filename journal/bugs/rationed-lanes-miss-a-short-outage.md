@@ -12,7 +12,7 @@ The code before [descriptors were rationed](stuck-endpoints-take-all-descriptors
 **Cause.** Each of those endpoints has one connection while it hears nothing, and each dial had 250 ms, however short its lane was known to be. Every third turn was the fallback's.
 So a given fabric lane was tried every 1.1 s, and on a wide fabric some were never tried at all.
 
-**Fix.** Most turns are now [glances](../../docs/scale.md#too-few-descriptors) of a round trip and 4 ms, and near the deadline all are. Endpoints [share what they find](paced-rivals-miss-a-returning-lane.md) at a port.
+**Fix.** Most turns are now [glances](../../docs/internals/descriptors.md#too-few-descriptors) of a round trip and 4 ms, and near the deadline all are. Endpoints [share what they find](paced-rivals-miss-a-returning-lane.md) at a port.
 None of the 511 now fails after 1.4 s, nor after 1.92 s.
 
 **What is left.** One descriptor tries one lane at a time, and a try takes a round trip. So an endpoint that gets no news needs a round of glances beyond what promise 6 excuses: about 20 ms with four short lanes, and 0.5 s at 90 ms.

@@ -2,7 +2,7 @@
 
 `./dev bench report` writes this page and its plots from the records.
 
-**All of them are from before [the fixes](../journal/bugs/README.md) of version 0.2**, and a verdict is of the commit named above it. The default of `zero_copy` was then `automatic`.
+**All of them are from before [the fixes](../bugs/README.md) of version 0.2**, and a verdict is of the commit named above it. The default of `zero_copy` was then `automatic`.
 It is now `never`, which is the row "always copy". This note was added by hand, as were the verdicts "in doubt" and **missed since**, where [later runs](scale.md#later-runs) missed a target.
 
 ## One pair, beside plain sockets, UCX and libfabric
