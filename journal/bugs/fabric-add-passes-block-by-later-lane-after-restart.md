@@ -23,7 +23,7 @@ private lanes, expected answers and shared failures. There is one invariant, in 
 > or has succeeded, or has failed and was acknowledged before this one was posted, or is shown to be for another node.
 
 It is judged as the operation leaves, from a record of each index. One function says [what shows that two are
-different nodes](../../docs/libfabric.md#when-a-fence-goes-on), and two incarnations alone do not. Joining now only shares lanes and saves round
+different nodes](../../docs/internals/libfabric-provider.md#when-a-fence-goes-on), and two incarnations alone do not. Joining now only shares lanes and saves round
 trips, and two processes are never joined.
 
 **Cost.** Doubt now ends in `FI_ECANCELED`, so [an address that has never been answered can fail sound peers](fabric-unanswered-address-cancels-fences.md).

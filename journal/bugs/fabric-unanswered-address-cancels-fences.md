@@ -6,7 +6,7 @@
 
 **How it shows.** An address is given to `fi_av_insertsvc`, and its node is dead. A write by it fails, or is cancelled by the address's removal. Each
 peer of that endpoint then gives `FI_ECANCELED` from its next fence on, until `fi_enable`. So it is with a name that does not say whose it is: an older provider's, or one with lanes of over 59 bytes. Any other name from `fi_getname` does that only to
-nodes that list one of its lanes, which is all of them if each lists a private address such as a container bridge's. So, rarely, does an address that has been answered: see [what counts as proof](../../docs/libfabric.md#when-a-fence-goes-on).
+nodes that list one of its lanes, which is all of them if each lists a private address such as a container bridge's. So, rarely, does an address that has been answered: see [what counts as proof](../../docs/internals/libfabric-provider.md#when-a-fence-goes-on).
 
 **Cause.** Text that has never been answered may be a relay to any node, or a late lane of it. The origin sees the same in both cases, so
 it must either fail a sound peer or let a counter announce a lost block. It [used to do the second](fabric-two-spellings-skip-fence.md).

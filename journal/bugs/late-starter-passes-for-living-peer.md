@@ -1,6 +1,6 @@
 # A node that started with one card, at an address that had been a later lane of a living peer, passed for that peer
 
-**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/discovery.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/internals/identity.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 

@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**Found by** measuring [the bounds](../../docs/security.md#bounds), which say that the memory of an endpoint that has gone is freed within a minute.
+**Found by** measuring [the bounds](../../docs/internals/security-design.md#bounds), which say that the memory of an endpoint that has gone is freed within a minute.
 
 **How it showed.** Between two network namespaces, such an endpoint's connections went after 313 s, and its memory after 356 s.
 

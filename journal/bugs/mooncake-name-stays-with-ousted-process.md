@@ -31,7 +31,7 @@ And so that this is rare, another thread reads the clock of each idle process ev
 
 **What is left.** If both lost etcd before the successor came, the sender goes on after half a second. Take a sender S, the peer P that it knows, and a successor N, in three runs.
 
-1. Etcd is down, and there is no N. S writes to P's name. That must succeed: [traffic goes on while etcd is away](../../docs/discovery.md#when-things-fail), for however long.
+1. Etcd is down, and there is no N. S writes to P's name. That must succeed: [traffic goes on while etcd is away](../../docs/internals/names.md#when-things-fail), for however long.
 2. S and P lose power. N claims the name. That must succeed: a dead node's name is free within its lease.
 3. S and P are cut off from all else, though not from each other. N claims the name, and then S writes to it.
 

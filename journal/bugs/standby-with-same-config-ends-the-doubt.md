@@ -1,6 +1,6 @@
 # A standby with the peer's configuration answers for it as soon as it has one of its addresses
 
-**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/discovery.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). Typed text still [names only sockets](../../docs/internals/identity.md#what-no-design-can-tell). What follows is from before that, and the entry on it lists the present tests.
 
 **Found by** independent testing of the core.
 
@@ -19,7 +19,7 @@ A reboot with such a lane dark is known half a second later. So much later, too,
 **What is left, and why.**
 
 - A verdict has the same zero for an address that a node lacks as for a relay. To hold a new endpoint's work back from every such node would delay each first contact with a sound one, so only questions wait, and only at a node that has one later lane.
-  A standby that has the first address, or two, is [named by the address](../../docs/discovery.md#who-an-address-names). Telling the two zeros apart takes a new wire version.
+  A standby that has the first address, or two, is [named by the address](../../docs/internals/identity.md#who-an-address-names). Telling the two zeros apart takes a new wire version.
 - A standby of 0.2.1 on wildcards tells an id for each address that it advertises. One of wire version 6, or of version 7 with 16 lanes, is believed if it has the peer's card and host name, since otherwise no restart of such a peer could be taken with a lane dark.
 
 **Test.** `SameConfigTimed.No*` and `…AStandbyWithOneOfThem…` in tests/ports/identity_test.cpp fail without the fix. `…KnownIssueItTakesANewEndpointFromThatPeer` and `AllAdvertisedTimed.KnownIssue…` are expected to fail.
