@@ -41,7 +41,7 @@ time cannot tell a peer that is starved for 2 s from a dead one, and must not tr
 **Result.** At 21309b1, with the load unchanged, every pair connects, with 0.85 million dials and no peer failure.
 
 **Not needed**, [we thought](receiver-credit.md). We had expected to add receiver credit against incast. `scenario hot` met its targets without: TCP's
-windows push back, an endpoint has 8 MiB in flight, and connections take turns. [docs/scale.md](../docs/scale.md) has the figures, and what that costs in
+windows push back, an endpoint has 8 MiB in flight, and connections take turns. [The page on scale](older-figures/scale.md) has the figures, and what that costs in
 kernel memory.
 
 ## The listener was the bottleneck

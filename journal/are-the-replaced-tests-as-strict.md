@@ -68,7 +68,7 @@ Among them are `AndAtOneThatHasThemAll` and `TheDoubtEndsThoughThePeerHasGivenUp
 | 14 | A dead peer's first port | `Identity.ANewcomerOnADeadNodesFirstPort…`; `Succession.ANewPod…` | The second | The lookup's value; memory |
 | | A private first lane | `PrivateFirstLane.*` and `BystanderTimed.*` in tests/ports | No | Memory, and the lookup's value |
 
-What is left of 7 and 8, and of 1 and 12 to 14 by typed text, stands in [the manual](../docs/discovery.md) with its reasons.
+What is left of 7 and 8, and of 1 and 12 to 14 by typed text, stands in [the manual](../docs/internals/identity.md) with its reasons.
 
 ## The lock-outs that left the README
 

@@ -188,4 +188,4 @@ Those in bold are worse than the whole of the old range. The CPU of `full`, both
 - `stile agent` [does not start](bugs/more-bad-usage-exits-1.md) if it is given a flag for etcd, and no etcd.
 - A call or batch of which a part was applied completes with `cancelled` when another part is rejected. The endpoint's error names the rejection.
 - A Mooncake engine refuses the addresses of a peer's dead process until `send_probe`.
-- A node that is short of descriptors keeps to one lane a peer, and in the end closes connections that are in use: [docs/scale.md](../docs/scale.md).
+- A node that is short of descriptors keeps to one lane a peer, and in the end closes connections that are in use: [the rules](../docs/internals/descriptors.md).

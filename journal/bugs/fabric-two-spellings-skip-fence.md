@@ -43,7 +43,7 @@ A block by a moved address differs from one for a dead peer only in its key, whi
 
 - *Ask the fence's node, by an empty get.* But a key is all that a member needs, so this hands a third node's memory to every peer that is fenced while that node is slow or dead.
   And "not mine" is a rejection, which ends the endpoint's connections, and is also the answer for a region of its own that it has just closed.
-- *Let the keys of one node share some bits.* That needs no question. But whoever holds one key then knows that much of the others, and [64 random bits](../../docs/security.md) are promised.
+- *Let the keys of one node share some bits.* That needs no question. But whoever holds one key then knows that much of the others, and [64 random bits](../../docs/internals/security-design.md#regions) are promised.
   With 16 bits, one dead node in 128 would also cancel some sound peer's fences, in a cluster of 512.
 
 A question that carries only a hash of the key would let the node that is asked try guesses at a third node's key by itself, where today each takes a round trip and is refused. A private test of
