@@ -1,4 +1,4 @@
-// `stile-bench pair`: two processes in a closed loop. docs/pair.md describes it.
+// `stile-bench pair`: two processes in a closed loop. docs/internals/pair.md describes it.
 #pragma once
 
 namespace CLI {

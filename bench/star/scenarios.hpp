@@ -1,5 +1,5 @@
 // The three failures that appear only at scale, and lanes and links that are slow.
-// docs/benchmarks.md describes them.
+// docs/internals/benchmarks.md describes them.
 #pragma once
 
 #include <cstdint>

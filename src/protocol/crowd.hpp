@@ -1,4 +1,4 @@
-// How a target shares out a link that has too many senders (docs/protocol.md#a-crowded-link).
+// How a target shares a link among too many senders (docs/internals/protocol.md#a-crowded-link).
 //
 // TCP cannot give a connection less than a packet or two of a queue. With hundreds it times out
 // instead, and unevenly. So each sender is told to *rest* after each piece, and all for the same

@@ -1,4 +1,4 @@
-// What the simulator cannot see from outside (docs/simulator.md). It compiles
+// What the simulator cannot see from outside (docs/internals/simulator.md). It compiles
 // these sources for itself with STILE_SIMULATED; in the library the markers are nothing.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The frames that cross a lane once its handshake is done (docs/protocol.md).
+// The frames that cross a lane once its handshake is done (docs/internals/protocol.md).
 // Integers are little-endian, and every structure here is laid out as it is sent.
 #pragma once
 

@@ -44,7 +44,7 @@ stile_status stile_handle_format(stile_handle handle, char** text);
 /// swap, a file on disk or NFS or userfaultfd, an endpoint whose work
 /// needs a slow page waits for up to 30 s, and then gets STILE_PEER_FAILED. Revoking waits
 /// for the page too, and a snapshot may. Other peers wait about 0.1 s, once
-/// (docs/threads.md). Fault such memory in and mlock() it first.
+/// (docs/limits.md). Fault such memory in and mlock() it first.
 typedef struct stile_region stile_region;
 
 stile_handle stile_region_handle(const stile_region* region);

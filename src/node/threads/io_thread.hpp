@@ -1,4 +1,4 @@
-// One I/O thread, with its own tasks, epoll set and timers (docs/threads.md).
+// One I/O thread, with its own tasks, epoll set and timers (docs/internals/threads.md).
 //
 // Other threads reach it only by its inbox, which takes no lock. All else here is its own, but
 // for the figures that it publishes, which are only ever used as estimates.

@@ -1,4 +1,4 @@
-// A node's I/O threads: how many there are, on which cores, and which has room (docs/threads.md).
+// A node's I/O threads: how many, on which cores, and which has room (docs/internals/threads.md).
 //
 // Each lane has a first thread, its *home*, so that one block is copied on as many cores as there
 // are lanes, and light traffic stays on few. A thread that has more than it can do passes

@@ -1,6 +1,6 @@
 // Starts a stand-in for an I/O thread that is blocked in one run, as by a page that is slow to
-// fault in (docs/threads.md). No thread can tell beforehand that a page will be slow, or leave it
-// afterwards. So the rest of its work leaves instead.
+// fault in (docs/internals/threads.md). No thread can tell beforehand that a page will be slow,
+// or leave it afterwards. So the rest of its work leaves instead.
 //
 // To take a thread for blocked when it is not costs one start of a thread, and nothing else.
 #pragma once

@@ -1,7 +1,7 @@
 // An endpoint's paths and their connections, and which of them carry work.
 //
 // A path is a lane, or an extra stream on one. The other classes in this folder decide, each about
-// one thing, and this is the state that they share. docs/protocol.md has it all on one page.
+// one thing, and this is the state that they share. docs/internals/protocol.md has it all.
 #pragma once
 
 #include <algorithm>
