@@ -76,7 +76,7 @@ stile_status stile_config_set_io_threads(stile_config* config, unsigned threads)
 /// How long an I/O thread keeps looking for work before it sleeps.
 stile_status stile_config_set_busy_poll(stile_config* config, int64_t duration_us);
 
-/// Connections on each fabric lane while a backlog lasts, up to 16 in all; 0 finds it by trial.
+/// Connections on each fabric lane while a backlog lasts, up to 16 in all; 0 follows the load.
 stile_status stile_config_set_streams(stile_config* config, unsigned streams);
 
 /// Whether large puts are copied into the kernel, or their pages lent to it. The default is never
