@@ -3,9 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <array>
-#include <cstdio>
-#include <memory>
+#include "support/program.hpp"
 
 namespace stile::ports {
 namespace {
@@ -14,12 +12,9 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 
 TEST(TheNeighbourTable, HasTheLimitThatIpShows) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> ip(::popen("ip -4 ntable show", "r"),
-                                                 ::pclose);  // NOLINT(cert-env33-c)
-  std::array<char, 256> shown{};
-  ASSERT_GT(std::fread(shown.data(), 1, shown.size() - 1, ip.get()), 0U);
+  const test::Outcome shown = test::Program("/bin/sh", {"-c", "ip -4 ntable show"}).finish();
   const NeighbourTable table = NeighbourTable::read(true).value_or(NeighbourTable());
-  EXPECT_THAT(shown.data(), HasSubstr("thresh3 " + std::to_string(table.limit) + " "));
+  EXPECT_THAT(shown.out, HasSubstr("thresh3 " + std::to_string(table.limit) + " "));
 }
 
 TEST(TheNeighbourTable, IsWarnedOfOnceAsItFills) {
