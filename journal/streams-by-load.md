@@ -10,6 +10,8 @@ The machine is that of [the entry on the fence](through-the-fence.md). Times are
 | All of this but a core for each thread | 34.1 | 37.3 | 6.5 | 7.2 | | |
 | **All of this** | 18.6 | 33.0 | 4.0 | 6.6 | 19.5 (worst 18.5) | 1.09 |
 
+A later series, on another host, was less good: 18.8, 37.5, 5.4 and 8.2, against 17.8, 22.7, 3.3 and 3.8 for plain sockets.
+
 ## The width
 
 Acks carry their thread's load. The width doubles while the busier end is over three quarters full, and falls by one a lane under a half. With thresholds an eighth higher a fenced train did 8.0 GB/s, not 9.6.
@@ -47,7 +49,7 @@ With 32 processes, long trains and port faults, p99 was 313 ms before, 316 now a
 since then a lane is slow for want of cores. That second rule matters only at an MTU of 1,500, and has not been timed.
 
 In one round of the scoreboard, with everything here, the CPU time of `full` fell from 4.82 times that of plain sockets to 3.26, with p99 0.98 from 1.06. `pull` was 1.06, from 1.04.
-`port`, `rails`, `short`, `slow` and `neighbour` were not run.
+`rails` was 0.87, from 1.15, on a noisy host. `port`, `short`, `slow` and `neighbour` were not run.
 
 ## Tests replaced
 
@@ -59,5 +61,5 @@ In one round of the scoreboard, with everything here, the CPU time of `full` fel
 | `Streams.ThatAreOpenCarryNothingOfAShortBurst` | `ThatAreOpenCarryABacklogFromItsStartAndNothingOfLess` |
 | `Streams.SpreadEvenlyOverTheFabricAndStayWhileTheyMakeTheTrainFaster` | `SpreadEvenlyOverTheFabricAndMakeTheTrainFaster`, unchanged |
 
-Their rig now reads ahead while it waits at a fence, as a node does. That changes the scene of its two failover tests, whose limits are as they were, but whose three-lane controls became slower: 6.6 ms from 2.2, and 11.4 from 5.3.
-Without it five tests fail, since two shares to a block suit only a target that reads ahead. And the helper of `ReadingAhead.*` no longer waits for bytes behind a damaged chunk, which are not read.
+Their rig now reads ahead while it waits at a fence, as a node does; two shares to a block suit only a target that does. Its two failover tests are now `StalledStreams.*`, and run both with and without that, at their old limits.
+And the helper of `ReadingAhead.*` no longer waits for bytes behind a damaged chunk, which are not read.

@@ -52,6 +52,12 @@ or a machine with cheaper wakeups and faster stores. Waking early is the cheapes
 With reading ahead in the tests' rig, a stall cost three lanes 10.3 ms where it had cost 2.2. Nearly all of it was the allowance for jitter, which on fast paths is the time that a target takes to report.
 A path whose rate has collapsed now gets none beside an idle sibling that has met no queue: 6.6 ms, and 5.7 with streams. Presuming a faster copy changed nothing.
 
+That hid a loss, which a review of the tests found: the slower three-lane control was those tests' bound. On the old rig a wide train's gap had grown from 2.2 ms to 7.5 for one lane, and from 5.3 to 10.8 for the whole fabric.
+Larger shares wait longer, and less evenly, for their turns and for reports, and that was taken for jitter. While streams carry, a fast path's samples are now capped near its shortest, which by itself gave 2.2 for one lane.
+(Dropping them froze the jitter: 7.2.) A whole fabric was still hedged lane by lane, each time doubling the wait: 29.8. Its streams are now hedged together if none moves. The gaps are 2.2 and 5.3 on both rigs.
+With `streams` set there is no cap, since with it a starved target had its fallback dialled. So there a failover can still take longer than it did.
+On real sockets a cut rail paused a train for 6.0 to 6.2 ms (worst 17) before all this, for 6.2 to 9.3 (14) without the cap, and for 4.1 (6.2) with it, on another host. There `pair --depth 32` did 6.8 GB/s, and sent nothing twice.
+
 Seed 688707 had the same cause. Each trial of a lane 76 times too slow was waited for with its own jitter, for 270 ms, and the sound lane ran dry. A path that has always lagged gets none either:
 that train took 1,960 ms in place of 2,376, and p99 of 1,500 uneven seeds fell from 2,230 to 2,146.
 

@@ -32,7 +32,8 @@ struct CoreBoundRig : NetworkRig {
     }
     for (TargetEnd& end : to.ends) {
       // One that waits at a fence reads its share ahead, as a node's connections do.
-      const std::size_t ahead_bytes = end.is_closed() ? 0 : end.channel->parked_bytes();
+      const std::size_t ahead_bytes =
+          !reads_ahead || end.is_closed() ? 0 : end.channel->parked_bytes();
       end.readable_bytes = std::min(end.readable_bytes, ahead_bytes) +
                            core_rate.bytes_in(kStep) * cores / std::max(busy, cores);
       to.run(&end);
@@ -107,6 +108,7 @@ struct CoreBoundRig : NetworkRig {
   Rate core_rate{20'000'000};
   std::size_t cores = 16;
   bool counts_its_threads = false;  ///< Otherwise the target claims what it was told to.
+  bool reads_ahead = true;
   std::uint64_t depth = 16;
   std::size_t widest = 0;
 };
@@ -268,8 +270,17 @@ TEST_F(Streams, TheWorkOfOneThatEndsIsSentAgain) {
   EXPECT_GT(counters().reissued_operations, 0U);
 }
 
-TEST_F(Streams, ALaneThatStallsWithThemFailsOverAsQuicklyAsOneWithout) {
-  CoreBoundRig narrow(0);
+/// With a target that reads ahead, and with one that cannot, as when streams share a thread.
+class StalledStreams : public testing::TestWithParam<bool>, public CoreBoundRig {
+ protected:
+  StalledStreams() { narrow.reads_ahead = reads_ahead = GetParam(); }
+
+  CoreBoundRig narrow{0};
+};
+
+INSTANTIATE_TEST_SUITE_P(, StalledStreams, testing::Bool());
+
+TEST_P(StalledStreams, ALaneThatStallsWithThemFailsOverAsQuicklyAsOneWithout) {
   narrow.train(200ms);
   widen();
   const Duration usual = narrow.gap_after_stalling({1});
@@ -278,8 +289,7 @@ TEST_F(Streams, ALaneThatStallsWithThemFailsOverAsQuicklyAsOneWithout) {
   finish();
 }
 
-TEST_F(Streams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) {
-  CoreBoundRig narrow(0);
+TEST_P(StalledStreams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) {
   narrow.train(200ms);
   widen();
   const Duration usual = narrow.gap_after_stalling({0, 1, 2});

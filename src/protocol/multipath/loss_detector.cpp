@@ -182,10 +182,21 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
 }
 
 // A lane's streams stall together, but their timeouts differ a little. Were they hedged one by one,
-// each hedge would double the wait for the next.
+// each hedge would double the wait for the next. So it is for all the streams of a fabric that
+// has stalled as a whole.
 bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
                                     const wire::Report& report) const {
-  if (!path.works() || path.current->lane != late.lane) return false;
+  if (!path.works()) return false;
+  const auto stands_still = [&](const Path& each) {
+    const wire::LaneReport& entry = entry_for(*each.current, report);
+    return lagging_since(*each.current, entry) < reported_at_ &&
+           1us * entry.quiet_us >= kTimeoutsPerDoubt * probe_timeout();
+  };
+  if (path.current->lane != late.lane) {
+    return is_wide() && !path.fallback && std::ranges::all_of(paths_.all(), [&](const Path& each) {
+             return each.fallback || !each.works() || stands_still(each);
+           });
+  }
   return lagging_since(*path.current, entry_for(*path.current, report)) <=
          lagging_since(late, entry_for(late, report));
 }
@@ -195,7 +206,7 @@ void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
   const Instant asked_at = std::min(now, std::exchange(channel.probe_composed_at, kNever));
   channel.probe_wanted_at = channel.probe_sent_at = kNever;
   channel.delivered_sent_at = std::max(channel.delivered_sent_at, asked_at);
-  paths_.observe_rtt(path, now - asked_at);
+  observe_rtt(path, now - asked_at, channel.reply_bytes == 0);
   STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
   channel.standing = Standing::sound;
   if (path.rival != nullptr) paths_.hang_up(*path.rival);
@@ -257,7 +268,18 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
       path[way].rest(queued, when);
     }
   }
-  paths_.observe_rtt(path, took);
+  observe_rtt(path, took, way == Direction::out);
+}
+
+// Extra streams carry because threads are the limit. Puts and probes then wait at the target for
+// their turn at a fence, and for one of its rarer reports. A target says so itself when it is busy.
+// As jitter, those waits would only put off every failover.
+void LossDetector::observe_rtt(Path& path, Duration sample, bool behind_puts) {
+  // Streams that were set stay though an end is starved, which only its slow answers then show.
+  const bool has_cores = is_wide() && tuning_.streams == 0;
+  if (behind_puts && has_cores && !path[Direction::out].is_measured() && path.rtt.minimum() > 0ns)
+    sample = std::min(sample, 2 * path.rtt.minimum() + tuning_.reissue_after);
+  paths_.observe_rtt(path, sample);
 }
 
 // Bytes that wait unread at the target have arrived, so a busy target makes no path look slow.

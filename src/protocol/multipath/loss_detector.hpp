@@ -38,6 +38,8 @@ class LossDetector {
   [[nodiscard]] Duration return_delay() const { return return_delay_; }
 
  private:
+  [[nodiscard]] bool is_wide() const { return paths_.carriers() > paths_.carrying_lanes(); }
+  void observe_rtt(Path& path, Duration sample, bool behind_puts);
   [[nodiscard]] bool outruns_threads(const OriginChannel& channel) const;
   void handle_answer(OriginChannel& channel, Instant now);
   void observe_delivery(OriginChannel& channel, const Flight& flight, Instant when);
