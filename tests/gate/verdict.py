@@ -9,6 +9,7 @@ CORES_FOR_EVERY_TEST = 32
 # With that many, and root, nothing else may be skipped: a test's name, and its reason.
 EXPECTED_SKIPS = [
     (r"node\.Fork\.AChildCanStartANodeOfItsOwn \(tsan\)", "TSan allows no new thread after a fork"),
+    (r"node\.AnOverloadedNode\.\w+ \([at]san\)", "a sanitizer's heap keeps what is freed"),
 ]
 LINES_OF_A_FAILURE = 15
 
