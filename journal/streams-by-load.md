@@ -63,3 +63,16 @@ In one round of the scoreboard, with everything here, the CPU time of `full` fel
 
 Their rig now reads ahead while it waits at a fence, as a node does; two shares to a block suit only a target that does. Its two failover tests are now `StalledStreams.*`, and run both with and without that, at their old limits.
 And the helper of `ReadingAhead.*` no longer waits for bytes behind a damaged chunk, which are not read.
+
+## Beside 0.2.2, with the new dialer too
+
+Commit 718fa1e5, in turn with the release, three times each. The scoreboard's rows are ratios to their controls.
+
+| | 0.2.2 | Now |
+|---|---|---|
+| `short`: CPU time | 2.28, 2.42, 2.80 | 1.67, 1.68, 1.72 |
+| `short`: p99 | 2.04, 2.69, 3.22 | 2.37, 2.69, 2.71 |
+| `port`: p99 | 0.97, 1.05, 1.21 | 1.11, 1.37, 1.16 |
+| The pause at a cut rail, ms (six runs) | 4.3 to 5.8 | 4.1 to 8.5 |
+
+`port` may have become a tenth worse; three runs cannot tell.
