@@ -76,3 +76,6 @@ Commit 718fa1e5, in turn with the release, three times each. The scoreboard's ro
 | The pause at a cut rail, ms (six runs) | 4.3 to 5.8 | 4.1 to 8.5 |
 
 `port` may have become a tenth worse; three runs cannot tell.
+
+**A saturated node fails some endpoints after an outage of 1.5 s.** In seven runs of seven on four cores, 3 to 54 got `peer_failed`. Builds from just before the new dialer had none in three runs,
+and a library of 0.2.2 had 45 and 170 in two. The cause has not been traced.
