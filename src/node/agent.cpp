@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "memory/driver.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 #include "values/cores.hpp"
 #include "values/descriptors.hpp"
 #include "values/text.hpp"

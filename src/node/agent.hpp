@@ -8,7 +8,7 @@
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/keys/key_keeper.hpp"
-#include "node/port_keeper.hpp"
+#include "node/ports/port_keeper.hpp"
 #include "node/tally.hpp"
 #include "stile/completion.hpp"
 #include "stile/config.hpp"

@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
-#include "node/outbound.hpp"
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
+#include "node/outbound/outbound.hpp"
 #include "values/descriptors.hpp"
 
 namespace stile::node {

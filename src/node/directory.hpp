@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 #include "stile/address.hpp"
 
 namespace stile::node {

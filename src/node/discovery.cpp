@@ -5,7 +5,7 @@
 
 #include "node/agent.hpp"
 #include "node/directory.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 #include "stile/node.hpp"
 #include "values/incarnation_text.hpp"
 

@@ -6,7 +6,7 @@
 
 #include "node/devices/whereabouts.hpp"
 #include "node/directory.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile {
 namespace {

@@ -7,7 +7,7 @@
 #include "memory/locator.hpp"
 #include "node/agent.hpp"
 #include "node/devices/copy_pump.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 #include "values/file.hpp"
 #include "values/uncancellable.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "node/outbound.hpp"
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 namespace {

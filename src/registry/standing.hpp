@@ -8,7 +8,7 @@
 #include <chrono>
 #include <memory>
 
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 #include "registry/holding.hpp"
 #include "stile/node.hpp"
 

@@ -1,5 +1,5 @@
 // When a target may say that lent pages were damaged, and not changed by their owner.
-#include "node/inbound_health.hpp"
+#include "node/inbound/inbound_health.hpp"
 
 #include <gmock/gmock.h>
 

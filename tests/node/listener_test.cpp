@@ -1,5 +1,5 @@
 // A listener's task, run by hand on a node that has no threads.
-#include "node/listener.hpp"
+#include "node/inbound/listener.hpp"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "node/issue_times.hpp"
+#include "node/outbound/issue_times.hpp"
 #include "node/peers/peers.hpp"
 
 namespace stile::node {

@@ -1,5 +1,5 @@
 // What a watch hears of a lane that the protocol calls slow.
-#include "node/outbound_health.hpp"
+#include "node/outbound/outbound_health.hpp"
 
 #include <gmock/gmock.h>
 

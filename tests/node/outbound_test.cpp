@@ -1,5 +1,5 @@
 // An endpoint's task, run by hand on a node that has no threads.
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 #include <gtest/gtest.h>
 #include <sodium.h>

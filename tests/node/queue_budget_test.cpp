@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "node/submission_queue.hpp"
+#include "node/outbound/submission_queue.hpp"
 #include "support/heap.hpp"
 #include "support/pair.hpp"
 

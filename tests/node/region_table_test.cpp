@@ -1,5 +1,5 @@
 // What regions have to do with each other: the table's lock, and memory that they share.
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 
 #include <future>
 

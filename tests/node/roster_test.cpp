@@ -5,8 +5,8 @@
 #include <ctime>
 #include <thread>
 
-#include "node/session.hpp"
-#include "node/sweeper.hpp"
+#include "node/inbound/session.hpp"
+#include "node/inbound/sweeper.hpp"
 #include "support/checks.hpp"
 #include "support/forged_frames.hpp"
 #include "support/heap.hpp"

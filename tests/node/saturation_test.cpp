@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "node/agent.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 #include "stile/node.hpp"
 #include "support/checks.hpp"
 

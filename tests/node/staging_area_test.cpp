@@ -1,4 +1,4 @@
-#include "node/staging_area.hpp"
+#include "node/inbound/staging_area.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,5 +1,5 @@
 // How a long batch gets from the caller to the I/O threads without holding them up.
-#include "node/submission_queue.hpp"
+#include "node/outbound/submission_queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "node/devices/device_pages.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 namespace {

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "node/grants/range_set.hpp"
-#include "node/pins.hpp"
-#include "node/region_table.hpp"
+#include "node/regions/pins.hpp"
+#include "node/regions/region_table.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {

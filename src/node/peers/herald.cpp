@@ -1,6 +1,6 @@
 #include "node/peers/herald.hpp"
 
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "lanes/handshake.hpp"
 #include "node/peers/peer_identity.hpp"
-#include "node/port_table.hpp"
+#include "node/ports/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
 

@@ -2,7 +2,7 @@
 // the ticket's number xored in, so one ticket serves any number of regions.
 #pragma once
 
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 #include "node/threads/task.hpp"
 #include "node/tickets/ledger.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 #include "node/tickets/ledger.hpp"
 
 namespace stile {

@@ -1,4 +1,4 @@
-#include "node/listener.hpp"
+#include "node/inbound/listener.hpp"
 
 #include <sys/epoll.h>
 

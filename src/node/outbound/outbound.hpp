@@ -12,10 +12,10 @@
 
 #include "node/completions.hpp"
 #include "node/context.hpp"
-#include "node/issue_times.hpp"
-#include "node/outbound_health.hpp"
+#include "node/outbound/issue_times.hpp"
+#include "node/outbound/outbound_health.hpp"
+#include "node/outbound/submission_queue.hpp"
 #include "node/peers/peer_lanes.hpp"
-#include "node/submission_queue.hpp"
 #include "node/unwinding.hpp"
 #include "protocol/origin.hpp"
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "node/devices/copy_pump.hpp"
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 #include "node/threads/task.hpp"
 
 namespace stile {

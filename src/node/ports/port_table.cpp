@@ -1,4 +1,4 @@
-#include "node/port_table.hpp"
+#include "node/ports/port_table.hpp"
 
 namespace stile::node {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "node/connection.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "node/context.hpp"
-#include "node/inbound_connection.hpp"
+#include "node/inbound/inbound_connection.hpp"
 
 namespace stile::node {
 

@@ -4,7 +4,7 @@
 #include <new>
 
 #include "node/devices/stager.hpp"
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/inbound_connection.hpp"
+#include "node/inbound/inbound_connection.hpp"
 
 #include <sys/epoll.h>
 

@@ -11,7 +11,7 @@
 
 #include "node/calls/issued_keys.hpp"
 #include "node/grants/grant_table.hpp"
-#include "node/pins.hpp"
+#include "node/regions/pins.hpp"
 #include "protocol/target_memory.hpp"
 #include "stile/doorbell.hpp"
 

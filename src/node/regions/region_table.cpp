@@ -1,4 +1,4 @@
-#include "node/region_table.hpp"
+#include "node/regions/region_table.hpp"
 
 #include <sodium.h>
 

@@ -1,11 +1,11 @@
-#include "node/sweeper.hpp"
+#include "node/inbound/sweeper.hpp"
 
 #include <algorithm>
 #include <map>
 #include <tuple>
 #include <utility>
 
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
 #include "values/heap.hpp"
 
 namespace stile::node {

@@ -1,4 +1,4 @@
-#include "node/inbound_health.hpp"
+#include "node/inbound/inbound_health.hpp"
 
 #include <algorithm>
 #include <utility>

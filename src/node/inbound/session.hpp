@@ -10,7 +10,7 @@
 #include "node/calls/session_calls.hpp"
 #include "node/context.hpp"
 #include "node/devices/copy_client.hpp"
-#include "node/inbound_health.hpp"
+#include "node/inbound/inbound_health.hpp"
 #include "node/mutex.hpp"
 #include "node/unwinding.hpp"
 #include "protocol/target.hpp"

@@ -1,7 +1,7 @@
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
 
 #include "node/devices/landing_copies.hpp"
-#include "node/inbound_connection.hpp"
+#include "node/inbound/inbound_connection.hpp"
 #include "values/boot_time.hpp"
 
 namespace stile::node {

@@ -1,4 +1,4 @@
-#include "node/outbound_connection.hpp"
+#include "node/outbound/outbound_connection.hpp"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 #include <sodium.h>
 
@@ -9,7 +9,7 @@
 
 #include "node/devices/stager.hpp"
 #include "node/directory.hpp"
-#include "node/outbound_connection.hpp"
+#include "node/outbound/outbound_connection.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::node {

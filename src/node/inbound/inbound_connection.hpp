@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "node/connection.hpp"
-#include "node/session.hpp"
+#include "node/inbound/session.hpp"
 
 namespace stile::node {
 

@@ -1,4 +1,4 @@
-#include "node/rdma_ports.hpp"
+#include "node/ports/rdma_ports.hpp"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "node/port_keeper.hpp"
+#include "node/ports/port_keeper.hpp"
 
 #include <fmt/format.h>
 #include <poll.h>

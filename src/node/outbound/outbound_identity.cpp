@@ -1,7 +1,7 @@
 // Whom an endpoint wants, who may answer it, and at which lanes.
 #include <fmt/format.h>
 
-#include "node/outbound.hpp"
+#include "node/outbound/outbound.hpp"
 
 namespace stile::node {
 namespace {

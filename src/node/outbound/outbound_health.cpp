@@ -1,4 +1,4 @@
-#include "node/outbound_health.hpp"
+#include "node/outbound/outbound_health.hpp"
 
 #include <utility>
 

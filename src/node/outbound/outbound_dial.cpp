@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "node/outbound_connection.hpp"
+#include "node/outbound/outbound_connection.hpp"
 
 namespace stile::node {
 namespace {

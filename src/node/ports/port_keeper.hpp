@@ -16,7 +16,7 @@
 #include "lanes/ports/ranks.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
-#include "node/listener.hpp"
+#include "node/inbound/listener.hpp"
 
 namespace stile::node {
 
