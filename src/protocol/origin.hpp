@@ -271,7 +271,25 @@ class Origin {
   [[nodiscard]] bool predates_a_debt(OriginChannel& channel) const;
   void renew_lease(LaneId lane, Instant now);
 
-  // origin_send.cpp: what may leave, on which lane.
+  // origin_send.cpp: what may leave, in bundles.
+  void head_for(const Operation& next);
+  [[nodiscard]] Range next_run();
+  [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
+  [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
+  void compose_bundle(OriginChannel& channel, Instant now);
+  void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
+  void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
+
+  // origin_window.cpp: how much may be in flight.
+  [[nodiscard]] std::size_t window_bytes() const;
+  [[nodiscard]] std::size_t window_room() const;
+  [[nodiscard]] bool owes_flush() const;
+  [[nodiscard]] std::size_t flight_bytes() const;
+  void pace_lanes(Instant now);
+  [[nodiscard]] bool is_resting() const;
+  void follow_backlog(Instant now);
+
+  // origin_stripe.cpp: which lanes take it.
   struct Stripe {
     Range range;
     std::size_t bytes = 0;
@@ -283,8 +301,6 @@ class Origin {
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
-  void head_for(const Operation& next);
-  [[nodiscard]] Range next_run();
   [[nodiscard]] PathSet::Mask takers_beyond_window(Sequence next) const;
   [[nodiscard]] PathSet::Mask able_to_take(Sequence next) const;
   [[nodiscard]] PathSet::Mask takers_of(Sequence next) const;
@@ -292,20 +308,10 @@ class Origin {
   [[nodiscard]] std::size_t bytes_to_allot(Sequence next) const;
   [[nodiscard]] std::size_t least_share() const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
-  [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
-  [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
-  [[nodiscard]] std::size_t window_bytes() const;
-  [[nodiscard]] std::size_t window_room() const;
-  [[nodiscard]] bool owes_flush() const;
-  [[nodiscard]] std::size_t flight_bytes() const;
-  void pace_lanes(Instant now);
-  [[nodiscard]] bool is_resting() const;
-  void follow_backlog(Instant now);
+
+  // origin_write.cpp: what a connection writes next.
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel, Instant now);
-  void compose_bundle(OriginChannel& channel, Instant now);
-  void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
-  void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   [[nodiscard]] bool is_called_for(OriginChannel& channel) const;
