@@ -7,7 +7,9 @@ import sys
 from pathlib import Path
 
 import isolation
+import order
 import pytest
+import stages
 import verdict
 from verdict import Outcome, Status
 
@@ -42,6 +44,21 @@ def test_a_failure_in_any_stage_of_any_build_fails_the_run_and_is_named(gate):
     assert done.returncode == 1
     assert "FAILED a (asan)\n  | why\n" in done.stdout
     assert done.stdout.endswith("3 passed, 1 failed, 0 skipped\n")
+
+
+def test_the_last_lines_name_each_failure_with_its_first_complaint(gate):
+    script = "seq 50; echo a.cpp:7: Failure; echo Expected: 1; seq 500; false"
+    lines = gate({"build": [shell("a", script), shell("b", "echo why; false")]}).stdout.splitlines()
+    assert lines[-3].startswith("  a: a.cpp:7: Failure Expected: 1")
+    assert lines[-2] == "  b: why"
+
+
+def test_wide_tests_start_first_then_long_ones_and_then_the_suites_are_mixed():
+    tests = [stages.Test(f"{suite}.{n}", [], {}, False) for suite in "ab" for n in range(50)]
+    tests += [stages.Test("sim.a", [], {}, False), stages.Test("c.a", [], {"PROCESSORS": 2}, False)]
+    names = [test.name for test in sorted(tests, key=order.place)]
+    assert names[:2] == ["c.a", "sim.a"]
+    assert 15 < sum(name.startswith("a.") for name in names[2:52]) < 35
 
 
 def test_a_missing_program_is_a_failure_and_no_skip(gate):

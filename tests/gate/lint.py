@@ -1,6 +1,7 @@
 """Runs each linter on the files that are its to check."""
 
 import argparse
+import functools
 import json
 import os
 import re
@@ -8,6 +9,8 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import tidy_cache
 
 UNLINTED = Path("tests/gate/unlinted.txt")
 BUILD = Path("build")
@@ -18,6 +21,7 @@ PYTHON = {".py", ".pyi"}
 # A new module may use old ones, and libraries, that have no annotations.
 MYPY = ["mypy", "--strict", "--follow-imports=silent", "--ignore-missing-imports"]
 MYPY += ["--allow-untyped-calls", "--no-error-summary", f"--cache-dir={os.devnull}"]
+TIDY = ["clang-tidy", "--quiet", "-p", BUILD, "--header-filter=.*"]
 
 
 def every_file():
@@ -46,9 +50,13 @@ def is_shell_script(path):
         return path.suffix == ".sh" or re.match(rb"#!.*\b(ba)?sh\b", file.readline(80))
 
 
+@functools.cache
 def compiled_files():
-    entries = json.loads((BUILD / "compile_commands.json").read_text())
-    return {Path(os.path.relpath(os.path.realpath(entry["file"]))) for entry in entries}
+    """With the ways in which each is compiled."""
+    ways = {}
+    for entry in json.loads((BUILD / "compile_commands.json").read_text()):
+        ways.setdefault(Path(os.path.relpath(os.path.realpath(entry["file"]))), []).append(entry)
+    return ways
 
 
 def includers(header, includes):
@@ -80,25 +88,17 @@ def units_to_tidy(chosen, files, linted):
     return units
 
 
-def commands(chosen, files):
+def commands(chosen, linted):
     if native := [file for file in chosen if file.suffix in NATIVE]:
         yield ["clang-format", "--dry-run", "--Werror", *native]
     if scripts := [file for file in chosen if is_shell_script(file)]:
         yield ["shellcheck", "--external-sources", *scripts]
 
-    linted = set(files) - set(map(Path, UNLINTED.read_text().splitlines()))
     chosen = [file for file in chosen if file in linted]
     if python := [file for file in chosen if file.suffix in PYTHON]:
         yield [sys.executable, "-m", "flake8", *python]
     # One at a time, since scripts in different folders may share a name.
     yield from ([sys.executable, "-m", *MYPY, file] for file in python if "tests" not in file.parts)
-
-    headers = [file for file in linted if file.suffix in HEADERS]
-    tidy = ["clang-tidy", "--quiet", "-p", BUILD, "--header-filter=.*"]
-    # Tests take longest, so they start first.
-    for unit in sorted(units_to_tidy(chosen, files, linted), key=lambda f: "tests" not in f.parts):
-        shown = json.dumps([{"name": f"/{file}"} for file in [*headers, *{unit} & linted]])
-        yield [*tidy, f"--line-filter={shown}", unit]
 
 
 def passes(command):
@@ -106,6 +106,16 @@ def passes(command):
     said = re.sub(r"(?m)^\d+ warnings? generated\.\n", "", done.stdout.decode(errors="replace"))
     print(said, end="", flush=True)
     return done.returncode == 0
+
+
+def is_tidy(path, linted):
+    unit = tidy_cache.Unit(path, compiled_files()[path], TIDY, linted)
+    if unit.has_passed():
+        return True
+    shown = [{"name": f"/{file}"} for file in linted if file.suffix in HEADERS or file == path]
+    if passed := passes([*TIDY, f"--line-filter={json.dumps(shown)}", path]):
+        unit.remember_pass()
+    return passed
 
 
 def main():
@@ -124,8 +134,14 @@ def main():
     elif options.since:
         print(f"git cannot say what has changed since {options.since}, so every file may have.")
 
+    linted = set(files) - set(map(Path, UNLINTED.read_text().splitlines()))
+    units = units_to_tidy([file for file in chosen if file in linted], files, linted)
+    # Long tests take longest, so they start first.
+    units.sort(key=lambda file: ("tests" not in file.parts, -file.stat().st_size))
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        failures = list(pool.map(passes, commands(chosen, files))).count(False)
+        others = pool.map(passes, commands(chosen, linted))
+        tidied = pool.map(lambda unit: is_tidy(unit, linted), units)
+        failures = [*others, *tidied].count(False)
     print(f"Lint of {len(chosen)} of {len(files)} files: {'FAILED' if failures else 'passed'}.")
     return 1 if failures else 0
 

@@ -1,6 +1,7 @@
 """The real linters are run on a small tree, which has the project's settings."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -15,16 +16,18 @@ UNTYPED = "def same(value):\n    return value\n"
 
 
 @pytest.fixture
-def lint(tmp_path):
-    def run(files, *arguments, unlinted=()):
+def lint(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / ".cache"))
+
+    def run(files, *arguments, unlinted=(), flags=()):
+        settings = (".clang-format", ".clang-tidy", ".flake8", "tests/.clang-tidy")
+        files = {name: (ROOT / name).read_text() for name in settings} | files
         files = {**files, "tests/gate/unlinted.txt": "\n".join(unlinted), "build/a.py": "import os"}
         for name, text in files.items():
             (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
             (tmp_path / name).write_text(text)
-        for name in (".clang-format", ".clang-tidy", ".flake8", "tests/.clang-tidy"):
-            shutil.copy(ROOT / name, tmp_path / name)
         compiled = [
-            {"directory": str(tmp_path), "file": file, "arguments": ["c++", "-c", file]}
+            {"directory": str(tmp_path), "file": file, "arguments": ["c++", *flags, "-c", file]}
             for file in map(str, tmp_path.rglob("*.cpp"))
         ]
         (tmp_path / "build/compile_commands.json").write_text(json.dumps(compiled))
@@ -66,6 +69,36 @@ def test_a_new_header_is_checked_even_if_only_a_listed_file_includes_it(lint):
     done = lint({**old, "tests/new.hpp": MISNAMED}, unlinted=old)
     assert done.returncode == 1
     assert "Misnamed" in done.stdout and "Older" not in done.stdout
+
+
+def test_what_has_passed_clang_tidy_is_not_given_to_it_again_and_what_has_failed_is(
+    lint, tmp_path, monkeypatch
+):
+    spy, log = tmp_path / ".bin/clang-tidy", tmp_path / "build/log"
+    spy.parent.mkdir()
+    spy.write_text(f'#!/bin/sh\necho "$@" >>{log}\nexec {shutil.which("clang-tidy")} "$@"\n')
+    spy.chmod(0o755)
+    monkeypatch.setenv("PATH", str(spy.parent), prepend=os.pathsep)
+    for _ in range(2):
+        assert lint({"src/good.cpp": "", "src/bad.cpp": MISNAMED}).returncode == 1
+    checked = sorted(line.split()[-1] for line in log.read_text().splitlines())
+    assert checked == ["src/bad.cpp", "src/bad.cpp", "src/good.cpp"]
+
+
+@pytest.mark.parametrize(
+    ("files", "excuse"),
+    [
+        ({"src/a.hpp": ""}, {}),
+        ({"src/a.hpp": MISNAMED.replace("\n", "  // NOLINT\n")}, {}),
+        ({".clang-tidy": "Checks: '-*,performance-*'\n"}, {}),
+        ({}, {"flags": ["-DHIDDEN"]}),
+        ({}, {"unlinted": ["src/a.hpp"]}),
+    ],
+)
+def test_a_pass_is_forgotten_when_anything_that_it_rested_on_changes(lint, files, excuse):
+    faulty = {"src/a.cpp": '#ifndef HIDDEN\n#include "a.hpp"\n#endif\n', "src/a.hpp": MISNAMED}
+    assert lint(faulty | files, **excuse).returncode == 0
+    assert "Misnamed" in lint(faulty).stdout
 
 
 def test_only_what_has_changed_is_checked_if_git_can_say_what_has(lint, tmp_path):

@@ -9,6 +9,7 @@ import subprocess
 from dataclasses import dataclass
 
 import isolation
+import order
 import pinning
 
 # Each has as many cores to itself as its PROCESSORS says. What they record is forged later.
@@ -66,12 +67,13 @@ def run(tests, folder, cores, ctest_arguments):
     """Returns the path of CTest's report."""
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder / "CTestTestfile.cmake", "w") as file:
-        for test in tests:
+        for rank, test in enumerate(sorted(tests, key=order.place)):
             if test.stage == HISTORY:
                 test.command = [*pinning.WRAPPER, *test.command]
                 test.properties["RESOURCE_GROUPS"] = pinning.claim(test.properties["PROCESSORS"])
             else:
                 test.command = [*isolation.wrapper(), *test.command]
+                test.properties["COST"] = len(tests) - rank
             name = _quoted(test.name)
             properties = (f"{key} {_quoted(value)}" for key, value in test.properties.items())
             print(f"add_test({name} {' '.join(map(_quoted, test.command))})", file=file)

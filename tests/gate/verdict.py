@@ -21,6 +21,13 @@ PYTEST_XFAIL = re.compile(r"^XFAIL \S*::(\S+)", re.MULTILINE)
 # As a script says it, GoogleTest, and pytest, which skips parts of a test that passes.
 SKIPPED = re.compile(r"^(?:Skipped: |.*:\d+: Skipped\n|SKIPPED \[\d+\] \S+ )(.*)", re.MULTILINE)
 
+# How GoogleTest, a sanitizer, a linter, pytest, cmocka and a history begin to say what is wrong.
+COMPLAINT = re.compile(
+    r"^(?:.*: Failure$|SUMMARY: |.*: (?:runtime )?error: |E  |\[  ERROR|\s*FAILED |.*BROKEN)",
+    re.MULTILINE,
+)
+WIDTH_OF_A_COMPLAINT = 300
+
 
 class Status(Enum):
     PASSED = "passed"
@@ -33,6 +40,12 @@ class Outcome:
     name: str
     status: Status
     output: str
+
+    def complaint(self):
+        """The first thing that went wrong, or else the last that was said, on one line."""
+        if found := COMPLAINT.search(self.output):
+            return " ".join(self.output[found.start() :].split())[:WIDTH_OF_A_COMPLAINT]
+        return " ".join(self.output.split())[-WIDTH_OF_A_COMPLAINT:]
 
     def not_judged(self):
         return NOT_JUDGED.findall(self.output) if self.status is Status.SKIPPED else []
@@ -92,6 +105,8 @@ def report(outcomes, strict):
     unexpected = [skip for skip in skips if strict and not _is_expected(*skip)]
     if unexpected:
         _print_list("FAILED, since a machine like this one must not skip", unexpected)
+    if failures:  # Again, for those who see only the end of a log.
+        _print_list("Failed", [(each.name, each.complaint()) for each in failures])
     counts = {status: sum(each.status is status for each in outcomes) for status in Status}
     print(", ".join(f"{count} {status.value}" for status, count in counts.items()))
     return 1 if failures or unexpected else 0
