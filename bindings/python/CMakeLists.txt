@@ -64,10 +64,10 @@ if(STILE_BUILD_TESTS)
   foreach(test IN LISTS tests)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
-    # The timed ones mostly wait for leases, so each file runs as three shards side by side.
+    # The longest files mostly wait for leases and deadlines, so each runs as shards side by side.
     set(shards 1/1)
-    if(name MATCHES _timed$)
-      set(shards 1/3 2/3 3/3)
+    if(name MATCHES "(_timed|\\.mooncake)$")
+      set(shards 1/4 2/4 3/4 4/4)
     endif()
     foreach(shard IN LISTS shards)
       string(REPLACE .1/1 "" entry ${name}.${shard})
