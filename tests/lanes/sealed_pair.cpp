@@ -29,7 +29,6 @@ void repeat_until(std::string_view what, Step step) {
   const auto deadline = test::Clock::now() + test::kPatience;
   while (!step()) {
     if (test::Clock::now() > deadline) test::give_up(what, __FILE__, __LINE__);
-    std::this_thread::yield();
   }
 }
 

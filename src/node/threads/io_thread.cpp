@@ -85,7 +85,10 @@ Status IoThread::start() {
   };
   trade();
   try {
-    thread_ = values::start_thread([this] { work(); });
+    thread_ = values::start_thread([this] {
+      work();
+      first_has_ended_ = true;
+    });
   } catch (const std::bad_alloc&) {
     trade();
     throw;
@@ -98,10 +101,13 @@ Status IoThread::start() {
 }
 
 void IoThread::join() {
-  if (!thread_.joinable()) return;
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
   ready_.clear();
   timers_.clear();
+}
+
+void IoThread::join_if_ended() {
+  if (first_has_ended_ && has_started() && thread_.joinable()) thread_.join();
 }
 
 void IoThread::deliver(Task& task, Signals* signals) {

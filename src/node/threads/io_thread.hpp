@@ -45,6 +45,8 @@ class IoThread {
   /// Once it has been signalled to stop, and its stand-ins have ended. Its tasks are left as they
   /// are, in no list of the thread's.
   void join();
+  /// Frees the first thread, which ends early if it is relieved. Only for the watchdog.
+  void join_if_ended();
 
   /// From any thread that has set the task's kPosted.
   void deliver(Task& task, Signals* signals);
@@ -110,6 +112,7 @@ class IoThread {
   values::File clock_;
   values::File bell_;
   std::thread thread_;
+  std::atomic<bool> first_has_ended_ = false;
   std::atomic<bool> started_{false};
 
   // The thread sets `asleep_` and then looks in the inbox; others do it the other way round. So

@@ -88,6 +88,7 @@ bool Watchdog::look(std::span<Sighting> sightings, Duration tick, Duration patie
   const auto threads = scheduler_.threads();
   for (std::size_t at = 0; at < threads.size(); ++at) {
     IoThread& thread = *threads[at];
+    thread.join_if_ended();
     Sighting& seen = sightings[at];
     const std::uint64_t turn = thread.turn();
     active |= turn != seen.turn || IoThread::is_a_run(turn);
