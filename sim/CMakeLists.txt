@@ -33,6 +33,7 @@ add_test(NAME sim.AndOneThatAnotherOvertook COMMAND stile-sim --weather rationed
 add_test(NAME sim.OurOwnStopsAreNoRoundTrip COMMAND stile-sim --weather rationed --first 993473 --seeds 1)
 add_test(NAME sim.NorAreTheyARivals COMMAND stile-sim --weather devices --first 111292 --seeds 1)
 add_test(NAME sim.AStopIsExcusedOnlyOnce COMMAND stile-sim --weather devices --first 370324 --seeds 1)
+add_test(NAME sim.AReportThatComesWithItsWelcomeIsAnAnswer COMMAND stile-sim --first 543412 --seeds 1)
 add_test(NAME sim.OnARationAnyAnswerBeginsARoundOfGlances COMMAND stile-sim --weather rationed --first 800025 --seeds 1)
 add_test(NAME sim.NoRoundIsInterruptedForAFallbackThatIsNotThere COMMAND stile-sim --weather rationed --first 862889 --seeds 1)
 add_test(NAME sim.ALaneAndAFallbackThatPassNoWorkLetOthersHaveATurn COMMAND stile-sim --weather rationed --first 849301 --seeds 1)

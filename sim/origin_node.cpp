@@ -245,11 +245,14 @@ class OriginNode::Outbound final : public Task {
     const bool was_resetting = origin_.is_resetting();
     ran_out_ = !node_.attempt(call);
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
-    if (const bool progress = origin_.floor() > floor || was_reset; any && (was_up || progress)) {
+    const bool progress = origin_.floor() > floor || was_reset;
+    // A welcome is no answer. A whole report in the same read is one, as of when it was written.
+    const bool reported = channel_.is_up() && channel_.reports_read > 0;
+    if (any && (was_up || progress || reported)) {
       node_.deadline_checker_.heard(
           {.at = at,
            .written_at = node_.clock_.at(socket_->last_read_written_at()),
-           .earlier_at = earlier_burst_at_,
+           .earlier_at = was_up ? earlier_burst_at_ : Instant(),
            .probed_at = channel_.probe_composed_at == kNever ? probed_at : kNever,
            .answered_at = node_.clock_.at(socket_->answer_written_at()),
            .progress = progress});
