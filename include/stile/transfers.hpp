@@ -126,6 +126,10 @@ class Transfers {
   /// any more: until it has been silent for two seconds, or for `grace` if it was silent already.
   void quiesce(std::chrono::nanoseconds grace);
 
+  /// An idle endpoint to that process is closed now, and not after its minute. One that has a
+  /// failed push in doubt is kept.
+  void let_go(std::uint64_t incarnation);
+
   /// Cancels what is unfinished, and hangs up. On return every transfer is done. It does not wait
   /// for the network. The destructor does the same.
   void close();

@@ -124,6 +124,15 @@ void Dispatcher::quiesce(Duration grace) {
   for (const Transfer& barrier : barriers) std::ignore = barrier.wait();
 }
 
+void Dispatcher::let_go(std::uint64_t process) {
+  const std::lock_guard lock(mutex_);
+  const auto end = feeders_.upper_bound({process, true});
+  for (auto at = feeders_.lower_bound({process, false}); at != end; ++at) {
+    at->second.lapse_if_idle();
+    feed_from_caller(at->second, clock_now());
+  }
+}
+
 void Dispatcher::close() {
   const values::Uncancellable uncancellable;
   const std::lock_guard closing(closing_);

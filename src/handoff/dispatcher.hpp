@@ -35,6 +35,7 @@ class Dispatcher {
   /// Waits for the job as Transfer::wait() does. False, at once, unless it is the only one.
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);
+  void let_go(std::uint64_t process);
   void close();
 
  private:

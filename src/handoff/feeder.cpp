@@ -361,6 +361,10 @@ Instant Feeder::deadline() const {
   return std::min(paused_until_, may_announce ? announcer_.deadline() : kNever);
 }
 
+void Feeder::lapse_if_idle() noexcept {
+  if (is_idle() && !writes_in_doubt_) used_at_ -= kIdleKept;
+}
+
 /// Puts a job where its next step will find it, or ends it.
 void Feeder::advance(Job& job) noexcept {
   if (job.error) Backlog::remove(job);

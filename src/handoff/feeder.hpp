@@ -70,6 +70,8 @@ class Feeder {
   [[nodiscard]] Instant deadline() const;
   /// Whether it has been of no use for so long that it can be destroyed.
   [[nodiscard]] bool has_lapsed(Instant now) const { return is_idle() && now >= deadline(); }
+  /// Unless a write is in doubt.
+  void lapse_if_idle() noexcept;
 
   /// Ends every transfer. The completions that this leaves must not be handled.
   void close() noexcept;

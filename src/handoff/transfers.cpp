@@ -104,6 +104,10 @@ void Transfers::quiesce(std::chrono::nanoseconds grace) {
   if (dispatcher_.usable()) dispatcher_->quiesce(grace);
 }
 
+void Transfers::let_go(std::uint64_t incarnation) {
+  if (dispatcher_.usable()) dispatcher_->let_go(incarnation);
+}
+
 void Transfers::close() {
   if (dispatcher_.usable()) dispatcher_->close();
 }

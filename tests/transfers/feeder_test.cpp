@@ -61,6 +61,16 @@ TEST_F(AFeeder, LapsesAfterAMinuteUnlessAWriteIsInDoubt) {
   EXPECT_TRUE(feeder.has_lapsed(now + 1h));
 }
 
+TEST_F(AFeeder, ThatIsLetGoLapsesAtOnceUnlessAWriteIsInDoubt) {
+  EXPECT_FALSE(run_push(2s)->error);
+  feeder.lapse_if_idle();
+  EXPECT_TRUE(feeder.has_lapsed(now));
+  must(sender.inject(kStallEverything));
+  EXPECT_TRUE(run_push(2s)->error);
+  feeder.lapse_if_idle();
+  EXPECT_FALSE(feeder.has_lapsed(now + 59min));
+}
+
 TEST_F(AFeeder, KeepsADeadlineToTheTickAndDoesNotCountItsOwnPause) {
   must(sender.inject(kStallEverything));
   const auto job = run_push(5s);

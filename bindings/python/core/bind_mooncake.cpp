@@ -363,7 +363,9 @@ void bind_mooncake(py::module_& module) {
            })
       .def("find_holder", &find_holder)
       .def("record_of",
-           [](const Self& self, std::uint64_t process) { return self->peers.of(process); })
+           [](const Self& self, std::uint64_t process) {
+             return self->peers.of(process, self->transfers);
+           })
       .def("ask", &ask)
       .def("kept_copy",
            [](const Self& self, PeerRecord& peer) { return self->peers.kept_copy(peer); })

@@ -896,10 +896,13 @@ def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
         eventually(lambda: time.sleep(0.05) or running.core.kept_copy(record) is None)
         assert near.write(far) == 0
         del record
+        began = time.monotonic()
         for _ in range(10):
             passing = Worker()
             assert near.engine.send_probe(passing.name) == 0
-        assert len(near.node.snapshot().endpoints) <= 4 * 3
+        # Those of four peers, of the eleven. Another thread closes them.
+        eventually(lambda: len(near.node.snapshot().endpoints) <= 4)
+        assert time.monotonic() - began < 60  # After which idleness alone would have.
 
 
 def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_peer_in_between(

@@ -2,10 +2,13 @@
 
 namespace stile::python {
 
-std::shared_ptr<PeerRecord> PeerRecords::of(std::uint64_t incarnation) {
+std::shared_ptr<PeerRecord> PeerRecords::of(std::uint64_t incarnation, Transfers& transfers) {
   if (const auto known = records_.find(incarnation); known != records_.end()) return known->second;
-  // Those that no name leads to any more.
-  std::erase_if(records_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  std::erase_if(records_, [&](const auto& entry) {
+    const bool unused = entry.second.use_count() == 1;
+    if (unused) transfers.let_go(entry.first);
+    return unused;
+  });
   auto record = std::make_shared<PeerRecord>();
   record->address.incarnation = incarnation;
   return records_[incarnation] = record;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "ranges.hpp"
+#include "stile/transfers.hpp"
 #include "table.hpp"
 
 namespace stile::python {
@@ -25,8 +26,9 @@ class PeerRecords {
   /// A copy of a table that has gone unused for `copy_life` is dropped when another is wanted.
   explicit PeerRecords(std::chrono::nanoseconds copy_life) : copy_life_(copy_life) {}
 
-  /// There is one for each process, by however many names it goes.
-  [[nodiscard]] std::shared_ptr<PeerRecord> of(std::uint64_t incarnation);
+  /// There is one for each process, by however many names it goes. Those that no name leads to any
+  /// more are dropped, and `transfers` lets go of them.
+  [[nodiscard]] std::shared_ptr<PeerRecord> of(std::uint64_t incarnation, Transfers& transfers);
   [[nodiscard]] std::shared_ptr<TableCopy> kept_copy(PeerRecord& record);
   /// In place of any older one.
   static void keep_copy(PeerRecord& record, std::shared_ptr<TableCopy> copy);
