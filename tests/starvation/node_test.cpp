@@ -77,21 +77,25 @@ struct Rig {
   std::array<Stream, 2> streams;
 };
 
-class RunningOutOfMemory : public testing::TestWithParam<ZeroCopy> {
+/// Each part takes every third allocation, since all of them take minutes under TSan.
+constexpr int kParts = 3;
+
+class RunningOutOfMemory : public testing::TestWithParam<std::tuple<ZeroCopy, int>> {
  protected:
   /// How much is allocated varies a little from run to run, so one clean run is not the end.
   template <typename Run>
   static void for_every_allocation(Run run, bool caller_too = false) {
     constexpr int kCleanRuns = 10;
-    std::int64_t successes = 0;
-    for (int clean = 0; clean < kCleanRuns && !HasFailure(); ++successes) {
+    const auto [zero_copy, part] = GetParam();
+    std::int64_t successes = part;
+    for (int clean = 0; clean < kCleanRuns && !HasFailure(); successes += kParts) {
       SCOPED_TRACE(testing::Message() << "after " << successes << " allocations");
-      Rig rig(GetParam(), caller_too);
+      Rig rig(zero_copy, caller_too);
       run(rig, successes);
       clean = Shortage::failures() == 0 ? clean + 1 : 0;
     }
-    EXPECT_GT(successes, 3 * kCleanRuns) << "hardly anything was allocated";
-    RecordProperty("runs", static_cast<int>(successes));
+    EXPECT_GT(successes - part - kParts * kCleanRuns, 20) << "hardly anything was allocated";
+    RecordProperty("runs", static_cast<int>(successes / kParts));
   }
 
   static void expect_target_to_ride_out(std::int64_t failures) {
@@ -180,9 +184,13 @@ TEST_P(RunningOutOfMemory, WhileLanesAreBeingLearntLeavesThemAllOrNone) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory, testing::Values(ZeroCopy::never, ZeroCopy::always),
+INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory,
+                         testing::Combine(testing::Values(ZeroCopy::never, ZeroCopy::always),
+                                          testing::Range(0, kParts)),
                          [](const auto& test) {
-                           return test.param == ZeroCopy::never ? "Copying" : "Lending";
+                           const bool copies = std::get<ZeroCopy>(test.param) == ZeroCopy::never;
+                           return (copies ? "Copying" : "Lending") +
+                                  std::to_string(std::get<int>(test.param));
                          });
 
 }  // namespace
