@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 34 fixed in part and 379 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 9 are open, 32 fixed in part and 381 fixed.
 [Known issues](../../docs/known-issues.md) has what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -30,7 +30,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
-- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
@@ -41,7 +40,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed](rationed-origin-fails-a-moment-late.md)
-- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
@@ -90,6 +88,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
 - [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
+- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
+- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [When the fabric failed under load, senders got `peer_failed` though the fallback worked](k20-full-fallback-fails-living-peer.md)
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)

@@ -1,6 +1,6 @@
 # A saturated node failed a third of its endpoints in an outage of 1.5 s
 
-**Status:** fixed.
+**Status:** fixed, and [fixed again](../dialling-on-a-saturated-node.md) when a storm of resets brought it back.
 
 **Found by** independent testing of the core under overload.
 

@@ -1,6 +1,6 @@
 # On a saturated node `peer_failed` took over 4 s
 
-**Status:** fixed in part: on a busy machine it can still take over 2.3 s.
+**Status:** fixed for the endpoints of one peer, in [two steps](../dialling-on-a-saturated-node.md).
 
 **Found by** independent testing of the core under overload.
 
@@ -19,9 +19,9 @@ To count from the arrival of an endpoint's own last answer had been tried, and f
 Under such overload a caller may be told of a success, which had long been waiting to be read, and of the failure less than 2 s later.
 Nothing is shared while descriptors are rationed. Thousands of *different* busy peers on one thread have not been measured.
 
-**What is left.** The first reproducer was run again on 0.2.2, beside other loads. The last failure came after 2.35 to 3.08 s in nine runs of eleven, and with 0.2.1 after 2.39 to 3.59 s in five of eight, not counting the thread's waits for a core.
+**What the first step left.** The first reproducer was run again on 0.2.2, beside other loads. The last failure came after 2.35 to 3.08 s in nine runs of eleven, and with 0.2.1 after 2.39 to 3.59 s in five of eight, not counting the thread's waits for a core.
 On a machine with twice as much work as cores, the median failure comes after 2.2 to 2.3 s in most outages, and the last after 2.3 to 4.3 s. A guess was that the chore passes over endpoints whose own timer or intake waits in line.
 Letting it do both for them changed nothing (the last after 2.5 to 4.3 s in nine outages, against 2.5 to 3.9 s in six with 0.2.2), and was not kept. The next suspect is an old answer that waits unread, which bars the verdict.
-A few endpoints also failed under 1.5 s into an outage, with 0.2.2 too. Neither has been traced. tests/known/saturated-node-reports-failure-late shows it in some runs, and is expected to fail.
+A few endpoints also failed under 1.5 s into an outage, with 0.2.2 too. After the second step the last failure came within 2.11 s in five runs of five, three of them on three shared cores.
 
 **Test.** `SaturationTimed.*` in tests/node/saturation_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.

@@ -1,6 +1,6 @@
 # A new endpoint given one dead port fails, though its node is using the peer's other lanes
 
-**Status:** fixed for work whose handle or address names its process. Open for pings, questions, bare keys and first contacts.
+**Status:** fixed for work whose handle or address names its process, and for a bare key that the process has accepted. Open for pings, questions and first contacts.
 
 **Found by** independent testing of discovery.
 
@@ -27,8 +27,9 @@ To ask the old peer about the key first, by the other endpoint, might avoid that
 So no whole fix is in sight that is right in both cases: with the port silent, the origin sees the same whether it is still the old peer's or has a new owner that is slow to answer.
 
 **Fix.** Handles now carry their owner's incarnation, which is the fact that those attempts lacked. After 10 ms of silence the endpoint takes the lanes that
-this process has told another endpoint of the node ([one object for a peer](../one-object-for-a-peer.md)). The first reproducer builds its `stile_remote` from a bare key, and so still fails;
-with the whole handle it is the first test below.
+this process has told another endpoint of the node ([one object for a peer](../one-object-for-a-peer.md)). The first reproducer builds its `stile_remote` from a bare key.
+So a peer also remembers the last four bare keys with which an operation has succeeded there, and a new endpoint's work with one of those is given that owner.
+Unlike the third attempt this guesses nothing: a new owner's key is not among them.
 
-**Tests.** `GivenOneLane.ThatIsOutItsWorkGoesByTheLanesThatItsNodeKnowsForTheHandlesOwner`. `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
+**Tests.** `GivenOneLane.ThatIsOutItsWorkGoesByTheLanesThatItsNodeKnowsForTheHandlesOwner` and `.ThatIsOutSoDoesWorkWithABareKeyThatThePeerHasAccepted`. `Learning.KnownIssueALaneThatIsOutDoesNotLeadToTheOthersOfAPeerThatTheNodeHasMet` in tests/node is
 expected to fail. It replaces the test of the fix.

@@ -1,6 +1,6 @@
 # A saturated node fails a few endpoints in an outage of 1.8 s
 
-**Status:** fixed in part: a few may still fail if the nodes are short of cores as well.
+**Status:** fixed, in [two steps](../dialling-on-a-saturated-node.md).
 
 **Found by** the measurements for [late failures on such a node](k22-saturated-node-reports-failure-late.md).
 
@@ -14,6 +14,6 @@ In five runs of three outages none failed, where 67 to 90 had in each of three.
 
 **Cost.** On such a node, an endpoint that cannot get through where others do fails later, by its own wait and 250 ms.
 
-**What is left.** Later steps of the handshake wait for the thread too, and only one of those waits is excused. With two runs on four cores, a few endpoints failed there, or had news that was too old by the time they ran.
+**What the first step left.** Later steps of the handshake wait for the thread too, and only one of those waits is excused. With two runs on four cores, a few endpoints failed there, or had news that was too old by the time they ran.
 
-**Test.** `LateReturn.*` in tests/protocol/peer_clock_test.cpp, of which the first was seen to fail without the fix. What is left is shown by tests/known/saturated-node-misses-a-late-return, which is expected to fail, and seldom does.
+**Test.** `LateReturn.*` in tests/protocol/peer_clock_test.cpp, of which the first was seen to fail without the fix. For the second, `OnASaturatedThread.*`. The scene with 2,000 endpoints then held in five runs of five, three of them on three shared cores.

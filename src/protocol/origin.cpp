@@ -223,7 +223,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     handle_activity(*channel, now);
     unread = true;
   }
-  const bool unanswered = now >= clock_.expires_at() && !unread;
+  const bool unanswered =
+      now >= clock_.expires_at() && !unread && !dialer_.has_yet_to_look(late, now);
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
     fail_unanswered();
@@ -263,6 +264,14 @@ void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back
   if (asks && queue_.waiting()) excuse_delay_in_asking(now);
   dialer_.handle_dialling(channel, held_back, asks && queue_.waiting(), now);
   if (asks && std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
+  dialer_.drop_if_needless(channel, times(now));
+}
+
+Dialer::Times Origin::times(Instant now, Duration late) const {
+  return {.now = now,
+          .waiting_since = stuck_since(),
+          .probe_timeout = detector_.probe_timeout(),
+          .late = late};
 }
 
 bool Origin::is_unheard(Instant now) const {
@@ -296,10 +305,7 @@ void Origin::tend_lanes(Instant now, Duration late) {
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();
   if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
-  const Instant next = dialer_.tend({.now = now,
-                                     .waiting_since = stuck_since(),
-                                     .probe_timeout = detector_.probe_timeout(),
-                                     .late = late});
+  const Instant next = dialer_.tend(times(now, late));
   // There is no timer before handle_issued().
   if (deadline_ != kNever) deadline_ = std::min(deadline_, next);
 }

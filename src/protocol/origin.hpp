@@ -160,6 +160,8 @@ class Origin {
   [[nodiscard]] Instant held_until() const { return queue_.held_until(); }
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  /// When they end, with all that is waited for.
+  [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
@@ -222,6 +224,16 @@ class Origin {
   /// Likewise. While the peer is unheard, its lanes are redialled one at a time, up to so far
   /// apart. Each is still tried every 400 ms, and as often as ever just before the deadline.
   void set_redial_gap(Duration gap) { dialer_.set_redial_gap(gap); }
+  /// Likewise, and it lasts until the endpoint is idle. While the peer answers other endpoints,
+  /// this one dials one connection at a time, and does not fail for want of an answer.
+  void set_saturation(const Saturation& saturation) {
+    dialer_.set_saturation(saturation);
+    clock_.wait_for_own_turn(saturation.answered_at);
+  }
+  /// After that, and just before handle_timeout(). It asks only if the node is saturated.
+  void find_unread_handshakes(bool (*is_unread)(const OriginChannel&)) {
+    dialer_.find_unread_handshakes(is_unread);
+  }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
@@ -244,6 +256,7 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now, Duration late = {});
+  [[nodiscard]] Dialer::Times times(Instant now, Duration late = {}) const;
   void excuse_delay_in_asking(Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
   void follow_up(OriginChannel* running = nullptr);

@@ -84,6 +84,11 @@ class PeerClock {
   void wait_for_handshake(Instant by, Duration overtime, Instant now) {
     expected_by_ = std::max(expected_by_, std::min(by, std::min(now, due_at()) + overtime));
   }
+  /// The peer answered another endpoint then, so a lane worked, and our thread is far behind.
+  void wait_for_own_turn(Instant answered_at) {
+    if (answered_at != Instant{})
+      expected_by_ = std::max(expected_by_, answered_at + kPeerDeadline);
+  }
   /// The peer has spoken in a handshake.
   void handle_opening(Duration own_wait, Instant now) {
     if (own_wait > kLapse && !opening_excused_) {

@@ -72,6 +72,18 @@ TEST_P(GivenOneLane, ThatIsOutItsWorkGoesByTheLanesThatItsNodeKnowsForTheHandles
   EXPECT_EQ(target.counter(kCounter), 5U);
 }
 
+TEST_P(GivenOneLane, ThatIsOutSoDoesWorkWithABareKeyThatThePeerHasAccepted) {
+  auto bare = target.at(kCounter);
+  bare.owner = 0;
+  must(endpoint.add(bare, 2, Tag{}));
+  ASSERT_EQ(next().code, Errc::ok);
+  target.inject({.action = FaultAction::drop, .lane = GetParam()});
+  Endpoint later = origin.connect(only(target.address(), GetParam()));
+  must(later.add(bare, 5, Tag{}));
+  EXPECT_EQ(next().code, Errc::ok);
+  EXPECT_EQ(target.counter(kCounter), 7U);
+}
+
 TEST_P(GivenOneLane, LosingItFailsNothingNotEvenAfterAReset) {
   Handoffs handoffs(endpoint, origin.completions(), target, {});
   ASSERT_EQ(ping(), Errc::ok);

@@ -30,6 +30,19 @@ class APeer : public testing::Test {
   Liveness& liveness = peer->liveness();
 };
 
+TEST_F(APeer, OwnsTheLatestBareKeysThatItsProcessHasAcceptedAtItsOwnLanes) {
+  constexpr protocol::Incarnation kProcess{7};
+  constexpr auto kNobody = protocol::Incarnation::unknown;
+  const SocketAddress& lane = peer->lanes().lanes[1].socket;
+  peers.note_process(*peer, kProcess);
+  for (std::uint64_t key = 11; key <= 15; ++key) peers.note_key(kProcess, RegionKey{key});
+  EXPECT_EQ(peers.owner_of(RegionKey{11}, lane), kNobody);
+  EXPECT_EQ(peers.owner_of(RegionKey{12}, lane), kProcess);
+  EXPECT_EQ(peers.owner_of(RegionKey{12}, SocketAddress()), kNobody);
+  peers.note_process(*peer, protocol::Incarnation{9});
+  EXPECT_EQ(peers.owner_of(RegionKey{12}, lane), kNobody);
+}
+
 TEST_F(APeer, HasNoVerdictFromSilenceAlone) {
   read(0s, 0s);
   EXPECT_FALSE(liveness.verdict(kDark + 10s));

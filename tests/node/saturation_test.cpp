@@ -37,8 +37,8 @@ class SaturationTimed : public testing::Test {
       ASSERT_EQ(next().code, Errc::ok);
     }
   }
-  void saturate(Line line) {
-    for (int count = 0; count < 1500; ++count)
+  void saturate(Line line, int hogs = 1500) {
+    for (int count = 0; count < hogs; ++count)
       origin_->context->scheduler.adopt(std::make_shared<Hog>(line, busy_), line);
   }
   void go_dark() { must(target_.inject({.action = FaultAction::stall})); }
@@ -94,6 +94,15 @@ TEST_F(SaturationTimed, AllThatHaveWaitedAsLongFailWithTheFirstAndNoOthers) {
       EXPECT_LE(clock_now() - issued[failed.tag], 2500ms);
     }
   }
+}
+
+TEST_F(SaturationTimed, NoneFailsInAnOutageThatEndsInTimeThoughAllMustDialAgain) {
+  constexpr std::size_t kEndpoints = 16;
+  connect(kEndpoints);
+  must(target_.inject({.action = FaultAction::drop, .duration = 1500ms}));
+  for (std::size_t at = 0; at < kEndpoints; ++at) issue(at);
+  saturate(Line::overdue, 800);
+  for (std::size_t count = 0; count < kEndpoints; ++count) EXPECT_EQ(next().code, Errc::ok);
 }
 
 }  // namespace

@@ -110,11 +110,12 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
 
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
+    const Duration worked = IoThread::worked_since(origin_.deadline());
+    heed_lag(now, worked > protocol::kSlowestTick);
     heed_peer(now);
     // Otherwise the timer is for a reset that waits for old writes to expire.
     const bool waited = origin_.is_waiting();
-    origin_.handle_timeout(now, IoThread::worked_since(origin_.deadline()),
-                           OutboundConnection::has_unread_bytes);
+    origin_.handle_timeout(now, worked, OutboundConnection::has_unread_bytes);
     if (waited) confer(now);
   }
   if (now >= trim_at_) {
@@ -126,6 +127,31 @@ void Outbound::keep_time(Instant now) {
     commands_.shrink_to_fit();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
+}
+
+// The speaker goes ahead of the others. While that keeps it on time, it tries every lane for them.
+void Outbound::heed_lag(Instant now, bool kept_waiting) {
+  if (kept_waiting) peer_->lag().note_lag(now - origin_.deadline(), now);
+  const bool overdue = origin_.is_overdue(now);
+  if (overdue) follows_ = !peer_->liveness().take_speakers_part(this, now);
+  const bool leads = overdue && !follows_ && !kept_waiting;
+  leads ? origin_.set_saturation({}) : await_turn(now);
+  origin_.find_unread_handshakes(OutboundConnection::has_unread_handshake);
+}
+
+void Outbound::await_turn(Instant now) {
+  protocol::Saturation found = saturation(now);
+  found.others_are_asking =
+      found.lag > Duration() && found.answering.none() && !peer_->lag().take_turn_to_ask(now);
+  origin_.set_saturation(found);
+}
+
+protocol::Saturation Outbound::saturation(Instant now) const {
+  protocol::Saturation saturation = peer_->lag().saturation(wanted(), now);
+  const auto by_place = saturation.answering;
+  for (unsigned at = 0; at < lanes_.address().lanes.size(); ++at)
+    saturation.answering[raw(lanes_.lane(at))] = by_place[at];
+  return saturation;
 }
 
 // What the node's other endpoints have found, before each timeout.
@@ -143,27 +169,29 @@ void Outbound::heed_peer(Instant now) {
 
 // With the peer's other endpoints, after each timeout.
 void Outbound::confer(Instant now) {
-  Liveness& liveness = peer_->liveness();
-  if (origin_.is_overdue(now)) follows_ = !liveness.take_speakers_part(this, now);
   const Instant since = origin_.silent_since();
   if (!origin_.failure() || now - since < protocol::kPeerDeadline) return;
   // On a ration it may have had no turn to ask.
   if (context_->cap->ration() != protocol::Ration{}) return;
   const Instant began = origin_.silent_since_but_for_stops();
-  liveness.found_failed(began, since - began);
+  peer_->liveness().found_failed(began, since - began);
   context_->herald->handle_failure(now);
 }
 
 void Outbound::heed_verdict() {
   if (!mutex_.try_lock()) return;  // There will be another round.
   const Access origin(*this, std::adopt_lock);
-  if (closed_ || origin->idle() || origin->failure()) return;
-  const std::optional<Instant> verdict = peer_->liveness().verdict(clock_now());
+  const Instant now = clock_now();
+  const std::optional<Instant> verdict = closed_ ? std::nullopt : peer_->liveness().verdict(now);
+  if (!verdict) return;
+  // Its own task may be far back in line, both to take work in and to tell of its end.
+  if (origin->idle()) ingest(now);
   // One whose clock is not behind goes by that, and may be waiting for a handshake.
-  if (verdict && origin->silent_since() > *verdict &&
-      issue_times_.oldest(origin->retired()) <= *verdict) {
+  const bool is_due = origin->silent_since() > *verdict || now >= origin->fails_at();
+  if (is_due && issue_times_.oldest(origin->retired()) <= *verdict) {
     origin->give_up(OutboundConnection::has_unread_bytes);
   }
+  if (origin->failure()) ingest(now);
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
@@ -203,6 +231,7 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
+    if (!origin_.is_waiting() && peer_->lag().lags(now)) await_turn(now);
     origin_.handle_issued(now);
     recall_lanes();
     health_.note_work(now);
@@ -234,6 +263,7 @@ bool Outbound::take(Command& command) {
     command.kind = Command::Kind::flush;  // All that is left of a reset that fails.
     ++resets_;
     failure_published_ = false;
+    witness_.forget();
     origin_.reset(tag);
   } else if (origin_.failure()) {
     // Its completion comes after those that are waiting for a write to return.
@@ -242,18 +272,29 @@ bool Outbound::take(Command& command) {
   } else if (command.kind == Command::Kind::flush) {
     origin_.flush(tag);
   } else {
-    issue(request);
+    issue(command.request);
   }
   return true;
 }
 
-void Outbound::issue(const Request& request) {
+// With soft refusals, or no bytes, that it is settled does not show that its key was good.
+bool Outbound::has_bare_key(const Request& request) const {
+  return request.at.owner == 0 && protocol::raw(request.at.key) >= RegionTable::kReservedKeys &&
+         request.length > 0 && !protocol::wire::is_call(request.opcode) && !submissions_.is_soft();
+}
+
+void Outbound::issue(Request& request) {
+  const bool is_bare = has_bare_key(request);
+  // With its owner named, it can go by that one's other lanes, should the one given be down.
+  if (is_bare && lanes_.awaits_lanes() && wanted() == protocol::Incarnation::unknown)
+    request.at.owner = raw(context_->peers.owner_of(request.at.key, lanes_.name()));
   if (request.device != 0) {
     if (!stager_) stager_ = std::make_unique<Stager>(*this, origin_);
     stager_->issue(request);
   } else {
     origin_.issue(request);
   }
+  if (is_bare) witness_.note_issued(request.at.key, origin_.queue().tail());
   // Work that any node could do may take every lane's answer to tell whom it is for. And callers
   // ping to connect ahead.
   const bool is_anyones = protocol::wire::is_call(request.opcode)
@@ -353,6 +394,8 @@ void Outbound::publish_outcomes() noexcept {
     identity_.note_failure(origin_.failure()->code, situation());
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);
   }
+  if (const auto key = witness_.take_accepted(origin_.floor()); key && !origin_.failure())
+    context_->peers.note_key(origin_.last_met(), *key);
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;

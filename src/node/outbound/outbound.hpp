@@ -13,6 +13,7 @@
 #include "node/completions.hpp"
 #include "node/context.hpp"
 #include "node/outbound/issue_times.hpp"
+#include "node/outbound/key_witness.hpp"
 #include "node/outbound/outbound_health.hpp"
 #include "node/outbound/submission_queue.hpp"
 #include "node/peers/peer_lanes.hpp"
@@ -64,6 +65,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] Standing standing(Instant now) const {
       const protocol::Origin& origin = outbound_.origin_;
       return {.timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.follows_};
+    }
+    /// For a dial that is about to leave, perhaps long after it was made.
+    void renew_saturation(Instant now) const {
+      if (outbound_.follows_) outbound_.origin_.set_saturation(outbound_.saturation(now));
     }
     /// For a lane that is about to take work.
     void top_up() const;
@@ -158,9 +163,13 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool ingest(Instant now);
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool take(Command& command);
-  void issue(const protocol::Request& request);
+  void issue(protocol::Request& request);
+  [[nodiscard]] bool has_bare_key(const protocol::Request& request) const;
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void heed_lag(Instant now, bool kept_waiting);
+  [[nodiscard]] protocol::Saturation saturation(Instant now) const;
+  void await_turn(Instant now);
   void heed_peer(Instant now);
   void confer(Instant now);
   /// Whose work it has, if that is known.
@@ -200,6 +209,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint64_t taken_ever_ = 0;
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.
   IssueTimes issue_times_;
+  KeyWitness witness_;
   std::shared_ptr<Peer> peer_ = context_->peers.at(lanes_.address());
   Partners partners_;
   OutboundHealth health_;

@@ -114,7 +114,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
     // other endpoints no more than a handshake does.
     const bool is_answer =
         was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
-    if (active || count > 0) note_heard(origin.peer(), is_answer, now);
+    if (active || count > 0) note_heard(origin, is_answer, now);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -123,10 +123,13 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn) {
   return count == into.size() ? Step::all : Step::some;
 }
 
-void OutboundConnection::note_heard(Peer& peer, bool is_answer, Instant now) {
+void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer, Instant now) {
+  Peer& peer = origin.peer();
   const auto age = [&] { return link_->stream().quiet_for(); };
   if (!is_answer) return peer.liveness().greeted(now, age);
   peer.liveness().heard(now, age);
+  if (peer.lag().lags(now) && channel_.is_up())
+    peer.lag().note_answer(origin.peer_lanes().number(channel_.lane), channel_.proved, now - age());
   context_.dials.note_heard(peer.dials(), now);
 }
 

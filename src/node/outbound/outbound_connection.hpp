@@ -19,6 +19,11 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
     return static_cast<const OutboundConnection*>(channel.driver)->link_->unread_bytes() > 0;
   }
+  /// Likewise, for one that is not.
+  [[nodiscard]] static bool has_unread_handshake(const protocol::OriginChannel& channel) {
+    const auto* const self = static_cast<const OutboundConnection*>(channel.driver);
+    return self != nullptr && self->has_link_ && self->link_->stream().has_unread_handshake();
+  }
 
  private:
   enum class Step : std::uint8_t { nothing, some, all, closed };
@@ -43,7 +48,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] std::size_t write_fairly(std::span<const Bytes> slices, lanes::Handling handling,
                                          protocol::Rate rate);
   [[nodiscard]] Step read(Turn& turn);
-  void note_heard(Peer& peer, bool is_answer, Instant now);
+  void note_heard(const Outbound::Access& origin, bool is_answer, Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
@@ -58,6 +63,7 @@ class OutboundConnection final : public Connection {
   bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
+  std::atomic<bool> has_link_{false};  // For other threads.
   bool meets_own_queue_ = true;  // If not, a slow lane is slow for want of cores, or further on.
   bool connecting_ = false;      // The protocol is to be told when TCP has connected.
   bool sound_ = false;           // The protocol needs no read of it that finds nothing.

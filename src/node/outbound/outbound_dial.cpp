@@ -115,6 +115,7 @@ bool OutboundConnection::dial() {
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
   offer_rdma();
+  has_link_ = true;
   link_->service();
   return true;
 }
@@ -128,8 +129,9 @@ bool OutboundConnection::is_held_back() {
       channel_.dial.is_rival() || channel_.dial.need() == protocol::Dial::Need::long_shot;
   const bool held =
       paced && !origin.peer().ports().admit(origin.peer_lanes().socket(channel_.lane), now);
+  origin.renew_saturation(now);
   origin->handle_dialling(channel_, now, held);
-  return held;
+  return held && !channel_.is_closed();
 }
 
 void OutboundConnection::note_connected() {
@@ -179,7 +181,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
-    note_heard(origin.peer(), false, clock_now());
+    note_heard(origin, false, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;

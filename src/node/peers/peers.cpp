@@ -1,8 +1,11 @@
 #include "node/peers/peers.hpp"
 
 #include <algorithm>
+#include <new>
 #include <tuple>
 #include <utility>
+
+#include "lanes/identity.hpp"
 
 namespace stile::node {
 
@@ -33,7 +36,11 @@ std::shared_ptr<Peer> Peers::at(const Address& lanes) {
 void Peers::note_process(Peer& peer, protocol::Incarnation process) {
   const std::lock_guard lock(mutex_);
   if (peer.process_ == process) return;
-  if (Peer* const former = std::exchange(by_process_[process], &peer)) former->process_ = {};
+  if (Peer* const former = std::exchange(by_process_[process], &peer)) {
+    former->process_ = {};
+    forget_keys(*former);
+  }
+  forget_keys(peer);
   by_process_.erase(std::exchange(peer.process_, process));
 }
 
@@ -43,14 +50,37 @@ std::shared_ptr<Peer> Peers::find(protocol::Incarnation process) const {
   return found == by_process_.end() ? nullptr : found->second->weak_from_this().lock();
 }
 
+void Peers::note_key(protocol::Incarnation process, RegionKey key) noexcept try {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_process_.find(process);
+  if (found == by_process_.end() || !by_key_.try_emplace(key, found->second).second) return;
+  auto& keys = found->second->keys_;
+  by_key_.erase(std::exchange(keys.front(), key));
+  std::rotate(keys.begin(), keys.begin() + 1, keys.end());
+} catch (const std::bad_alloc&) {
+  // It is only a short cut.
+}
+
+protocol::Incarnation Peers::owner_of(RegionKey key, const SocketAddress& lane) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_key_.find(key);
+  const bool is_known = found != by_key_.end() && lanes::has(found->second->lanes(), lane);
+  return is_known ? found->second->process_ : protocol::Incarnation::unknown;
+}
+
+void Peers::forget_keys(Peer& peer) noexcept {
+  for (RegionKey& key : peer.keys_) by_key_.erase(std::exchange(key, {}));
+}
+
 std::size_t Peers::size() const {
   const std::lock_guard lock(mutex_);
   return by_lanes_.size();
 }
 
-void Peers::forget(const Peer& peer) noexcept {
+void Peers::forget(Peer& peer) noexcept {
   const std::lock_guard lock(mutex_);
   by_process_.erase(peer.process_);
+  forget_keys(peer);
   const auto found = by_lanes_.find(&peer.lanes());
   if (found != by_lanes_.end() && found->second == &peer) by_lanes_.erase(found);
 }

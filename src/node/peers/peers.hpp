@@ -4,15 +4,18 @@
 // anything of another's. A Peer lasts for as long as one of them does.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "node/peers/dial_budget.hpp"
+#include "node/peers/lag_watch.hpp"
 #include "node/peers/liveness.hpp"
 #include "node/peers/silent_ports.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
+#include "stile/region.hpp"
 
 namespace stile::node {
 
@@ -28,6 +31,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   [[nodiscard]] const Address& lanes() const { return lanes_; }
   [[nodiscard]] Liveness& liveness() { return liveness_; }
+  [[nodiscard]] LagWatch& lag() { return lag_; }
   [[nodiscard]] SilentPorts& ports() { return ports_; }
   [[nodiscard]] DialBudget::Member& dials() { return dials_; }
 
@@ -36,8 +40,10 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   Peers& all_;
   const Address lanes_;
-  protocol::Incarnation process_{};  // Under the lock of `all_`.
+  protocol::Incarnation process_{};  // Under the lock of `all_`, and so are
+  std::array<RegionKey, 4> keys_{};  // the latest bare keys that it has accepted.
   Liveness liveness_;
+  LagWatch lag_;
   SilentPorts ports_;
   DialBudget::Member dials_;
 };
@@ -53,6 +59,11 @@ class Peers {
   /// The one of which that was last noted, or null.
   [[nodiscard]] std::shared_ptr<Peer> find(protocol::Incarnation process) const;
 
+  /// That process has accepted a bare key. Nothing is kept if it has no Peer, or memory runs out.
+  void note_key(protocol::Incarnation process, RegionKey key) noexcept;
+  /// The process of which that was noted, if `lane` is one of its lanes. Otherwise unknown.
+  [[nodiscard]] protocol::Incarnation owner_of(RegionKey key, const SocketAddress& lane) const;
+
   [[nodiscard]] std::size_t size() const;
 
  private:
@@ -62,12 +73,14 @@ class Peers {
     bool operator()(const Address* a, const Address* b) const;
   };
 
-  void forget(const Peer& peer) noexcept;
+  void forget(Peer& peer) noexcept;
+  void forget_keys(Peer& peer) noexcept;
 
   mutable std::mutex mutex_;
   // A Peer leaves these as it is destroyed, and so may be found here with no owner left.
   std::map<const Address*, Peer*, ByLanes> by_lanes_;
   std::map<protocol::Incarnation, Peer*> by_process_;
+  std::map<RegionKey, Peer*> by_key_;
 };
 
 }  // namespace stile::node

@@ -233,6 +233,7 @@ void IoThread::promote_those_kept_waiting() {
       return true;
     });
   };
+  promote(Line::urgent, kLongestInLine);
   promote(Line::small, kLongestInLine);
   promote(Line::bulk, kLongestInBulkLine);
 }

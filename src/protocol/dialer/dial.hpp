@@ -82,9 +82,11 @@ class Dial {
   bool rival_ : 1 = false;
   bool renewal_ : 1 = false;
   // The driver reads those without the lock, so these must not share their byte.
-  bool relief_ = false;
-  bool returning_ = false;
-  bool in_backlog_ = false;
+  bool : 0;
+  bool relief_ : 1 = false;
+  bool returning_ : 1 = false;
+  bool in_backlog_ : 1 = false;
+  bool unread_ : 1 = false;  // At the last tick, the target's word was waiting for our thread.
   bool awaits_thread_ = false;
   bool held_back_ = false;
   bool queued_ = false;

@@ -57,6 +57,7 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
 Instant Dialer::tend(const Times& times) {
   std::optional<Instant> next = tend_on_ration(times);
   if (!next) {
+    if (tend_while_saturated(times)) return kNever;
     tend_freely(times);
     next = send_scouts(times.now);
   }

@@ -12,8 +12,10 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <tuple>
 
 #include "protocol/dialer/port_news.hpp"
+#include "protocol/dialer/saturation.hpp"
 #include "protocol/multipath/path_set.hpp"
 #include "protocol/peer_clock.hpp"
 #include "protocol/usage.hpp"
@@ -53,6 +55,7 @@ class Dialer {
   [[nodiscard]] bool is_wide() const { return wide_; }
   /// As in Origin.
   void set_redial_gap(Duration gap);
+  void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
   /// As the target last said.
   void set_target_crowded(bool crowded) { target_crowded_ = crowded; }
@@ -71,6 +74,12 @@ class Dialer {
   /// The target has spoken. False if the channel is not needed, and has been hung up.
   [[nodiscard]] bool handle_opening(OriginChannel& channel, Instant now);
   void handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now);
+  void find_unread_handshakes(bool (*is_unread)(const OriginChannel&));
+  /// The two seconds are over, and our timer is so `late`. True if only our own thread has kept us
+  /// from finding out whether a lane came back in time.
+  [[nodiscard]] bool has_yet_to_look(Duration late, Instant now);
+  /// After handle_dialling(), on a saturated node.
+  void drop_if_needless(OriginChannel& channel, const Times& times);
   void forget_news();
   /// A port has come back, and we are `late` to learn of it, or our dial to it has yet to leave.
   void excuse_delay_in_returning(Duration late, Instant now);
@@ -106,6 +115,7 @@ class Dialer {
   struct History {
     std::array<Dials, kMaxLanes> lanes{};
     Instant spoke_at{};  ///< The target, in any handshake.
+    Saturation saturation;
   };
 
   // dialer.cpp: with descriptors enough.
@@ -140,6 +150,14 @@ class Dialer {
   [[nodiscard]] bool any_beckons() const;
   [[nodiscard]] bool find_place(OriginChannel& scout);
   void wait_for(const OriginChannel& channel, Instant until, Duration round_trip, Instant now);
+
+  // saturated.cpp: short of thread time.
+  [[nodiscard]] bool is_saturated() const { return history_ && history_->saturation.lag > 0ns; }
+  /// False if the usual rules will do.
+  [[nodiscard]] bool tend_while_saturated(const Times& times);
+  [[nodiscard]] bool is_worth_a_dial(const Path& lane, const Times& times) const;
+  [[nodiscard]] bool may_yet_answer(const OriginChannel& channel, const Times& times) const;
+  [[nodiscard]] bool dial_one(const Times& times);
 
   // ration.cpp: short of descriptors.
   enum class Kind : std::uint8_t { fabric, fallback, any };
@@ -206,5 +224,23 @@ class Dialer {
   std::uint8_t fabric_turns_ = 2;  // Full ones, in a row.
   bool fallback_is_next_ = false;
 };
+
+// Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
+// But while the fabric is distrusted, answers do not tell which lane passes work. Each has a turn.
+template <typename Test>
+Path* Dialer::best_lane(Kind kind, const Test& test) const {
+  const std::span<Path> lanes = paths_.lanes();
+  const auto demerits = [&](const Path& lane) {
+    const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
+    return std::tuple(!is_of(kind, lane), tried_at, lane.poor_spells == 2);
+  };
+  Path* best = nullptr;
+  for (std::size_t step = 0; step < lanes.size(); ++step) {
+    Path& lane = lanes[(preferred_lane() + step) % lanes.size()];
+    if (lane.gone || !test(lane)) continue;
+    if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
+  }
+  return best;
+}
 
 }  // namespace stile::protocol

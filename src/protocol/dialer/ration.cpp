@@ -8,7 +8,6 @@
 // Most turns are glances, which last a round trip, so that every lane is tried often however many
 // there are. Between rounds of them one lane has a full turn, in case it is longer than it seems.
 #include <functional>
-#include <tuple>
 #include <utility>
 
 #include "protocol/dialer/dialer.hpp"
@@ -51,24 +50,6 @@ bool Dialer::may_dial(const Path& lane, Instant now) {
   return !lane.gone && !dialling && now >= lane.redials.retry_at_;
 }
 
-// Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.
-// But while the fabric is distrusted, answers do not tell which lane passes work. Each has a turn.
-template <typename Test>
-Path* Dialer::best_lane(Kind kind, const Test& test) const {
-  const std::span<Path> lanes = paths_.lanes();
-  const auto demerits = [&](const Path& lane) {
-    const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
-    return std::tuple(!is_of(kind, lane), tried_at, lane.poor_spells == 2);
-  };
-  Path* best = nullptr;
-  for (std::size_t step = 0; step < lanes.size(); ++step) {
-    Path& lane = lanes[(preferred_lane() + step) % lanes.size()];
-    if (lane.gone || !test(lane)) continue;
-    if (best == nullptr || demerits(lane) < demerits(*best)) best = &lane;
-  }
-  return best;
-}
-
 Path* Dialer::first_lane() const {
   Path* const in_use = best_lane(
       Kind::fabric, [](const Path& lane) { return !lane.fallback && lane.current != nullptr; });
@@ -93,6 +74,7 @@ Instant Dialer::unheard_from(Instant quiet_since) const {
 
 // Otherwise each of a crowd that has one operation to make would go on dialling all its lanes.
 void Dialer::handle_idle(Instant now) {
+  set_saturation({});
   if (!keeps_to_one_lane()) return;
   const Path* heard = heard_lane(Kind::fabric, now);
   if (heard != nullptr && !heard->fallback) keep_to(*heard, now);
