@@ -3,6 +3,7 @@
 import ast
 import graphlib
 import inspect
+import os
 import re
 import subprocess
 import sys
@@ -93,7 +94,10 @@ def test_pip_installs_the_source_archive_without_downloading_anything(tmp_path):
     venv.create(tmp_path / "venv", with_pip=True)
     python = tmp_path / "venv/bin/python", "-I"
     source = tmp_path / name.removesuffix(".tar.gz")
-    run(*python, "-m", "pip", "install", "--no-index", "--no-cache-dir", ".", cwd=source)
+    # It compiles on every core, beside other tests. Under one folder, ccache knows the files again.
+    cached = {**os.environ, "TMPDIR": str(tmp_path), "CCACHE_BASEDIR": str(tmp_path)}
+    install = "-m", "pip", "install", "--no-index", "--no-cache-dir", "."
+    run("nice", "-n", "19", *python, *install, cwd=source, env=cached)
     use = """if True:
         import importlib.metadata, stile, stile.mooncake
         node = stile.Node()
