@@ -20,6 +20,8 @@ class RttEstimator {
   /// The shortest ever, however long, or zero. Only a path that has plainly become long begins
   /// anew.
   [[nodiscard]] Duration least_ever() const { return least_ever_ == kUnknown ? 0ns : least_ever_; }
+  /// The minimum is of so many samples that not all of them can have waited long for a thread.
+  [[nodiscard]] bool is_minimum_sure() const { return samples_ == kSureSamples; }
   [[nodiscard]] Duration smoothed() const { return std::max(smoothed_, minimum()); }
   [[nodiscard]] Duration jitter() const { return 4 * variation_; }
   /// A sound path seldom takes longer.
@@ -31,6 +33,7 @@ class RttEstimator {
     least_ever_ = std::min(least_ever_, sample);
     follow_a_longer_path(sample);
     minimum_ = std::min({minimum_, sample, kLongestRtt});
+    if (samples_ < kSureSamples) ++samples_;
     if (smoothed_ == 0ns) {
       smoothed_ = minimum_;
       variation_ = minimum_ / 2;
@@ -40,12 +43,16 @@ class RttEstimator {
     variation_ += (std::chrono::abs(smoothed_ - sample) - variation_) / 4;
     smoothed_ += (sample - smoothed_) / 8;
   }
-  void forget_minimum() { minimum_ = kUnknown; }
+  void forget_minimum() {
+    minimum_ = kUnknown;
+    samples_ = 0;
+  }
 
  private:
   using Span = std::chrono::duration<std::uint16_t, std::milli>;
   static constexpr Duration kUnknown = Duration::max();
   static constexpr std::uint8_t kTellingRun = 8;
+  static constexpr std::uint8_t kSureSamples = 16;
 
   // Waits for a thread or behind a lost packet are long too, but not so many times alike.
   void follow_a_longer_path(Duration sample) {
@@ -68,7 +75,8 @@ class RttEstimator {
   Duration smoothed_{};
   Duration variation_{};
   Span least_of_run_{};
-  std::uint8_t run_ = 0;  // Of samples that are long and alike.
+  std::uint8_t run_ = 0;      // Of samples that are long and alike.
+  std::uint8_t samples_ = 0;  // Behind the minimum.
 };
 
 }  // namespace stile::protocol

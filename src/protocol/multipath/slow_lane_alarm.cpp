@@ -5,6 +5,34 @@
 #include "protocol/markers.hpp"
 
 namespace stile::protocol {
+namespace {
+
+/// It is longer than the others by more than its answers usually wait.
+bool is_surely_long(const Path& lane, const Striper& striper) {
+  const Duration waits = lane.rtt.smoothed() - std::max(lane.rtt.minimum(), lane.rtt.least_ever());
+  return lane.rtt.is_minimum_sure() && striper.detour(lane) > waits;
+}
+
+// Puts are timed until they reach the target's socket, but replies until our thread has read them.
+// Where threads set the pace, any request takes as long as another. So a sound lane seems as much
+// slower as it is asked for less, which in a trial is an eighth.
+bool is_surely_slower(const Path& lane, const PathSet& paths, Direction way) {
+  const auto keeps_up = [&](const Path& each) { return !each[way].is_measured(); };
+  const unsigned margin = paths.carriers_that(keeps_up).any() ? 16 : 4;
+  const auto is_faster = [&](const Path& each) {
+    if (way == Direction::out) return each[way].rate() > lane[way].rate() * 2;
+    return &each != &lane && each[way].proven() > lane[way].shown_rate() * margin;
+  };
+  return paths.carriers_that(is_faster).any();
+}
+
+// The striper acts on any estimate, since a wrong guess costs it little. But on a busy host the
+// waits for threads get into them, and nobody should be sent to look at a cable for that.
+bool is_to_blame(const Path& lane, const PathSet& paths, const Striper& striper) {
+  return is_surely_long(lane, striper) || is_surely_slower(lane, paths, striper.way());
+}
+
+}  // namespace
 
 // Trials make a slow lane look sound for moments, and one stall makes a sound lane look slow. So
 // it takes most of the blocks in two spells in a row, in each of which the lane was alive.
@@ -21,8 +49,12 @@ void SlowLaneAlarm::observe_block(PathSet& paths, const Striper& striper, std::s
 
   for (Path& lane : paths.lanes()) {
     if (!lane.is_up() || lane.fallback) continue;
-    const bool poor =
-        !lane.works() || (!even && 4 * paths.carriers() * striper.share(lane, bytes) < bytes);
+    const bool shunned =
+        lane.works() && !even && 4 * paths.carriers() * striper.share(lane, bytes) < bytes;
+    if (shunned && lane.poor_spells < 2 && striper.detour(lane) > 0ns &&
+        !lane.rtt.is_minimum_sure())
+      paths.probe(*lane.current, now);
+    const bool poor = !lane.works() || (shunned && is_to_blame(lane, paths, striper));
     lane.poor_lead += poor ? 1 : -1;
     if (!spell_ends) continue;
     OriginChannel& channel = *lane.current;

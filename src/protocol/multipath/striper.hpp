@@ -10,6 +10,7 @@ class Striper {
  public:
   Striper(const PathSet& paths, const Tuning& tuning, Direction way);
 
+  [[nodiscard]] Direction way() const { return way_; }
   /// The carriers are all alike, and any will do as well as another.
   [[nodiscard]] bool are_even() const;
   /// Of all the carriers together.
