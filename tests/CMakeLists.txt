@@ -2,6 +2,7 @@
 
 # stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
 # A suite whose name ends in "Timed" checks a deadline, so it runs in a quiet stage (gate/stages.py).
+# One that ends in "RateTimed" judges rates, and has four cores there.
 # One that ends in "Descriptors" uses them all up, in any of its processes, which misleads UBSan's vptr check.
 function(stile_test name)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
@@ -17,8 +18,10 @@ function(stile_test name)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Descriptors.*"
     PROPERTIES TIMEOUT 180
     ENVIRONMENT "UBSAN_OPTIONS=suppressions='${PROJECT_SOURCE_DIR}/tests/support/no_descriptors.supp'")
-  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*"
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*Timed.*-*RateTimed.*"
     PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 2)
+  gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*RateTimed.*"
+    PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 4)
 endfunction()
 
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp */CMakeLists.txt)

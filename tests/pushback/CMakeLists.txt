@@ -3,5 +3,3 @@ target_sources(pushback_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests/ports/network.
 # Its value may have commas, which a generator expression would split at.
 string(REPLACE "," "+" sanitizers "${STILE_SANITIZE}")
 target_compile_definitions(pushback_tests PRIVATE STILE_SANITIZED=$<BOOL:${sanitizers}>)
-string(FIND "${STILE_SANITIZE}" thread tsan_at)
-target_compile_definitions(pushback_tests PRIVATE STILE_UNDER_TSAN=$<NOT:$<EQUAL:${tsan_at},-1>>)

@@ -1,5 +1,5 @@
-// One lane of three works, but badly. Bounds that a busy machine has broken by chance are judged
-// only in tests/protocol/pushback_test.cpp.
+// One lane of three works, but badly. It is slow only beside sound lanes that have the cores to go
+// fast. Some bounds are judged only in tests/protocol/pushback_test.cpp.
 #include <fmt/core.h>
 
 #include <tuple>
@@ -39,7 +39,7 @@ constexpr unsigned kFarSwitch = 5;
 /// Of a lane's extra length, on a busy machine. With no bound, a slower Stile would ease its test.
 constexpr int kMostStretch = STILE_SANITIZED ? 4 : 2;
 
-class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
+class SlowLaneRateTimed : public ShapedNetwork, public testing::WithParamInterface<Ailment> {
  protected:
   /// What became of the bytes that were sent in a stretch of time.
   struct Stretch {
@@ -162,14 +162,14 @@ class SlowLane : public ShapedNetwork, public testing::WithParamInterface<Ailmen
   std::optional<Detour> detour_;
 };
 
-TEST_P(SlowLane, GetsLittleWorkAndLittleIsSentTwice) {
+TEST_P(SlowLaneRateTimed, GetsLittleWorkAndLittleIsSentTwice) {
   spoil();
   begin();
   expect_little_work();
   EXPECT_EQ(counters().peer_failures, 0U);
 }
 
-TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
+TEST_P(SlowLaneRateTimed, IsNamedWhereverAnOperatorLooks) {
   const ScratchDirectory directory;
   const auto control = must(ControlServer::start(*origin, directory / "control"));
   const LaneWatch watch = origin->watch_lanes();
@@ -198,7 +198,7 @@ TEST_P(SlowLane, IsNamedWhereverAnOperatorLooks) {
   });
 }
 
-TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRecoversWhenMended) {
+TEST_P(SlowLaneRateTimed, LosesItsShareWhenItTurnsBadAndRecoversWhenMended) {
   // A lane that a busy machine has already made slow is not announced again.
   const LaneWatch from_the_start = origin->watch_lanes();
   begin();
@@ -209,6 +209,7 @@ TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRecoversWhenMended) {
   expect_little_work();
 
   const LaneWatch once_mended = origin->watch_lanes();
+  await("the lane to be slow still", [&] { return lane(kBadLane).state == LaneState::slow; });
   mend();
   await_event(once_mended, LaneEvent::recovered);
   go_on_for_a_stretch();
@@ -217,7 +218,7 @@ TEST_P(SlowLane, LosesItsShareWhenItTurnsBadAndRecoversWhenMended) {
 }
 
 INSTANTIATE_TEST_SUITE_P(
-    , SlowLane,
+    , SlowLaneRateTimed,
     testing::Values(Ailment{.name = "At1Mbit", .mbit_per_s = 1},
                     Ailment{.name = "At100Mbit", .mbit_per_s = 100, .judged = false},
                     Ailment{.name = "At40MbitBeside500", .mbit_per_s = 40, .sound_mbit_per_s = 500},
@@ -225,9 +226,9 @@ INSTANTIATE_TEST_SUITE_P(
                     Ailment{.name = "Longer20ms", .longer = 20ms}),
     [](const auto& each) { return each.param.name; });
 
-class SlowReplies : public ShapedNetwork, public testing::WithParamInterface<unsigned> {};
+class SlowRepliesRateTimed : public ShapedNetwork, public testing::WithParamInterface<unsigned> {};
 
-TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
+TEST_P(SlowRepliesRateTimed, TurnGetsAwayFromTheirLane) {
   Node& origin = start_node(host_on_rails());
   const Host far = host_on_rails();
   const PeerProcess& target = start_process(far);
@@ -247,24 +248,16 @@ TEST_P(SlowReplies, TurnGetsAwayFromTheirLane) {
   };
   read_blocks();
   const Snapshot before = origin.snapshot();
-  const auto began_at = Clock::now();
   read_blocks();
-  const std::chrono::duration<double> took = Clock::now() - began_at;
   const Snapshot after = origin.snapshot();
   const std::uint64_t bytes = after.counters.payload_bytes - before.counters.payload_bytes;
   const std::uint64_t bad = after.lanes[kBadLane].sent_bytes - before.lanes[kBadLane].sent_bytes;
-  // Under TSan the sound lanes may be so slow that the trials of this one come to a tenth. Those
-  // fill about a quarter of it, and gets that do not turn away fill two thirds or more.
-  const bool is_only_tried = STILE_UNDER_TSAN && GetParam() == 100 &&
-                             static_cast<double>(bad) < took.count() * 125'000 * GetParam() / 2;
-  if (!is_only_tried) {
-    EXPECT_LT(share(bad, bytes), 0.1);
-  }
+  EXPECT_LT(share(bad, bytes), 0.1);
   if (GetParam() == 1) return;  // There, what is sent twice has passed its bound by chance.
   EXPECT_LT(share(after.counters.reissued_bytes - before.counters.reissued_bytes, bytes), 0.02);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtMbit, SlowReplies, testing::Values(1, 100),
+INSTANTIATE_TEST_SUITE_P(AtMbit, SlowRepliesRateTimed, testing::Values(1, 100),
                          testing::PrintToStringParamName());
 
 }  // namespace
