@@ -342,6 +342,20 @@ TEST_P(OneOfACrowd, KeepsItsPlaceInABacklogThatMoves) {
   EXPECT_EQ(&lane(kLane), &waiting);
 }
 
+TEST_P(OneOfACrowd, TakesNoDialThatWasAnsweredAtOnceForASignOfABacklog) {
+  wait_until(1700ms);
+  another_connects();
+  const std::size_t earlier = dials(kLane);
+  while (dials(kLane) == earlier) wait_until(now - began + kStep);
+  origin.handle_connected(*lane(kLane).channel, now);  // To a relay, which loses it.
+  wait_until(now - began + 2ms);
+  the_target_speaks_to_another(1ms);
+  const auto all_dials = [this] { return dials(0) + dials(1) + dials(2) + dials(3); };
+  const std::size_t before = all_dials();
+  wait_until(1995ms);
+  EXPECT_GT(all_dials(), before);
+}
+
 TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
   if (GetParam().one_lane) return;  // It has only one dial.
   wait_until(1s);

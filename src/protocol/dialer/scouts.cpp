@@ -172,6 +172,10 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
   if (lane.gone || now - clock_.since() < kLongestDoubt) return;
   const bool fresh = now - std::max(news.back_at, news.spoke_at) < kLapse;
   bool returns = fresh && is_first_sign(lane, now);
+  // A backlog that stands still for much longer than the last dial spent in it is no reason to
+  // wait: a relay may have taken our dial, and lost it.
+  const bool backlog_moves =
+      now - news.spoke_at < std::min(2 * news.time_to_speak, kLongestTimeout);
   for (const auto& channel : paths_.channels()) {
     if (channel->lane != id || channel->state != State::dialling || channel->is_extra()) continue;
     const bool has_left = !channel->dial.held_back_ && !channel->dial.queued_;
@@ -183,8 +187,7 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
     }
     // To dial again would be to go to the back of the line.
     channel->dial.in_backlog_ =
-        channel->has_connected() && now - news.spoke_at < kLongestTimeout &&
-        news.spoke_at > channel->heard_at &&
+        channel->has_connected() && backlog_moves && news.spoke_at > channel->heard_at &&
         news.spoke_at - news.time_to_speak < channel->dial.began_at_ + kSlowestTick;
     if (news.spoke_at <= clock_.since()) continue;
     Instant from = news.spoke_at;
