@@ -11,11 +11,13 @@ class Takeover : public PairTest {
   /// The old process has the put in its socket, and has not read it.
   void leave_a_put_in_doubt() {
     target.stop();
-    const std::uint64_t sent_before = counters().payload_bytes;
+    Counters before = counters();
     hand_off(block(kKiB, 1), kSlot);
-    await("the put leaves", [&] { return counters().payload_bytes > sent_before; });
-    const std::uint64_t asked_before = counters().control_frames;
-    await("it is overdue", [&] { return counters().control_frames > asked_before; });
+    await("the put leaves, and is overdue", [&] {
+      const Counters now = counters();
+      if (now.payload_bytes == before.payload_bytes) before = now;
+      return now.control_frames > before.control_frames;
+    });
     must(endpoint.redirect(successor.address()));
     must(endpoint.reset(Tag{1}));
     must(endpoint.add(successor.at(kCounter), 1, Tag{2}));
