@@ -8,7 +8,6 @@ from time import monotonic_ns
 
 from checker.wide_coverage import is_a_hit, is_in_full_flow
 
-from . import damage
 from .episodes import FATAL_MS, MORTAL, SURVIVABLE_MS, sleep_ms
 from .mishaps import Damage
 from .network import FABRIC, LANES
