@@ -36,8 +36,7 @@ A message that fits goes in its transfer's own notification, and never wakes tha
 - **Releasing a running transfer cancels it and waits.** NIXL 1.6 asks the backend to abort, and its head refuses. LMCache takes a release that returns to mean that the memory is free, and NIXL's destructor ignores a refusal. Waiting is right for all of them.
 - **A known name with a new process is refused**, as in NIXL. Replacing it silently would send a late `send_notif` to the successor, and would let stale metadata oust fresh.
 - **The deadline is 10 s**, not 2. vLLM 0.10.2 ends at one failed transfer, and SGLang is reported to bar the peer.
-- **Overlapping requests are not ordered.** vLLM 0.10.2 frees an aborted request's blocks under its running `READ`. Making a later `READ` of the same pages wait would cost a comparison with every running request at each post.
-  And it would not protect blocks that the model itself writes next. It was not built, and docs/engines.md warns of it.
+- **Requests into the same bytes are ordered**, and a lone notification has a deadline of its own. [Both came later](nixl-order-and-lost-notifications.md).
 
 ## What the tests showed
 

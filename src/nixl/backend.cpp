@@ -26,7 +26,7 @@ Status check_length(std::string_view message) {
                                                   kMaxMessageBytes, message.size()));
 }
 
-Status wait_until_memory_is_free(const Transfer& transfer) {
+Status wait_until_memory_is_free(const SequencedTransfer& transfer) {
   const Status outcome = transfer.wait();
   return !outcome && outcome.error().code() == Errc::device_failed ? outcome : Status();
 }
@@ -52,12 +52,12 @@ void log_unheard(const Postings& postings) {
 void Posting::cancel() const {
   *heard = true;
   if (receipt) receipt->cancelled = true;
-  transfer.cancel();
+  transfer->cancel();
 }
 
 std::optional<Status> Posting::outcome() const {
   if (receipt) return receipt->done ? std::optional(receipt->outcome) : std::nullopt;
-  return transfer.done() ? std::optional(transfer.wait({})) : std::nullopt;
+  return transfer->done() ? std::optional(transfer->wait({})) : std::nullopt;
 }
 
 Result<std::chrono::nanoseconds> deadline_from_environment() {
@@ -86,8 +86,8 @@ Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) tr
 Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
     : node_(node),
       self_(std::make_shared<Peer>(std::move(name), node.address())),
-      deadline_(deadline),
       transfers_(node, &doorbell_),
+      sequencer_(transfers_, doorbell_, node.incarnation(), deadline),
       messenger_(self_->name, transfers_, doorbell_, deadline),
       notifications_(node.notifications()) {}
 
@@ -110,17 +110,17 @@ Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64
 
 Status Backend::deregister_memory(RegionKey key) {
   std::unique_lock lock(mutex_);
-  std::vector<Transfer> users;
+  std::vector<std::shared_ptr<SequencedTransfer>> users;
   for (const Running& each : running_) {
-    if (each.transfer.done()) continue;
+    if (each.transfer->done()) continue;
     if (std::ranges::binary_search(each.plan->local_keys, key)) users.push_back(each.transfer);
   }
   auto entry = regions_.extract(key);
   lock.unlock();
-  for (const Transfer& each : users) each.cancel();
+  for (const auto& each : users) each->cancel();
   Status status = entry ? entry.mapped().revoke() : Status();
-  for (const Transfer& each : users) {
-    if (const Status freed = wait_until_memory_is_free(each); !freed) status = freed;
+  for (const auto& each : users) {
+    if (const Status freed = wait_until_memory_is_free(*each); !freed) status = freed;
   }
   return status;
 }
@@ -166,34 +166,32 @@ bool Backend::remove_peer(std::string_view name) {
 
 Result<Posting> Backend::post(const std::shared_ptr<const Plan>& plan,
                               std::optional<std::string_view> message) {
-  TransferOptions options{.deadline = deadline_};
+  std::optional<std::string> notification;
   MessageWriter writer(self_->name);
   std::shared_ptr<Messenger::Receipt> receipt;
   if (message && message->size() <= writer.room_bytes()) {
     writer.add(*message);
-    options.notify = std::as_bytes(std::span(writer.bytes()));
+    notification = writer.bytes();
   } else if (message) {
     if (const Status fits = check_length(*message); !fits) return tl::unexpected(fits.error());
     receipt = std::make_shared<Messenger::Receipt>();
   }
-  Result<Posting> posting = start_transfer(plan, options, receipt);
+  Result<Posting> posting = start_transfer(plan, std::move(notification), receipt);
   try {
     if (posting && receipt) messenger_.send_after(posting->transfer, plan->peer, *message, receipt);
   } catch (const std::bad_alloc&) {
     posting->cancel();  // The caller will take it that nothing is running.
-    std::ignore = posting->transfer.wait();
+    std::ignore = posting->transfer->wait();
     throw;
   }
   return posting;
 }
 
 Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
-                                        const TransferOptions& options,
+                                        std::optional<std::string> notification,
                                         const std::shared_ptr<Messenger::Receipt>& receipt) {
   const auto heard = std::make_shared<std::atomic<bool>>();
   const Peer& peer = *plan->peer;
-  Pages local = plan->local;
-  Pages remote = plan->remote;
 
   const std::lock_guard lock(mutex_);
   if (closed_) return closed();
@@ -207,7 +205,7 @@ Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
   }
   if (running_.size() >= prune_at_) {
     const auto over = std::partition(running_.begin(), running_.end(), [](const Running& each) {
-      if (*each.heard) return !each.transfer.done();
+      if (*each.heard) return !each.transfer->done();
       return !each.outcome() || each.heard.use_count() > 1;  // Its request may yet be checked.
     });
     log_unheard(std::span(over, running_.end()));
@@ -215,10 +213,7 @@ Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
     running_.reserve(2 * running_.size() + 1);  // So nothing throws once it has started.
     prune_at_ = 2 * running_.size() + 1;
   }
-  Result<Transfer> transfer =
-      plan->operation == Operation::write
-          ? transfers_.push(peer.address, std::move(local), std::move(remote), options)
-          : transfers_.pull(peer.address, std::move(remote), std::move(local), options);
+  const auto transfer = sequencer_.add(plan, std::move(notification));
   if (!transfer) return tl::unexpected(transfer.error());
   const Posting posting{*transfer, receipt, heard};
   running_.push_back({posting, plan});
@@ -252,12 +247,12 @@ void Backend::flush() {
   std::uint64_t landed_bytes = 0;
   const auto has_moved = [&] {
     std::uint64_t total = 0;
-    for (const Running& each : all) total += each.transfer.landed_bytes();
+    for (const Running& each : all) total += each.transfer->landed_bytes();
     return std::exchange(landed_bytes, total) != total;
   };
   for (auto each = all.begin(); each != all.end();) {
-    std::ignore = each->transfer.wait(TransferOptions::kLeastDeadline);
-    if (each->transfer.done()) {
+    std::ignore = each->transfer->wait(TransferOptions::kLeastDeadline);
+    if (each->transfer->done()) {
       ++each;
     } else if (!has_moved()) {
       break;
@@ -272,7 +267,8 @@ Status Backend::close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
-    for (const Running& each : running_) each.transfer.cancel();
+    sequencer_.close();
+    for (const Running& each : running_) each.transfer->cancel();
     for (auto& [key, region] : regions_) {
       if (const Status revoked = region.revoke(); !revoked) status = revoked;
     }
@@ -284,7 +280,7 @@ Status Backend::close() {
   const std::lock_guard lock(mutex_);
   log_unheard(running_);
   for (const Running& each : running_) {
-    if (status) status = wait_until_memory_is_free(each.transfer);
+    if (status) status = wait_until_memory_is_free(*each.transfer);
   }
   return status;
 }

@@ -14,26 +14,16 @@
 #include "nixl/messages.hpp"
 #include "nixl/messenger.hpp"
 #include "nixl/metadata.hpp"
-#include "nixl/peer.hpp"
+#include "nixl/plan.hpp"
+#include "nixl/sequencer.hpp"
 #include "stile/node.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
 
-enum class Operation : std::uint8_t { read, write };
-
-/// A transfer that can be started any number of times.
-struct Plan {
-  Operation operation{};
-  std::shared_ptr<const Peer> peer;
-  Pages local;
-  Pages remote;
-  std::vector<RegionKey> local_keys;  ///< Sorted.
-};
-
 /// One start of a plan.
 struct Posting {
-  Transfer transfer;
+  std::shared_ptr<SequencedTransfer> transfer;
   std::shared_ptr<Messenger::Receipt> receipt{};  ///< Of a message too long for the transfer.
   /// Whether the caller has seen its outcome, or has given it up. Otherwise a failure is logged.
   std::shared_ptr<std::atomic<bool>> heard{};
@@ -72,9 +62,10 @@ class Backend {
   /// What is running goes on, and plans for it can no longer be started.
   bool remove_peer(std::string_view name);
 
+  /// Nothing that was posted earlier lands over it.
   [[nodiscard]] Result<Posting> post(const std::shared_ptr<const Plan>& plan,
                                      std::optional<std::string_view> message);
-  /// Those to one peer arrive in order.
+  /// As Messenger::send().
   [[nodiscard]] Status send(std::string_view peer, std::string_view message);
   /// Appends what has arrived.
   void receive(Messages& messages);
@@ -85,6 +76,8 @@ class Backend {
   /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
   /// It can fail only as Region::revoke() does.
   Status close();
+  /// The error of any message that was lost, and of which send() has not told. It forgets them.
+  [[nodiscard]] Status take_losses() { return messenger_.take_losses(); }
 
  private:
   struct Running : Posting {
@@ -92,16 +85,16 @@ class Backend {
   };
 
   [[nodiscard]] Result<Posting> start_transfer(const std::shared_ptr<const Plan>& plan,
-                                               const TransferOptions& options,
+                                               std::optional<std::string> notification,
                                                const std::shared_ptr<Messenger::Receipt>& receipt);
   [[nodiscard]] std::vector<Running> running() const;
 
   Node& node_;
   const std::shared_ptr<const Peer> self_;
   const std::uint64_t host_ = this_host();
-  const std::chrono::nanoseconds deadline_;
   Doorbell doorbell_;
   Transfers transfers_;
+  Sequencer sequencer_;
   Messenger messenger_;
 
   std::mutex receiving_;

@@ -16,24 +16,26 @@ constexpr std::chrono::milliseconds kProbeInterval{50};
 
 }  // namespace
 
-void Messenger::Message::end(const Status& outcome) const {
-  if (!receipt || receipt->done) return;
+void Messenger::Message::end(const Status& outcome) {
+  if (std::exchange(has_ended, true) || !receipt) return;
   receipt->outcome = outcome;
   receipt->done = true;
 }
 
 Messenger::Messenger(std::string sender, Transfers& transfers, Doorbell& doorbell,
-                     std::chrono::nanoseconds deadline)
+                     std::chrono::nanoseconds deadline, std::chrono::nanoseconds lone_deadline)
     : sender_(std::move(sender)),
       transfers_(transfers),
       doorbell_(doorbell),
       deadline_(deadline),
+      lone_deadline_(std::max(deadline, lone_deadline)),
       thread_(values::start_thread([this] { run(); })) {}
 
 Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view text) {
   Message message{peer, std::string(text)};
   const std::lock_guard lock(mutex_);
   if (closed_) return fail(Errc::closed, "the agent has been closed");
+  if (auto loss = losses_.extract(peer->address.incarnation)) return tl::unexpected(loss.mapped());
   Queue& queue = queue_for(peer);
   if (queue.cost_bytes + message.cost_bytes() > kMostQueuedBytes) {
     return fail(Errc::system, fmt::format("agent {} has yet to take {} MiB of notifications",
@@ -46,9 +48,10 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
   return {};
 }
 
-void Messenger::send_after(const Transfer& transfer, const std::shared_ptr<const Peer>& peer,
-                           std::string_view text, std::shared_ptr<Receipt> receipt) {
-  Message message{peer, std::string(text), std::move(receipt), transfer};
+void Messenger::send_after(std::shared_ptr<SequencedTransfer> transfer,
+                           const std::shared_ptr<const Peer>& peer, std::string_view text,
+                           std::shared_ptr<Receipt> receipt) {
+  Message message{peer, std::string(text), std::move(receipt), std::move(transfer)};
   const std::lock_guard lock(mutex_);
   if (closed_) return message.end(fail(Errc::cancelled, "the agent has been closed"));
   followers_.push_back(std::move(message));
@@ -56,9 +59,25 @@ void Messenger::send_after(const Transfer& transfer, const std::shared_ptr<const
   doorbell_.ring();
 }
 
+Status Messenger::take_losses() {
+  const std::lock_guard lock(mutex_);
+  const auto losses = std::exchange(losses_, {});
+  return losses.empty() ? Status() : tl::unexpected(losses.begin()->second);
+}
+
 void Messenger::flush(std::chrono::nanoseconds timeout) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, timeout, [this] { return queues_.empty() && followers_.empty(); });
+  try {
+    for (auto& [incarnation, queue] : queues_) {
+      lose_lone_messages(queue, {Errc::cancelled, "this agent ended before they were taken"});
+    }
+  } catch (const std::bad_alloc&) {
+    return;  // They are left for close().
+  }
+  const std::string complaints = std::exchange(complaints_, {});
+  lock.unlock();
+  std::fputs(complaints.c_str(), stderr);
 }
 
 void Messenger::close() {
@@ -88,7 +107,9 @@ void Messenger::run() {
       for (auto& [incarnation, queue] : queues_) {
         take_outcomes(queue);
         const Status sent = queue.in_flight ? send_probe(queue) : send_next(queue);
-        if (!sent) end_messages(queue, queue.end(), sent);
+        if (sent) continue;
+        end_messages(queue, false, queue.end(), sent);
+        lose_lone_messages(queue, sent.error());
       }
       std::erase_if(queues_, [](const auto& each) {
         return each.second.messages.empty() && !each.second.in_flight;
@@ -117,21 +138,26 @@ void Messenger::release_followers() {
     Queue& queue = queue_for(message->peer);
     queue.cost_bytes += message->cost_bytes();
     queue.messages.splice(queue.messages.end(), followers_, message);
+    queue.receipts_end = queue.end();
   }
 }
 
 void Messenger::take_outcomes(Queue& queue) {
   if (queue.in_flight && queue.in_flight->done()) {
-    const Status outcome = std::exchange(queue.in_flight, std::nullopt)->wait({});
-    end_messages(queue, outcome ? queue.sent_end : queue.waited_end, outcome);
+    const Status outcome = queue.in_flight->wait({});
+    if (!outcome && queue.is_lone) {
+      lose_lone_messages(queue, outcome.error());
+    } else {
+      end_messages(queue, queue.is_lone, outcome ? queue.sent_end : queue.waited_end, outcome);
+    }
+    queue.in_flight.reset();
   }
   while (!queue.probes.empty() && queue.probes.front().transfer.done()) {
     const Probe& probe = queue.probes.front();
-    if (const Status outcome = probe.transfer.wait({}); outcome) {
-      queue.waited_end = std::max(queue.waited_end, probe.end);
-    } else {
-      end_messages(queue, probe.end, outcome);
-    }
+    const Status outcome = probe.transfer.wait({});
+    if (!outcome) end_messages(queue, false, probe.end, outcome);
+    // What is in flight now times their silence, if it has their deadline.
+    if (!outcome || !queue.is_lone) queue.waited_end = std::max(queue.waited_end, probe.end);
     queue.probes.pop_front();
   }
 }
@@ -139,55 +165,69 @@ void Messenger::take_outcomes(Queue& queue) {
 Status Messenger::send_next(Queue& queue) {
   if (queue.messages.empty()) return {};
   MessageWriter writer(sender_);
+  const bool is_lone = !queue.messages.front().receipt;
   std::uint64_t end = queue.first;
   std::size_t offset = end == queue.sent_end ? queue.sent_offset : 0;
-  for (const Message& message : queue.messages) {
-    if (writer.room_bytes() == 0) break;
+  for (Message& message : queue.messages) {
     if (message.receipt && message.receipt->cancelled) {
       message.end(fail(Errc::cancelled, "the transfer was cancelled"));
-    } else {
+    }
+    if (!message.has_ended) {
+      if (writer.room_bytes() == 0 || is_lone != !message.receipt) break;
       offset += writer.add(message.text, offset);
       if (offset < message.text.size()) break;
     }
     offset = 0;
     ++end;
   }
-  return notify(queue, writer).map([&](const Transfer& transfer) {
-    queue.in_flight = transfer;
+  return notify(queue, writer, is_lone ? lone_deadline_ : deadline_).map([&](const Transfer& sent) {
+    queue.in_flight = sent;
+    queue.is_lone = is_lone;
     queue.sent_end = end;
     queue.sent_offset = offset;
-    queue.waited_end = queue.end();
+    queue.waited_end = is_lone ? 0 : queue.end();
   });
 }
 
 Status Messenger::send_probe(Queue& queue) {
   const std::uint64_t probed_end = queue.probes.empty() ? 0 : queue.probes.back().end;
-  const bool has_new = queue.end() > std::max({queue.first, queue.waited_end, probed_end});
+  const bool has_new = queue.receipts_end > std::max({queue.first, queue.waited_end, probed_end});
   if (!has_new || std::chrono::steady_clock::now() < queue.probe_at) return {};
-  return notify(queue, MessageWriter(sender_)).map([&](const Transfer& transfer) {
+  return notify(queue, MessageWriter(sender_), deadline_).map([&](const Transfer& transfer) {
     queue.probes.push_back({transfer, queue.end()});
   });
 }
 
-Result<Transfer> Messenger::notify(Queue& queue, const MessageWriter& writer) {
+Result<Transfer> Messenger::notify(Queue& queue, const MessageWriter& writer,
+                                   std::chrono::nanoseconds deadline) {
   queue.probe_at = std::chrono::steady_clock::now() + kProbeInterval;
   const TransferOptions options{.notify = std::as_bytes(std::span(writer.bytes())),
-                                .deadline = deadline_};
+                                .deadline = deadline};
   return transfers_.push(queue.peer->address, {}, {}, options);
 }
 
-void Messenger::end_messages(Queue& queue, std::uint64_t end, const Status& outcome) {
-  std::size_t unheard = 0;
-  for (; queue.first < end; ++queue.first) {
-    const Message& message = queue.messages.front();
-    message.end(outcome);
-    if (!message.receipt) ++unheard;
-    queue.cost_bytes -= message.cost_bytes();
+void Messenger::end_messages(Queue& queue, bool lone, std::uint64_t end, const Status& outcome) {
+  auto message = queue.messages.begin();
+  for (std::uint64_t number = queue.first; number < end; ++number, ++message) {
+    if (lone != !message->receipt) continue;
+    message->end(outcome);
+    queue.cost_bytes -= std::exchange(message->text, {}).size();
+  }
+  for (; !queue.messages.empty() && queue.messages.front().has_ended; ++queue.first) {
+    queue.cost_bytes -= queue.messages.front().cost_bytes();
     queue.messages.pop_front();
   }
-  if (outcome || unheard == 0) return;
-  complaints_ += fmt::format("stile: {} notification(s) to agent {} may not have arrived: {}\n",
-                             unheard, values::quote(queue.peer->name), outcome.error().message());
+}
+
+void Messenger::lose_lone_messages(Queue& queue, const Error& error) {
+  const auto count = std::ranges::count_if(
+      queue.messages, [](const Message& each) { return !each.receipt && !each.has_ended; });
+  if (count == 0) return;
+  const std::string text = fmt::format("{} notification(s) to agent {} may not have arrived: {}",
+                                       count, values::quote(queue.peer->name), error.message());
+  losses_.try_emplace(queue.peer->address.incarnation, error.code(), text);
+  complaints_ += fmt::format("stile: {}\n", text);
+  end_messages(queue, true, queue.end(), tl::unexpected(error));
 }
 
 }  // namespace stile::nixl

@@ -12,6 +12,7 @@
 
 #include "nixl/messages.hpp"
 #include "nixl/peer.hpp"
+#include "nixl/sequencer.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -21,6 +22,8 @@ namespace stile::nixl {
 class Messenger {
  public:
   static constexpr std::size_t kMostQueuedBytes = 64 << 20;  ///< For one peer.
+  /// Nobody waits for a lone message, so it outlasts a far longer silence than a transfer does.
+  static constexpr std::chrono::minutes kLoneDeadline{10};
 
   /// The outcome of a message.
   struct Receipt {
@@ -31,16 +34,23 @@ class Messenger {
 
   /// `transfers` rings `doorbell`. Throws std::system_error if no thread can be started.
   Messenger(std::string sender, Transfers& transfers, Doorbell& doorbell,
-            std::chrono::nanoseconds deadline);
+            std::chrono::nanoseconds deadline,
+            std::chrono::nanoseconds lone_deadline = kLoneDeadline);
   ~Messenger() { close(); }
 
-  /// Nobody can wait for it, so its failure is written to standard error.
+  /// A lone message. If it fails, so do those behind it, and that is written to standard error.
+  /// The next call for that peer then gives the error and sends nothing, so none arrives after a
+  /// gap that the caller has not been told of.
   [[nodiscard]] Status send(const std::shared_ptr<const Peer>& peer, std::string_view text);
   /// Sends it once `transfer` has succeeded, or else fails with that.
-  void send_after(const Transfer& transfer, const std::shared_ptr<const Peer>& peer,
-                  std::string_view text, std::shared_ptr<Receipt> receipt);
+  void send_after(std::shared_ptr<SequencedTransfer> transfer,
+                  const std::shared_ptr<const Peer>& peer, std::string_view text,
+                  std::shared_ptr<Receipt> receipt);
 
-  /// Waits until nothing is queued, for at most so long.
+  /// One of the errors that send() has yet to give. It forgets them all.
+  [[nodiscard]] Status take_losses();
+
+  /// Waits until nothing is queued. Lone messages that take longer than this fail.
   void flush(std::chrono::nanoseconds timeout);
   /// For when the transfers have been closed, which fails whatever is left.
   void close();
@@ -50,14 +60,15 @@ class Messenger {
     std::shared_ptr<const Peer> peer;
     std::string text;
     std::shared_ptr<Receipt> receipt{};
-    std::optional<Transfer> after{};
+    std::shared_ptr<SequencedTransfer> after{};
+    bool has_ended = false;  ///< Then it only waits to reach the front of its queue.
 
     [[nodiscard]] std::size_t cost_bytes() const { return sizeof(Message) + text.size(); }
-    void end(const Status& outcome) const;
+    void end(const Status& outcome);
   };
 
-  /// An empty notification, sent for the messages that have joined a queue which stands still. Its
-  /// deadline is theirs, and is counted as any transfer's is.
+  /// An empty notification, sent for transfers' messages that have joined a queue which stands
+  /// still. Its deadline is theirs, and is counted as any transfer's is.
   struct Probe {
     Transfer transfer;
     std::uint64_t end = 0;
@@ -70,10 +81,13 @@ class Messenger {
     std::uint64_t first = 0;
     std::size_t cost_bytes = 0;
 
+    std::uint64_t receipts_end = 0;  ///< Of those that have one.
+
     std::optional<Transfer> in_flight{};
+    bool is_lone = false;  ///< Of its messages. The two kinds differ in deadline, and never share.
     std::uint64_t sent_end = 0;    ///< Of those that have left whole.
     std::size_t sent_offset = 0;   ///< How much of the next has left.
-    std::uint64_t waited_end = 0;  ///< Of those that will have waited through any silence it meets.
+    std::uint64_t waited_end = 0;  ///< Of those that need no probe.
 
     std::list<Probe> probes{};
     std::chrono::steady_clock::time_point probe_at{};
@@ -87,18 +101,23 @@ class Messenger {
   void take_outcomes(Queue& queue);
   [[nodiscard]] Status send_next(Queue& queue);
   [[nodiscard]] Status send_probe(Queue& queue);
-  [[nodiscard]] Result<Transfer> notify(Queue& queue, const MessageWriter& writer);
-  void end_messages(Queue& queue, std::uint64_t end, const Status& outcome);
+  [[nodiscard]] Result<Transfer> notify(Queue& queue, const MessageWriter& writer,
+                                        std::chrono::nanoseconds deadline);
+  /// Those of one kind, before `end`.
+  static void end_messages(Queue& queue, bool lone, std::uint64_t end, const Status& outcome);
+  void lose_lone_messages(Queue& queue, const Error& error);
 
   const std::string sender_;
   Transfers& transfers_;
   Doorbell& doorbell_;
   const std::chrono::nanoseconds deadline_;
+  const std::chrono::nanoseconds lone_deadline_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::list<Message> followers_;           // Of transfers that are running.
   std::map<std::uint64_t, Queue> queues_;  // By incarnation.
+  std::map<std::uint64_t, Error> losses_;  // Likewise.
   std::string complaints_;
   bool closed_ = false;
   std::once_flag joined_;

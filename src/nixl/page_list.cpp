@@ -23,6 +23,11 @@ const Pages& PageList::pages() {
   return pages_;
 }
 
+Footprint PageList::take_footprint() {
+  end_pool();
+  return std::move(footprint_);
+}
+
 std::vector<RegionKey> PageList::keys() const {
   std::vector<RegionKey> keys = keys_;
   std::ranges::sort(keys);
@@ -31,11 +36,13 @@ std::vector<RegionKey> PageList::keys() const {
 }
 
 void PageList::end_pool() {
+  if (indices_.empty()) return;
+  if (is_destination_) footprint_.add(pool_.address, page_bytes_, indices_);
   if (indices_.size() == 1) {
     const std::uint64_t address = pool_.address + indices_.front() * page_bytes_;
     owner_ == 0 ? pages_.append(memory_at(address, page_bytes_))
                 : pages_.append({pool_.key, address, owner_}, page_bytes_);
-  } else if (!indices_.empty()) {
+  } else {
     const PageLayout layout{page_bytes_};
     const Result<PagePool> pool =
         owner_ == 0

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "nixl/footprint.hpp"
 #include "nixl/metadata.hpp"
 #include "stile/pages.hpp"
 
@@ -15,12 +16,15 @@ namespace stile::nixl {
 class PageList {
  public:
   /// `owner` is the incarnation of the peer that has the pages, or 0 if they are local.
-  explicit PageList(std::uint64_t owner) : owner_(owner) {}
+  PageList(std::uint64_t owner, bool is_destination)
+      : owner_(owner), is_destination_(is_destination) {}
 
   /// `memory` must cover the page, and the size of all pages must fit in 64 bits.
   void add(const Registration& memory, std::uint64_t address, std::uint64_t size_bytes);
 
   [[nodiscard]] const Pages& pages();
+  /// Only a destination has one, and only once.
+  [[nodiscard]] Footprint take_footprint();
   /// Of the registrations that the pages are in, sorted.
   [[nodiscard]] std::vector<RegionKey> keys() const;
 
@@ -28,6 +32,8 @@ class PageList {
   void end_pool();
 
   std::uint64_t owner_;
+  bool is_destination_;
+  Footprint footprint_;
   Pages pages_;
   std::vector<RegionKey> keys_;
 

@@ -7,8 +7,8 @@ namespace stile::nixl {
 Planner::Planner(Operation operation, std::shared_ptr<const Peer> peer)
     : operation_(operation),
       peer_(std::move(peer)),
-      local_(0),
-      remote_(peer_->address.incarnation) {}
+      local_(0, operation == Operation::read),
+      remote_(peer_->address.incarnation, operation == Operation::write) {}
 
 Status Planner::add(const Piece& local, const Piece& remote) {
   if (local.size_bytes != remote.size_bytes) {
@@ -30,8 +30,9 @@ Status Planner::add(const Piece& local, const Piece& remote) {
 }
 
 std::shared_ptr<const Plan> Planner::finish() {
-  return std::make_shared<const Plan>(
-      Plan{operation_, peer_, local_.pages(), remote_.pages(), local_.keys()});
+  PageList& destination = operation_ == Operation::read ? local_ : remote_;
+  return std::make_shared<const Plan>(Plan{operation_, peer_, local_.pages(), remote_.pages(),
+                                           local_.keys(), destination.take_footprint()});
 }
 
 Status Request::post(Backend& backend, std::optional<std::string_view> message) {
@@ -69,7 +70,7 @@ void Request::cancel() {
 void Request::abort() {
   if (const auto running = posting()) {
     running->cancel();
-    std::ignore = running->transfer.wait();
+    std::ignore = running->transfer->wait();
   }
 }
 

@@ -69,8 +69,9 @@ def report(check: SimpleNamespace, history: History, short: bool) -> int:
         print(f"{'BROKEN' if violations else 'kept':>10}  {rule.__name__}")
         for violation in violations[:EXAMPLES]:
             print(f"    ({len(violations)} in all) {violation}".replace("namespace", ""))
-    late = [rule for rule in rules.OF_LATENESS if found.pop(rule, None)]
     excused = history.with_gaps_as_stops()
+    excused.transfers = found.get(rules.every_transfer_ends_in_time, [])  # The rest need no excuse.
+    late = [rule for rule in rules.OF_LATENESS if found.pop(rule, None)]
     if any(found.values()) or any(list(rule(excused)) for rule in late):
         return FAILED
     missed = forgeries.missed(history, check.untimed + check.timed, check.forgeries(history))

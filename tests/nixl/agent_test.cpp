@@ -116,6 +116,47 @@ TEST_F(NixlAgent, ClosedUnderItsThreadsEndsEveryRequestAndHasAnnouncedThoseThatS
   EXPECT_EQ(receiver.pool, sender.pool);
 }
 
+TEST_F(NixlAgent, LandsTransfersIntoOnePageInTheirOrderWhicheverAreCancelled) {
+  for (std::uint64_t page = 0; page < kPages; ++page) {
+    std::fill_n(&sender.pool[page * kPageBytes], kPageBytes, 'a' + page);
+  }
+  const PreparedList there = sender.list_of(receiver, 0);
+  std::vector<Posting> postings;
+  for (std::uint64_t at = 0; at <= 100; ++at) {
+    const PreparedList here = sender.list_of(sender, at == 100 ? 3 : at % 3);
+    const auto plan = sender.agent.plan(Operation::write, {here}, {there}).value();
+    postings.push_back(backend.post(plan, "landed").value());
+  }
+  for (std::size_t at = 0; at < postings.size(); at += 3) postings[at].cancel();
+  for (std::size_t at = postings.size(); at-- > 0;) {
+    EXPECT_TRUE(postings[at].transfer->wait() || at % 3 == 0);
+  }
+  receiver.agent.backend().close();
+  EXPECT_EQ(std::ranges::count(receiver.pool, 'd'), kPageBytes);
+}
+
+TEST_F(NixlAgent, CountsADeadPeersSilenceOnceForAllThatWaitAndTellsOfALostMessageOnce) {
+  const auto plan = sender.write_to(receiver, 0);
+  ASSERT_TRUE(sender.node.inject({.action = FaultAction::kill}));
+  Doorbell doorbell;
+  Transfers transfers(sender.node, &doorbell);
+  Sequencer sequencer(transfers, doorbell, sender.node.incarnation(), 2s);
+  Messenger messenger("sender", transfers, doorbell, 2s, 2s);
+  EXPECT_TRUE(messenger.send(plan->peer, "lost"));
+  std::shared_ptr<SequencedTransfer> last;
+  for (int count = 0; count < 100; ++count) last = sequencer.add(plan, {}).value();
+  EXPECT_EQ(last->wait(1min).error().code(), Errc::peer_failed);
+
+  Status sent;
+  while ((sent = messenger.send(plan->peer, "lost with it"))) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(sent.error().code(), Errc::peer_failed);
+  sender.node.clear_faults();
+  EXPECT_TRUE(messenger.send(plan->peer, "heard"));
+  EXPECT_EQ(receiver.hear(1), Messages(1, {"sender", "heard"}));
+  sequencer.close();
+  transfers.close();
+}
+
 TEST_F(NixlAgent, ReadsNoMemoryOnceItIsDeregisteredThoughAThreadKeepsPosting) {
   Request request(sender.write_to(receiver, 0));
   std::jthread poster([&] {

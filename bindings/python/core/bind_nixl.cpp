@@ -34,11 +34,16 @@ class OwnedAgent {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
   }
 
-  void close(const py::object& held) {
-    if (running_.closed()) return;
-    const Status status = unlocked([](Agent& agent) { return agent.backend().close(); });
+  /// Gives the error of any notification that was lost, unless the caller has been told.
+  [[nodiscard]] Status close(const py::object& held) {
+    if (running_.closed()) return {};
+    auto [status, losses] = unlocked([](Agent& agent) {
+      const Status closed = agent.backend().close();
+      return std::pair(closed, agent.backend().take_losses());
+    });
     if (!status) held.inc_ref();  // A device that hangs may yet write it.
     running_.close();
+    return losses;
   }
 
  private:
@@ -209,7 +214,10 @@ void bind_nixl(py::module_& module) {
            })
       .def("receive", &receive)
       .def("flush", &OwnedAgent::flush)
-      .def("close", &OwnedAgent::close);
+      .def("close", [](OwnedAgent& self, const py::object& held, bool raises) {
+        const Status losses = self.close(held);
+        if (raises) must(losses);
+      });
 }
 
 }  // namespace stile::python

@@ -58,6 +58,8 @@ def test_a_successor_with_the_same_name_ports_and_memory_gets_nothing_of_the_old
         sender.finish(handle)
     sender.agent.send_notif("receiver", b"for the old")
     eventually(lambda: "1 notification(s) to agent" in capfd.readouterr().err)
+    with pytest.raises(nixl.nixlRemoteDisconnectError, match="may not have arrived"):
+        sender.agent.send_notif("receiver", b"for the old")
     with pytest.raises(nixl.nixlNotAllowedError):
         sender.meet(new)
 
@@ -89,15 +91,58 @@ def test_a_silent_peer_fails_work_at_the_deadline_and_is_not_barred(rank, monkey
     sender, receiver = rank("sender", seed=1), rank("receiver")
     sender.meet(receiver)
     sender.agent.node.inject(stile.Fault.KILL)
-    sender.agent.send_notif("receiver", bytes(MIB))
+    sender.agent.send_notif("receiver", bytes(MIB))  # It outlasts the deadline.
+    long_note = sender.start("WRITE", [], [], bytes(9000))  # It is behind that, and does not.
     with pytest.raises(nixl.nixlBackendError, match="silent"):
         sender.finish(handle := sender.start("WRITE", [0], [0]))
-    eventually(lambda: "may not have arrived" in capfd.readouterr().err)
+    with pytest.raises(nixl.nixlBackendError, match="silent"):
+        sender.finish(long_note)
     sender.agent.node.clear_faults()
     sender.agent.transfer(handle)
     sender.finish(handle)
     sender.agent.send_notif("receiver", b"m" * 9000)
-    assert receiver.hear("sender") == [b"m" * 9000] and (receiver.pool[0] == sender.pool[0]).all()
+    assert receiver.hear("sender", 2) == [bytes(MIB), b"m" * 9000]
+    assert (receiver.pool[0] == sender.pool[0]).all()
+    assert "may not have arrived" not in capfd.readouterr().err
+
+
+def test_closing_raises_for_a_notification_that_is_lost(ranks, capfd):
+    sender, receiver = ranks
+    receiver.agent.close()
+    sender.agent.send_notif("receiver", b"too late")
+    with pytest.raises(nixl.nixlCancelledError, match="1 notification"):
+        sender.agent.close()
+    assert sender.agent.node.closed and capfd.readouterr().err.count("1 notification(s)") == 1
+
+
+def test_a_read_that_was_forgotten_does_not_land_over_the_next_into_its_pages(rank):
+    reader, slow, quick = rank("reader"), rank("slow", seed=1), rank("quick", seed=2)
+    slow.agent.node.inject(stile.Fault.STALL)
+    reader.meet(slow)
+    forgotten = reader.start("READ", [1, 3, 5], [1, 3, 5])
+    reader.meet(quick)
+    later = reader.start("READ", [3, 6], [3, 6])
+    reader.move("READ", [2, 4], [2, 4])  # Pages in between wait for neither.
+    slow.agent.node.clear_faults()
+    reader.finish(later)
+    reader.finish(forgotten)
+    assert (reader.pool[[2, 3, 4, 6]] == quick.pool[[2, 3, 4, 6]]).all()
+    assert (reader.pool[[1, 5]] == slow.pool[[1, 5]]).all()
+
+
+@pytest.mark.parametrize("operation", ["READ", "WRITE"])
+def test_a_short_transfer_does_not_pass_a_long_one_into_the_same_page(rank, operation):
+    near, far = rank("near", page_bytes=MIB), rank("far", page_bytes=MIB)
+    source, target, pages = (far, near, [63, 0]) if operation == "READ" else (near, far, [0, 63])
+    source.pool[0], source.pool[1:] = 2, 1
+    near.meet(far)
+    near.agent.node.inject(stile.Fault.STALL)
+    long = near.start(operation, range(64), range(64))
+    short = near.start(operation, pages[:1], pages[1:])
+    near.agent.node.clear_faults()
+    near.finish(short)
+    near.finish(long)
+    assert (target.pool[[0, 63]] == 2).all() and (target.pool[1:63] == 1).all()
 
 
 @pytest.mark.parametrize("how", ["release", "deregister", "close"])

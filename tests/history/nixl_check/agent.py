@@ -4,6 +4,7 @@ A grant is a registration, and its handle is the agent's metadata.
 """
 
 import collections
+import contextlib
 from types import SimpleNamespace
 
 import numpy as np
@@ -44,7 +45,10 @@ class Agent:
         self._agent = nixl.nixl_agent(name)
         self._taken = collections.deque()
         self.notifications = SimpleNamespace(poll=self._poll)
-        self.close = self._agent.close
+
+    def close(self) -> None:
+        with contextlib.suppress(*FAILURES):  # For the dead. The rules find any other loss.
+            self._agent.close()
 
     def metadata(self) -> str:
         return self._agent.get_agent_metadata().hex()

@@ -1,8 +1,5 @@
 """The transfers' faults and rules, less those of resets and blocks, and one for `send_notif`."""
 
-import bisect
-import collections
-import re
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -10,7 +7,6 @@ from types import SimpleNamespace
 from transfer_check import block_rules, faults, forgeries, rules
 from transfer_check.history import NEVER, History
 
-COMPLAINT = re.compile(r"stile: (\d+) notification\(s\) to agent \W(\w+)\W may not have arrived")
 LEFT_OUT = rules.nothing_lands_after_a_reset, *block_rules.UNTIMED, *block_rules.TIMED
 
 
@@ -23,51 +19,61 @@ class Cluster(faults.Cluster):
 def _carriers(history: History) -> Iterator[SimpleNamespace]:
     """A `send_notif` goes in a transfer, which like any other may begin a peer's silence.
 
-    One is in flight at a time. So it has been answered once a notification that was sent after its
-    own arrived has arrived too.
+    The record does not show when that was answered. So one counts only if it was sent while the
+    driver kept the pair apart, or just before, and only until they had been joined again.
     """
-    arrivals = collections.defaultdict(list)
-    for each in history.of["taken"]:
-        sent = history.sent[each.sender, each.target, each.number]
-        arrivals[each.sender, each.life].append((sent.at, each.at))
     for name, sent in history.sent.items():
-        times, at = arrivals[sent.life, sent.target], sent.at
-        for _ in range(2):
-            after = bisect.bisect_left(times, (at,))
-            at = times[after][1] if after < len(times) else NEVER
-        yield SimpleNamespace(**vars(sent) | {"kind": "carrier"}, name=name, answered_by=at)
+        pair = sent.life, sent.target
+        outages = [(e.since, e.at) for e in history.of["silence"] if e.life in pair]
+        outages += [(history.retiring[life], NEVER) for life in pair]
+        until = sent.at
+        for since, at in sorted(outages):
+            if since - rules.RECOVERY_S <= until < at + rules.RECOVERY_S:
+                until = at + rules.RECOVERY_S
+        if until > sent.at:
+            yield SimpleNamespace(**vars(sent) | {"kind": "carrier"}, name=name, answered_by=until)
 
 
 def load(directory: Path) -> History:
     history = History.load(directory)
-    records = [*history.records, *_carriers(history)]
-    for file in directory.glob("life-*.stderr"):
-        life = int(file.stem.partition("-")[2])
-        for count, name in COMPLAINT.findall(file.read_text()):
-            records.append(SimpleNamespace(kind="logged", life=life, agent=name, count=int(count)))
-    return History(records)
+    return History([*history.records, *_carriers(history)])
 
 
-def a_lone_notification_arrives_or_is_logged(history: History) -> Iterator[tuple]:
-    """The log names an agent, so this is exact for one that never restarts."""
-    names = {each.life: each.address for each in history.of["ready"]}
+def a_lone_notification_is_lost_only_with_its_process(history: History) -> Iterator[object]:
+    """No outage here is long enough to lose one. Nor does any arrive after one that was lost."""
     taken = {(each.sender, each.life, each.number) for each in history.of["taken"]}
-    missing = collections.Counter(
-        (life, names[target])
-        for life, target, _ in history.sent.keys() - taken
-        if {life, target} <= history.survivors
-    )
-    for each in history.of["logged"]:
-        missing[each.life, each.agent] -= each.count
-    yield from (+missing).elements()
+    last = {(each.sender, each.life): each.number for each in history.of["taken"]}
+    for life, target, number in history.sent.keys() - taken:
+        if {life, target} <= history.survivors or number < last.get((life, target), 0):
+            yield life, target, number
+    for each in history.of["raised"]:
+        if each.at < history.retiring[each.target]:
+            yield each
+
+
+def _poor_carriers(history: History) -> Iterator[tuple]:
+    """A cancelled transfer fails at once, long after a notification that nothing held up."""
+    begin, end = next(pair for pair in history.transfers if pair[1].code == "ok")
+    pair = {"life": end.life, "target": end.target}
+    failure = [
+        SimpleNamespace(**vars(begin) | {"at": -10.1}),
+        SimpleNamespace(**vars(end) | {"kind": "cancel", "at": -10.1}),
+        SimpleNamespace(**vars(end) | {"code": "peer_failed", "at": -10}),
+    ]
+    sent = SimpleNamespace(kind="notify", at=-20, number=0, **pair)
+    over = SimpleNamespace(kind="silence", how="cut", life=end.target, since=-21, at=-11)
+    for story in ([sent], [sent, over]):
+        yield rules.every_failure_has_its_own_cause, end, [*failure, *_carriers(History(story))]
 
 
 def all_forgeries(history: History) -> list[tuple]:
+    taken = next(e for e in history.of["taken"] if (e.life, e.number) == (0, 1))
     sent = next(e for e in history.of["notify"] if e.target == 0 and e.life in history.survivors)
-    logged = sum(e.count for e in history.of["logged"] if (e.life, e.agent) == (sent.life, "rank0"))
-    lost = [SimpleNamespace(**vars(sent) | {"number": -number}) for number in range(logged + 1)]
-    ours = a_lone_notification_arrives_or_is_logged, sent, [sent, *lost]
-    return [*forgeries.of_transfers(history), *forgeries.of_the_rest(history), ours]
+    lies = [SimpleNamespace(**vars(sent) | lie) for lie in ({"number": NEVER}, {"kind": "raised"})]
+    rule = a_lone_notification_is_lost_only_with_its_process
+    ours = [(rule, taken, []), *((rule, sent, [sent, lie]) for lie in lies)]
+    theirs = [*forgeries.of_transfers(history), *forgeries.of_the_rest(history)]
+    return [*theirs, *ours, *_poor_carriers(history)]
 
 
 def exercised(history: History) -> dict[str, int]:
@@ -76,7 +82,7 @@ def exercised(history: History) -> dict[str, int]:
     slow = [end.code == "ok" and end.at - begin.at > 2 for begin, end in history.transfers]
     return {case: count for case, count in cases if not any(word in case for word in unseen)} | {
         "transfers that succeeded after two seconds": sum(slow),
-        "notifications whose failure was logged": sum(e.count for e in history.of["logged"]),
+        "losses of notifications that a later call raised": len(history.of["raised"]),
     }
 
 
@@ -85,7 +91,7 @@ NIXL = SimpleNamespace(
     load=load,
     untimed=(
         *(rule for rule in rules.UNTIMED if rule not in LEFT_OUT),
-        a_lone_notification_arrives_or_is_logged,
+        a_lone_notification_is_lost_only_with_its_process,
     ),
     timed=tuple(rule for rule in rules.TIMED if rule not in LEFT_OUT),
     exercised=exercised,

@@ -13,7 +13,7 @@ import stile
 from transfer_check import client, files, owner, sender
 from transfer_check.files import PAGE_BYTES, SLICES
 
-from .agent import Agent
+from .agent import FAILURES, Agent
 
 DEADLINE_S = 4
 LAST = b"last" * 2048
@@ -45,7 +45,7 @@ class Transfers(sender.Transfers):
         super().step(winding_down)
         if not winding_down and self._call_at < time.monotonic():  # The dead make no offers.
             self._call_at = time.monotonic() + 0.3
-            self._begin({"request": -next(self._client.serials), "pull": False, "pages": []}, 1)
+            self.begin_empty()
 
     def _pages(self, offer: dict, buffer: np.ndarray, stray: bool) -> tuple:
         base, metadata = offer["handle"].split()
@@ -96,7 +96,10 @@ class Stream:
             self._number += 1
             self._client.record("notify", target=self._target, number=self._number)
             note = sender.note(self._client.life, self._target, [self._number])
-            self._client.node.send(self._metadata, note)
+            try:
+                self._client.node.send(self._metadata, note)
+            except FAILURES:
+                self._client.record("raised", target=self._target, number=self._number)
 
 
 class Client(client.Client):

@@ -10,6 +10,7 @@ import random
 import sys
 import threading
 import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import stile
@@ -18,7 +19,9 @@ from python_check.gaps import gaps
 from . import blocks, files
 from .device import lend
 from .owner import Owner
-from .sender import Stream, Transfers, note
+from .sender import FLOOD, Stream, Transfers, note
+
+CHORES_BETWEEN_LOOKS = 250
 
 
 class Client:
@@ -59,9 +62,9 @@ class Client:
         while not self._finished:
             for letter in self._mail.news():
                 self._read(letter)
-            while self._deaf_until < time.monotonic() and (taken := self.node.notifications.poll()):
-                self._take(taken)
             if self._deaf_until < time.monotonic():
+                for taken in self._watching(iter(self.node.notifications.poll, None)):
+                    self._take(taken)
                 self._arrivals.step()
             self._owner.step([] if self._winding_down else self._senders)
             work = [*self._transfers.values(), *self._streams.values(), *self._blocks.values()]
@@ -104,12 +107,22 @@ class Client:
             case "deafen":
                 self._deaf_until = time.monotonic() + letter["seconds"]
             case "flood":
-                self._transfers[life].flood()
+                for _ in self._watching(range(FLOOD)):
+                    self._transfers[life].begin_empty()
                 self._streams[life].flood()
             case "wind_down":
                 self._winding_down, self._deaf_until = True, 0
             case "finish":
                 self._finished = True
+
+    def _watching(self, chores: Iterable) -> Iterator:
+        """A flood takes half a second to send or to take. Earlier transfers that end meanwhile must
+        not go unseen for so long."""
+        earlier = [(each, list(each.running)) for each in self._transfers.values()]
+        for count, chore in enumerate(chores, 1):
+            yield chore
+            if count % CHORES_BETWEEN_LOOKS == 0:
+                earlier = [(each, each.end_if_done(running)) for each, running in earlier]
 
     def _take(self, taken) -> None:
         sender, target, name = json.loads(taken.data.partition(b"\n")[0])

@@ -65,10 +65,16 @@ class Transfers:
                 if self._offers and sum(each.name[0] > 0 for each in self.running) < MOST_RUNNING:
                     self._begin(self._offers.popleft(), 1)
 
-    def flood(self) -> None:
-        """Transfers of no pages, with numbers that no owner gives."""
-        for _ in range(FLOOD):
-            self._begin({"request": -next(self._client.serials), "pull": False, "pages": []}, 1)
+    def end_if_done(self, some: list[SimpleNamespace]) -> list[SimpleNamespace]:
+        """Returns the rest."""
+        rest = []
+        for each in some:
+            (self._end if each.transfer.done() else rest.append)(each)
+        return rest
+
+    def begin_empty(self) -> None:
+        """A transfer of no pages, with a number that no owner gives."""
+        self._begin({"request": -next(self._client.serials), "pull": False, "pages": []}, 1)
 
     def _begin(self, offer: dict, attempt: int) -> None:
         client, dice = self._client, self._random.random

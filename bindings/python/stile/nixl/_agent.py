@@ -39,8 +39,8 @@ class _Session(Closing):
         node._adopt(self)
         _sessions.add(self)
 
-    def close(self) -> None:
-        self._core.close(self.tensors)
+    def close(self, raises: bool = False) -> None:
+        self._core.close(self.tensors, raises)
 
 
 class nixl_agent(Backends, Closing):
@@ -68,10 +68,11 @@ class nixl_agent(Backends, Closing):
     def close(self) -> None:
         """Cancels its transfers and deregisters its memory, as dropping it does.
 
-        Notifications from `send_notif` get two seconds to arrive.
+        Notifications from `send_notif` get two seconds to arrive. Having closed, it raises if any
+        was lost and `send_notif` has not said so.
         """
-        self._session.close()
-        self.node.close()
+        with translated, self.node:
+            self._session.close(raises=True)
 
     __del__ = _core.finalizer
 
@@ -258,7 +259,11 @@ class nixl_agent(Backends, Closing):
         backend: str | None = None,
         trace: object = None,
     ) -> None:
-        """Up to 1 MiB. Those to one agent arrive once and in order, or a failure is logged."""
+        """Up to 1 MiB. Those to one agent arrive once and in order, through any outage.
+
+        They are lost if it is replaced, or silent for ten minutes. The next call for that agent
+        then raises, and sends nothing.
+        """
         with translated:
             self._core.send(remote_agent_name, notif_msg)
 
