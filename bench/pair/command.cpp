@@ -89,8 +89,10 @@ Workload workload_from(const Arguments& arguments) {
   require(!peer || arguments.via == "provider" || workload.threads <= 1,
           "UCX and libfabric move bytes on the caller's one thread");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
-  require(!workload.on_device || (arguments.via == "stile" && workload.op == Op::handoff),
-          "--memory cuda needs --op handoff and --via stile");
+  const bool stages =
+      arguments.via == "stile" || arguments.via == "inbox" || arguments.via == "sockets";
+  require(!workload.on_device || (stages && workload.op == Op::handoff),
+          "--memory cuda needs --op handoff, and --via stile, inbox or sockets");
   settle_pages(workload, arguments.via);
   return workload;
 }

@@ -31,7 +31,7 @@ struct Progress {
 // Stamps leave most of a block alone, and that part should not be zeros.
 void prepare_source(const Workload& workload, const Ring& ring) {
   Pattern{Check::full}.fill(ring.blocks(), ~workload.seed);
-  ring.upload();
+  ring.upload(ring.blocks());
 }
 
 void receive_and_check(const Workload& workload, const Driver& driver, const Socket& sender) {

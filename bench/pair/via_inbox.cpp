@@ -53,8 +53,9 @@ class InboxReceiver final : public Receiver {
   explicit InboxReceiver(const Side& side)
       : ring_(side.ring),
         memory_(2 * ring_.slots() * kBlockBytes),
+        twin_(side.workload.on_device ? std::make_unique<DeviceTwin>(memory_.bytes()) : nullptr),
         node_(or_throw(Node::start(config_for(side.workload)))),
-        inbox_(or_throw(Inbox::open(node_, {2 * ring_.slots(), kBlockBytes, memory_.bytes()}))) {
+        inbox_(or_throw(Inbox::open(node_, {2 * ring_.slots(), kBlockBytes, slots()}))) {
     side.other.send_string(node_.address().to_string());
   }
 
@@ -72,14 +73,29 @@ class InboxReceiver final : public Receiver {
     std::uint64_t wrong = 0;
     for (std::uint64_t n = end; n-- > first;) {
       const Block& block = kept_[kept_.size() - (end - n)];
-      wrong += block.id() == n && ring_.holds(or_throw(block.data()), n) ? 0 : 1;
+      wrong += block.id() == n && (ring_.is_skipped(n) || ring_.holds(on_host(block), n)) ? 0 : 1;
     }
     return wrong;
   }
 
  private:
+  [[nodiscard]] std::span<std::byte> slots() const {
+    return twin_ ? twin_->of(memory_.bytes()) : memory_.bytes();
+  }
+
+  [[nodiscard]] std::span<const std::byte> on_host(const Block& block) const {
+    const auto data = or_throw(block.data());
+    if (!twin_) return data;
+    const auto copy = memory_.bytes().subspan(
+        static_cast<std::size_t>(data.data() - slots().data()), data.size());
+    twin_->download(copy);
+    twin_->finish();
+    return copy;
+  }
+
   const Ring& ring_;
   Buffer memory_;
+  std::unique_ptr<DeviceTwin> twin_;
   Node node_;
   Inbox inbox_;
   std::deque<Block> kept_;

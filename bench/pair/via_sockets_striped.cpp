@@ -2,6 +2,7 @@
 // third of every block in one write, with no header, and never waits for another
 // lane. The counter is the number of blocks that every lane has finished, and
 // goes back on a connection of its own. Nothing here would survive a fault.
+// A GPU's blocks are copied through pinned memory, a stripe at a time.
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -82,14 +83,18 @@ class Lanes {
     }
   }
 
-  void send(unsigned thread, std::span<std::byte> block) const {
+  void send(unsigned thread, const Ring& ring, std::uint64_t block) const {
     for (unsigned lane = thread; lane < kLanes; lane += thread_count_) {
-      sockets_[lane].send(stripe(block, lane));
+      const std::span<std::byte> part = stripe(ring.slot_of(block), lane);
+      ring.download(part);
+      sockets_[lane].send(part);
     }
   }
-  void receive(unsigned thread, std::span<std::byte> block) const {
+  void receive(unsigned thread, const Ring& ring, std::uint64_t block) const {
     for (unsigned lane = thread; lane < kLanes; lane += thread_count_) {
-      sockets_[lane].receive(stripe(block, lane));
+      const std::span<std::byte> part = stripe(ring.slot_of(block), lane);
+      sockets_[lane].receive(part);
+      ring.upload(part);
     }
   }
 
@@ -125,7 +130,7 @@ class StripedSender final : public Sender {
 
  private:
   void send_next(unsigned thread) {
-    if (issued_.await_above(sent_[thread])) lanes_.send(thread, ring_.slot_of(sent_[thread]++));
+    if (issued_.await_above(sent_[thread])) lanes_.send(thread, ring_, sent_[thread]++);
   }
 
   const Ring& ring_;
@@ -152,7 +157,7 @@ class StripedReceiver final : public Receiver {
 
  private:
   void receive_next(unsigned thread) {
-    lanes_.receive(thread, ring_.slot_of(received_[thread]));
+    lanes_.receive(thread, ring_, received_[thread]);
     const std::lock_guard lock(mutex_);
     ++received_[thread];
     const std::uint64_t whole = std::ranges::min(std::span(received_).first(lanes_.threads()));

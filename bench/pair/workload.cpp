@@ -35,9 +35,15 @@ Ring::Ring(const Workload& workload, End end)
   if (workload.on_device) twin_.emplace(blocks());
 }
 
-void Ring::upload() const {
+void Ring::upload(std::span<std::byte> part) const {
   if (!twin_) return;
-  twin_->upload(blocks());
+  twin_->upload(part);
+  twin_->finish();
+}
+
+void Ring::download(std::span<std::byte> part) const {
+  if (!twin_) return;
+  twin_->download(part);
   twin_->finish();
 }
 

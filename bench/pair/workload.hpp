@@ -97,8 +97,9 @@ class Ring {
   [[nodiscard]] std::span<std::byte> lend(std::span<std::byte> part) const {
     return twin_ ? twin_->of(part) : part;
   }
-  /// After blocks() has been written to directly.
-  void upload() const;
+  /// After that part of blocks() has been written directly, or before it is read so.
+  void upload(std::span<std::byte> part) const;
+  void download(std::span<std::byte> part) const;
   [[nodiscard]] std::uint64_t slots() const { return slots_; }
 
   [[nodiscard]] std::size_t offset_of(std::uint64_t block) const {
@@ -122,14 +123,15 @@ class Ring {
   [[nodiscard]] bool holds(std::span<const std::byte> bytes, std::uint64_t block) const {
     return bytes.size() == block_bytes_ && pattern_.matches(bytes, word_of(block));
   }
+  /// Whether it is neither filled nor checked.
+  [[nodiscard]] bool is_skipped(std::uint64_t block) const {
+    return twin_ && pattern_.check != Check::full && block % Workload::kSampled != 0;
+  }
 
  private:
   // Pattern would cost a one-word block more than sending it does.
   [[nodiscard]] std::uint64_t word_of(std::uint64_t block) const {
     return (seed_ + block) * 0x9e3779b97f4a7c15;
-  }
-  [[nodiscard]] bool is_skipped(std::uint64_t block) const {
-    return twin_ && pattern_.check != Check::full && block % Workload::kSampled != 0;
   }
   template <typename Copy>
   void mirror(std::uint64_t block, Copy copy) const;

@@ -128,7 +128,7 @@ Status PageMap::find_device() {
   for (const Pages::Group& group : local_.groups_) {
     const std::uint64_t first = group.base + (group.offsets ? group.offsets->front() : 0);
     const auto device =
-        locator.device_of({std::bit_cast<const std::byte*>(first), group.slice_bytes});
+        locator.device_of_buffer({std::bit_cast<const std::byte*>(first), group.slice_bytes});
     if (!device) return tl::unexpected(device.error());
     if (!device_) device_ = *device;
   }

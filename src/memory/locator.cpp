@@ -1,9 +1,12 @@
 #include "memory/locator.hpp"
 
 #include <fmt/core.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 
 #include "stile/device.hpp"
 
@@ -24,7 +27,31 @@ bool means_no_device_is_in_use(Code code) {
   return code == Code::not_initialized || code == Code::no_device || code == Code::stub_library;
 }
 
+/// The driver takes addresses in such pieces, so none has both a device's memory and the host's.
+constexpr cuda::Address kGranuleBytes = 2 << 20;
+
+/// The kernel reads a signal mask before it finds that the request is invalid, and changes nothing.
+/// Its list of mappings would take a thousand times as long before Linux 6.11.
+bool is_readable(cuda::Address address) {
+  constexpr std::size_t kMaskBytes = 8;
+  const cuda::Address word = address - address % kMaskBytes;
+  return ::syscall(SYS_rt_sigprocmask, -1, word, nullptr, kMaskBytes) != 0 && errno != EFAULT;
+}
+
 }  // namespace
+
+Result<std::optional<int>> Locator::device_of_buffer(Bytes buffer) {
+  Result<std::optional<int>> device = device_of(buffer);
+  if (!device || *device || driver_ == nullptr || buffer.empty()) return device;
+  const auto begin = reinterpret_cast<cuda::Address>(buffer.data());
+  if (readable_granule_ != begin / kGranuleBytes && !is_readable(begin)) {
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("there is no memory at {:#x}; if it was a GPU's, it has been freed", begin));
+  }
+  readable_granule_ = begin / kGranuleBytes;
+  return device;
+}
 
 Result<std::optional<int>> Locator::device_of(Bytes range) {
   if (driver_ == nullptr || range.empty()) return std::nullopt;

@@ -22,6 +22,9 @@ class Locator {
   /// The device's ordinal, or none if the range begins in the host's memory or is empty. A range
   /// that begins on a device and runs off its allocation, or into a hole, is `invalid_argument`.
   [[nodiscard]] Result<std::optional<int>> device_of(Bytes range);
+  /// The same, for a buffer that nothing else will check. To the driver, a pointer that has been
+  /// freed is like any of the host's, so one that the CPU cannot read is `invalid_argument` too.
+  [[nodiscard]] Result<std::optional<int>> device_of_buffer(Bytes buffer);
 
  private:
   /// An allocator that grows, as PyTorch's can, maps many of these into one allocation's addresses.
@@ -37,6 +40,7 @@ class Locator {
 
   const Driver* driver_;
   std::map<cuda::Address, Mapping> by_end_;
+  std::optional<cuda::Address> readable_granule_;
 };
 
 }  // namespace stile::memory

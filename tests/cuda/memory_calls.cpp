@@ -72,12 +72,18 @@ int issue_copies(const Address* to, const Address* from, const std::size_t* size
 
 extern "C" {
 
-// It is never freed.
 int cuMemAlloc_v2(Address* address, std::size_t size) {
   const Call call(Needs::no_capture);
   if (call.error) return call.error;
   *address = call.machine.allocate(*call.device, "#", size);
   return *address == 0 ? kOutOfMemory : kOk;
+}
+
+// Its addresses stay reserved.
+int cuMemFree_v2(Address address) {
+  const Call call(Needs::no_capture);
+  if (call.error) return call.error;
+  return call.machine.mappings.erase(address) == 1 ? kOk : kInvalidValue;
 }
 
 int cuMemHostRegister_v2(void* memory, std::size_t size, unsigned) {

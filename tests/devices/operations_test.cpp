@@ -91,6 +91,24 @@ TEST_F(AnyDriverNode, MemoryThatRunsOffItsAllocationIsRefused) {
   EXPECT_EQ(finish(peer.ping({})), Errc::ok);
 }
 
+TEST_F(AnyDriverNode, MemoryThatHasBeenFreedIsRefused) {
+  const RemoteAddress at = start_of(allocate(kBlockBytes, Where::host));
+  const Bytes whole = allocate(4 * kBlockBytes);
+  gpu.free(address_of(whole));
+  const auto is_refused = FailsWith(Errc::invalid_argument, "been freed");
+  Transfers transfers(origin);
+  const Inbox inbox = must(Inbox::open(target, {2, kBlockBytes}));
+  Outbox outbox = must(Outbox::open(origin, target.address()));
+  for (const Bytes freed : {whole.first(8), whole.last(kBlockBytes)}) {
+    EXPECT_THAT(target.register_region(freed), is_refused);
+    EXPECT_THAT(peer.put(freed, at), is_refused);
+    EXPECT_THAT(peer.get(freed, at), is_refused);
+    EXPECT_THAT(transfers.push(target.address(), Pages(freed), {at, freed.size()}), is_refused);
+    EXPECT_THAT(must(outbox.send(freed, 0)).wait(), is_refused);
+  }
+  EXPECT_EQ(finish(peer.flush({})), Errc::ok);
+}
+
 TEST_F(AnyDriverNode, AGrantOpensJustItsPagesUntilItIsRevoked) {
   const Bytes there = allocate(2 * kPieceBytes);
   const Bytes from = block(kPieceBytes, 1);

@@ -62,6 +62,10 @@ Address Application::allocate(std::size_t size) {
   return address;
 }
 
+void Application::free(Address address) {
+  call("cuMemFree_v2", address);
+}
+
 void Application::write(Address address, const Contents& contents) {
   STILE_CHECK(contents.size() <= kStagingBytes);
   std::ranges::copy(contents, staging_);

@@ -31,6 +31,7 @@ class Application {
 
   /// Full of zeros.
   [[nodiscard]] memory::cuda::Address allocate(std::size_t size);
+  void free(memory::cuda::Address address);
   void write(memory::cuda::Address address, const Contents& contents);
   [[nodiscard]] Contents read(memory::cuda::Address address, std::size_t size);
 

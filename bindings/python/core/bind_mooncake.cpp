@@ -212,7 +212,11 @@ std::optional<std::uint64_t> unregister(const Self& self, const Numbers& address
 
 std::span<std::byte> registered(const Self& self, std::uint64_t address, std::uint64_t size_bytes) {
   const std::span<std::byte> bytes = Memory::at(address, size_bytes).bytes;
-  std::ignore = self->buffers.map().holders({address}, {size_bytes});
+  for (const std::uint64_t start : self->buffers.map().holders({address}, {size_bytes})) {
+    if (!self->buffers.watch_of(start)) continue;
+    throw Failure(Errc::invalid_argument,
+                  "that buffer is on a GPU, so only a transfer can copy it");
+  }
   return bytes;
 }
 
@@ -266,6 +270,11 @@ py::object error_of(const Request& request) {
   return to_exception(outcome.error());
 }
 
+std::optional<int> first_device(const Spans& spans) {
+  if (spans.local.empty()) return std::nullopt;
+  return must(device_of(Memory::at(spans.local.front(), 1).bytes));
+}
+
 void bind_peers(py::module_& module) {
   module.attr("TABLE_NAME") = kTableName;
   module.attr("TABLE_BYTES") = kTableBytes;
@@ -297,6 +306,7 @@ void bind_peers(py::module_& module) {
       .def(py::init([](py::handle local, py::handle remote, py::handle sizes_bytes) {
         return std::make_shared<Spans>(Spans::of(local, remote, sizes_bytes));
       }))
+      .def("device", &first_device)
       .def_static("of_pages", [](py::handle local, py::handle remote, py::handle fields) {
         return std::make_shared<Spans>(Spans::of_pages(local, remote, fields));
       });

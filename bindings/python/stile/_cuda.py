@@ -14,7 +14,7 @@ from . import _core
 from ._errors import DeviceFailed, InvalidArgument
 
 LEGACY_STREAM = 1
-_NO_CONTEXT = 201  # The thread has never used CUDA, and so has queued nothing.
+_NOT_INITIALIZED, _NO_CONTEXT = 3, 201  # The process, or the thread, has never used CUDA.
 
 
 def driver() -> ctypes.CDLL | None:
@@ -37,12 +37,21 @@ def memory_of(array: Any, any_order: bool) -> _core.Memory:
     return _core.Memory.of_array(array, address, size_bytes, read_only, axes, item_bytes, any_order)
 
 
-def finish_stream(stream: int | None) -> None:
-    """Waits for what a library other than torch has queued there."""
+def finish_stream(stream: int | None, device: int | None) -> None:
+    """Waits for what a library other than torch has queued there, for memory on that device."""
     if stream is None or (cuda := driver()) is None:
         return
-    if (code := cuda.cuStreamSynchronize(ctypes.c_void_p(stream))) not in (0, _NO_CONTEXT):
-        raise DeviceFailed(f"the array's stream has failed with CUDA error {code}")
+    handle, context = ctypes.c_void_p(stream), ctypes.c_void_p()
+    code = cuda.cuStreamSynchronize(handle)
+    if code == _NO_CONTEXT and device is not None:  # Another thread may have queued it.
+        if (code := cuda.cuDevicePrimaryCtxRetain(ctypes.byref(context), device)) == 0:
+            code = cuda.cuCtxSetCurrent(context) or cuda.cuStreamSynchronize(handle)
+            cuda.cuCtxSetCurrent(None)
+            cuda.cuDevicePrimaryCtxRelease_v2(device)
+    elif code in (_NOT_INITIALIZED, _NO_CONTEXT) and stream == LEGACY_STREAM:
+        return
+    if code != 0:
+        raise DeviceFailed(f"the stream has failed with CUDA error {code}")
 
 
 def _torch_stream(device: int) -> Any:

@@ -51,7 +51,7 @@ def borrow(
         memory = _borrow_tensor(buffer, any_order, wait)
     elif _is_cuda_array(buffer):
         memory = _on_its_device(_cuda.memory_of(buffer, any_order), buffer)
-        _cuda.finish_stream(buffer.__cuda_array_interface__.get("stream"))
+        _cuda.finish_stream(buffer.__cuda_array_interface__.get("stream"), memory.device)
     else:
         raise TypeError(
             "expected memory, such as bytes, a NumPy array or a tensor, "
@@ -160,7 +160,8 @@ def _borrow_tensor(tensor: Any, any_order: bool, wait: bool) -> _core.Memory:
     if is_cuda:
         memory = _on_its_device(_core.Memory.of_tensor(capsule, any_order, of_torch), tensor)
         if not of_torch:
-            _cuda.finish_stream(_cuda.LEGACY_STREAM)  # Its maker has put that behind its own.
+            # Its maker has put that stream behind its own.
+            _cuda.finish_stream(_cuda.LEGACY_STREAM, memory.device)
         elif wait and memory.device is not None:
             _cuda.finish_torch(memory.device)
         return memory

@@ -6,6 +6,7 @@ import os
 import sys
 import types
 import weakref
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -162,13 +163,40 @@ def test_an_inbox_keeps_its_blocks_on_a_device(gpu, pair):
         assert slots.read()[block.offset :][: len(block.data)] == noise(MIB).tobytes()
 
 
-def test_the_mooncake_engine_takes_device_pointers_and_says_when_they_cannot_be_freed(gpu):
-    arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
+def engines_for(arrays):
     engines = TransferEngine(), TransferEngine()
     for engine, array in zip(engines, arrays):
         assert engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == 0
         assert engine.register_memory(array.address, MIB) == 0
-    peer = f"127.0.0.1:{engines[1].get_rpc_port()}"
+    return engines, f"127.0.0.1:{engines[1].get_rpc_port()}"
+
+
+def test_mooncakes_calls_on_a_stream_follow_its_kernels_even_from_another_thread(gpu):
+    here, there = arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
+    (engine, _), peer = engines_for(arrays)
+    stream, one = gpu.stream.value, (peer, here.address, there.address)
+    compute = gpu.fill_later(here, 7)
+    with ThreadPoolExecutor(1) as thread:  # It has no context.
+        write = thread.submit(engine.transfer_write_on_cuda, *one, 8, stream)
+        early = wait([write], timeout=0.2).done
+        compute()
+        assert write.result() is None and not early
+    engine.batch_transfer_write_on_cuda(peer, [here.address], [there.address + 12], [4])
+    gpu.fill_later(here, 9)()
+    engine.transfer_read_on_cuda(*one, 10, stream)
+    engine.batch_transfer_read_on_cuda(peer, [here.address + 11], [there.address + 11], [2], stream)
+    assert list(here.read()[:14]) == [7] * 8 + [0, 0, 9, 0, 7, 9]
+    with pytest.raises(RuntimeError, match="registered"):
+        engine.transfer_write_on_cuda(*one, 3 * MIB, stream)
+    assert engine.get_engine() is engine.get_engine()
+
+
+def test_the_mooncake_engine_takes_device_pointers_and_says_when_they_cannot_be_freed(gpu):
+    arrays = CudaArray(gpu, noise(MIB)), CudaArray(gpu, np.zeros(MIB))
+    engines, peer = engines_for(arrays)
+    assert engines[0].write_bytes_to_buffer(arrays[0].address, b"x", 1) < 0
+    with pytest.raises(ValueError, match="on a GPU"):
+        engines[0].read_bytes_from_buffer(arrays[0].address, 1)
     assert engines[0].transfer_sync_write(peer, arrays[0].address, arrays[1].address, MIB) == 0
     assert arrays[1].read() == noise(MIB).tobytes()
 
@@ -189,6 +217,17 @@ def test_nixl_moves_vram(gpu):
     sender.transfer(handle := sender.initialize_xfer("WRITE", *sides, "receiver"))
     eventually(lambda: sender.check_xfer_state(handle) == "DONE")
     assert arrays[1].read() == noise(MIB).tobytes()
+
+    # Back again as an engine would: scattered pages, with a notification, while a lane dies.
+    rows = [np.array([(each.address, 4096, gpu.ordinal, 4096, 256)]) for each in arrays]
+    here, there = map(sender.prep_xfer_dlist, ("", "receiver"), rows, ["VRAM"] * 2)
+    order = np.random.default_rng(1).permutation(256)
+    handle = sender.make_prepped_xfer("READ", here, range(256), there, order, b"read")
+    sender.transfer(handle)
+    sender.node.inject(stile.Fault.KILL, lane=0)
+    eventually(lambda: receiver.check_remote_xfer_done("sender", b"read"))
+    assert arrays[0].read() == noise(MIB).reshape(256, -1)[order].tobytes()
+    eventually(lambda: sender.check_xfer_state(handle) == "DONE")
     for agent in agents:
         agent.close()
 

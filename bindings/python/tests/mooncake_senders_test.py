@@ -226,8 +226,9 @@ class Valve(Relay):
         sink.sendall(data)
 
 
+@pytest.mark.parametrize("lanes_die", [False, True])
 def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_byte(
-    near, tmp_path, monkeypatch
+    near, tmp_path, monkeypatch, lanes_die
 ):
     other, size, settings = Near(), 16 * MIB, tmp_path / "stile.toml"
     other.pool[:] = 2
@@ -252,6 +253,8 @@ def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_
         valve.drip_until(lambda: (far.pool[:size:PAGE] != 2).any())
         for _ in range(3):
             assert other.write(direct, 0, size) == 0
+            if lanes_die:
+                near.node.inject(Fault.KILL, seconds=0)  # It sends again, and is refused.
             valve.drip_until(lambda: (far.pool[:size:PAGE] != 2).any())  # Under a new ticket.
         assert operations_for_a_write_elsewhere() == for_one_write  # It need not ask twice.
         assert near.engine.transfer_check_status(batch_id) == 0

@@ -14,13 +14,13 @@ namespace stile::node {
 
 class Whereabouts {
  public:
-  /// With no driver, none is. An error if one begins on a device, and runs off its allocation.
+  /// With no driver, none is. An error if one has been freed, or runs off its allocation.
   template <typename Transfer>
   [[nodiscard]] Status find(const memory::Driver* driver, std::span<const Transfer> batch) {
     if (driver == nullptr) return {};
     memory::Locator locator(driver);
     for (std::size_t at = 0; at < batch.size(); ++at) {
-      const auto device = locator.device_of(buffer_of(batch[at]));
+      const auto device = locator.device_of_buffer(buffer_of(batch[at]));
       if (!device) return tl::unexpected(device.error());
       if (!*device) continue;
       if (**device >= UINT8_MAX) {

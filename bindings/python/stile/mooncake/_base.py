@@ -9,12 +9,13 @@ from .._closing import Owner
 from .._values import expect
 from ._codes import on_error
 from ._running import Running, check_numbers
-from ._types import TransferNotify, unpack
+from ._types import InnerTransferEngine, TransferNotify, unpack
 
 
 class EngineBase(Owner):
     def __init__(self) -> None:
         self._state: Running | None = None
+        self._inner = InnerTransferEngine()
 
     __del__ = _core.finalizer
 
@@ -57,6 +58,10 @@ class EngineBase(Owner):
     def get_rpc_port(self) -> int:
         """The port by which peers find this engine."""
         return int(self._running().node.address.lanes[0].rpartition(":")[2])
+
+    def get_engine(self) -> InnerTransferEngine:
+        """A token that stands for this engine."""
+        return self._inner
 
     @on_error(-1)
     def send_probe(self, peer_server_name: str) -> int:

@@ -34,6 +34,10 @@ class CompletionNotificationFallback(Exception):  # noqa: N818
     """Nothing was submitted. Submit it without completion notification, and poll."""
 
 
+class InnerTransferEngine:
+    """As in Mooncake, it has no calls. Mooncake Store, which is C++, cannot use this one."""
+
+
 @dataclass
 class TransferNotify:
     """What a transfer tells its peer once all of it has arrived."""

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 
 from .. import _core
 from ._codes import LastStep, on_error
-from ._scatter import ScatterCalls
+from ._streams import StreamCalls
 from ._types import (
     CompletionNotificationFallback,
+    InnerTransferEngine,
     ScatterTransferCompletionStatus,
     ScatterTransferTicket,
     TransferNotify,
@@ -27,6 +28,7 @@ __all__ = [
     "SUPPORT_TENT",
     "SUPPORT_XPU",
     "CompletionNotificationFallback",
+    "InnerTransferEngine",
     "Read",
     "ScatterTransferCompletionStatus",
     "ScatterTransferTicket",
@@ -38,12 +40,12 @@ __all__ = [
 ]
 
 Read, Write = TransferOpcode.Read, TransferOpcode.Write
-SUPPORT_CUDA = False  # It says whether there are *_on_cuda calls.
+SUPPORT_CUDA = True  # It says whether there are *_on_cuda calls.
 SUPPORT_EFA = SUPPORT_HIP = SUPPORT_INTRA_NVLINK = SUPPORT_MNNVL = False
 SUPPORT_MULTI_PROTOCOL = SUPPORT_MUSA = SUPPORT_TENT = SUPPORT_XPU = False
 
 
-class TransferEngine(ScatterCalls):
+class TransferEngine(StreamCalls):
     """Copies between this process's registered memory and a peer's, by raw address.
 
     Calls return 0 or a negative code, and log why to the logger "stile.mooncake". Any thread may
