@@ -66,3 +66,19 @@ So it is 1.3 to 1.4 times at 32 KiB, which is within the noise, and 2.8 to 3.9 t
 On an idle machine with 32 cores, nine runs of tests/nixl/run.py's bursts wrote only 3.5 to 4.5 GB/s, and read 3.0 to 3.9. One guess, unchecked, is that such bursts ended before extra streams had been tried.
 All these figures are from before [streams followed the load](streams-by-load.md). A second series after that, while 6 to 12% of the cores' time was stolen, was no better.
 At 32 KiB, UCX took 150 and 176 ms, STILE 199 and 129, and the endpoint 195 and 171. Only an idle machine with NIXL can settle it.
+
+### On quiet cores, with the roofline
+
+The same, with four quiet cores a side. These are medians of three alternating runs, and every byte was right.
+
+| | 32 KiB, write | Read | 4 KiB, write | Read |
+|---|---|---|---|---|
+| NIXL with UCX, at the better of two settings | 126 | 155 | 86 | 91 |
+| NIXL with STILE | 50 | 51 | 10.0 | 10.0 |
+| Stile's own endpoint | 48 | 43 | 9.1 | 7.9 |
+| Plain sockets on four threads, which sign nothing | 31 | 42 | 4.3 | 6.3 |
+
+That is 2.5 and 3.0 times at 32 KiB, and 8.6 and 9.1 times at 4 KiB. **Five times is beyond the roofline of these cores:** it needs 25 and 31 ms, and plain sockets reach only 4.1 and 3.7 times.
+UCX did not gain from the fourth core or the quiet, so more cores may show it. That has not been run.
+
+In a profile, `stile::nixl` had 0.2% as many samples as the transport's threads, and the thread of transfers 1.6%. The tags took 15%. So nothing is left to gain in this layer.

@@ -42,3 +42,23 @@ One wrong guess: that UBSan would let the stand-in have types of its own. It com
 - The driver knows no extent for host memory, so once it is loaded each host range costs a call. Ask about a list's base, and not about each page.
 - A freed device pointer, or one that begins in a hole, is taken for the host's. The check of the process's mappings must catch it.
 - Strided pages go as a list. `cuMemcpy2DAsync` or a kernel may be much faster for small ones.
+
+## A pointer that has been freed
+
+The driver knows it no better than one from `malloc`, so a put from it was given to an I/O thread, which faulted.
+
+| Option | |
+|---|---|
+| Remember the allocations that we have seen | It misses one that was freed before we saw it |
+| The process's mappings, as for a region | Before Linux 6.11 that reads the whole list, for each put |
+| `mincore` | A reserved range looks like a buffer that is not yet touched |
+| **Have the kernel read its first word** | One system call, and only where a driver is loaded. A first page that is swapped out holds up the caller |
+
+Mooncake's `read_bytes_from_buffer` and `write_bytes_to_buffer` faulted on a GPU's buffer too, and now refuse it.
+And a thread with no context did not wait for an array's stream, as if nothing could be queued there. It now borrows the device's primary context.
+
+## Mooncake's calls on a stream
+
+Mooncake runs the transfer inside a host callback, which holds the stream, and refuses transports that would call the driver from there.
+We could hold it with `cuStreamWaitValue`. But the driver does not know that this wait depends on our copies, and may put them behind it. With no GPU to try that on, the calls wait for the stream and then for the transfer.
+The order is the same, and a failure can be raised. The price is that the calling thread queues no kernels meanwhile.
