@@ -30,7 +30,7 @@ void check_lists(const Metadata& metadata, Input input) {
     if (covered) expected.insert(expected.end(), each.begin(), each.end());
   }
   STILE_CHECK(list.size() == expected.size());
-  PageList pages(peer->address.incarnation);
+  PageList pages(peer->address.incarnation, true);
   std::uint64_t total_bytes = 0;
   std::size_t hint = 0;
   for (std::size_t index = expected.size(); index-- > 0;) {

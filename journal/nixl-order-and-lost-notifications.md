@@ -53,3 +53,4 @@ Two rules became stricter, and were read by someone who had not written them.
 | Any `send_notif` excused a cancelled transfer's early `peer_failed`, until two later ones had been taken. For a deaf receiver that was seconds | Only one that was sent in an outage of the driver's making, and only until that ends. Two forgeries check it |
 
 `test_a_silent_peer_fails_work_at_the_deadline_and_is_not_barred` waited for a loss to be logged. It now asserts that the notification arrives.
+`test_a_successor_with_the_same_name…` polled pytest's capture, which truncates what it has read, and so missed its line in 3 runs of 30. It now reads without truncating.

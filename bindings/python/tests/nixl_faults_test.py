@@ -1,5 +1,7 @@
 """NIXL's calls when lanes, peers or what peers have said go wrong."""
 
+import os
+
 import pytest
 import stile
 from stile import nixl
@@ -57,7 +59,8 @@ def test_a_successor_with_the_same_name_ports_and_memory_gets_nothing_of_the_old
     with pytest.raises(nixl.nixlRemoteDisconnectError):
         sender.finish(handle)
     sender.agent.send_notif("receiver", b"for the old")
-    eventually(lambda: "1 notification(s) to agent" in capfd.readouterr().err)
+    # Not by readouterr(), which reads and then truncates, and loses what is written in between.
+    eventually(lambda: b"1 notification(s) to agent" in os.pread(2, MIB, 0))
     with pytest.raises(nixl.nixlRemoteDisconnectError, match="may not have arrived"):
         sender.agent.send_notif("receiver", b"for the old")
     with pytest.raises(nixl.nixlNotAllowedError):
