@@ -37,6 +37,10 @@ void Application::call(const char* name, Argument... arguments) {
   }
 }
 
+const char* newest_stand_in() {
+  return STAND_IN_CUDA_13;
+}
+
 Application::Application(const char* stand_in_library) {
   const char* const real = ::secure_getenv("STILE_TEST_CUDA");
   const char* const library = real != nullptr ? real : stand_in_library;

@@ -18,10 +18,12 @@ using Contents = std::vector<std::byte>;
 
 [[nodiscard]] Contents random_contents(std::size_t size, std::uint64_t seed);
 
+[[nodiscard]] const char* newest_stand_in();
+
 class Application {
  public:
   /// The calling thread gets the context of a device, which is a new one on the stand-in.
-  explicit Application(const char* stand_in_library = STAND_IN_CUDA_13);
+  explicit Application(const char* stand_in_library = newest_stand_in());
   Application(const Application&) = delete;
   Application& operator=(const Application&) = delete;
   ~Application() { finish_computing(); }

@@ -51,7 +51,7 @@ class Bell {
 };
 
 struct Rig {
-  explicit Rig(const char* library = STAND_IN_CUDA_13) : app(library) { start(app.device()); }
+  explicit Rig(const char* library = newest_stand_in()) : app(library) { start(app.device()); }
   Rig(const Rig&) = delete;
   Rig& operator=(const Rig&) = delete;
   ~Rig() {

@@ -62,7 +62,7 @@ TEST_F(RegisteredAgent, RestartedOnNewPortsItIsFoundAgainAndHandoffsResume) {
   // On another host, so that it cannot get one of the same ports by chance.
   Arguments elsewhere = agent(directory_, "10");
   std::ranges::replace(elsewhere, host_, private_lanes(1).to_string());
-  Program second(STILE_COMMAND, elsewhere);
+  Program second(stile_command(), elsewhere);
   endpoint = must(registry_.connect(node_, "decode", kPatience));  // Passes over the dead address.
   EXPECT_NE(endpoint.peer(), first.address);
   EXPECT_EQ(second.read_line(), "address=" + endpoint.peer().to_string());
@@ -126,7 +126,7 @@ TEST_F(RegisteredAgent, ItStopsOnASignalWhileItWaitsForADeadNodesName) {
   const Address dead = must(Node::start(config_for(private_lanes(4)))).address();
   ASSERT_TRUE(
       must(by_hand.put_if_unchanged({"/stile/decode", dead.to_string(), must(by_hand.grant(1h))})));
-  Program waiting(STILE_COMMAND, agent(directory_, "10"));
+  Program waiting(stile_command(), agent(directory_, "10"));
   await("its control socket", [&] { return std::filesystem::exists(directory_ / "control"); });
   waiting.signal(SIGTERM);
   await("its files to go", [&] { return !std::filesystem::exists(directory_ / "region"); });

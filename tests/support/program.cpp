@@ -80,8 +80,12 @@ Outcome Program::finish() {
   return outcome;
 }
 
+const char* stile_command() {
+  return STILE_COMMAND;
+}
+
 Outcome run_stile(const Arguments& arguments) {
-  return Program(STILE_COMMAND, arguments).finish();
+  return Program(stile_command(), arguments).finish();
 }
 
 }  // namespace stile::test

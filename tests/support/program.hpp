@@ -47,6 +47,9 @@ class Program {
   values::File err_;
 };
 
+/// Its path differs between checkouts, which could share no object whose headers held it.
+[[nodiscard]] const char* stile_command();
+
 /// Runs the stile command to its end.
 Outcome run_stile(const Arguments& arguments);
 

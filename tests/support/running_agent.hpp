@@ -23,7 +23,7 @@ inline Arguments agent_in(const ScratchDirectory& directory, const Arguments& mo
 
 struct RunningAgent {
   /// Returns once the agent is ready.
-  explicit RunningAgent(const Arguments& arguments, const std::string& path = STILE_COMMAND)
+  explicit RunningAgent(const Arguments& arguments, const std::string& path = stile_command())
       : program(path, arguments) {
     address = Address::parse(announced("address=")).value();
     handle = RegionHandle::parse(announced("handle=")).value();

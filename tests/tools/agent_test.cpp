@@ -17,7 +17,7 @@ class Agent : public testing::Test {
   /// Starts an agent that must refuse to, and checks that it leaves nothing behind.
   Outcome refused(const Arguments& arguments) {
     const ScratchDirectory own;
-    Program agent(STILE_COMMAND, agent_in(own, arguments));
+    Program agent(stile_command(), agent_in(own, arguments));
     if (!agent.read_line().empty()) agent.signal(SIGKILL);
     const Outcome outcome = agent.finish();
     EXPECT_TRUE(std::filesystem::is_empty(own.path()));
@@ -131,7 +131,7 @@ TEST_F(Agent, SetsAsideAnAnnouncementThatItCannotRead) {
   const std::string ready = own.write("ready", "address=127.0.0.1:1\n");
   std::filesystem::permissions(ready, perms::none);
   Arguments command = agent_in(directory, {"--announce-file", ready});
-  command.insert(command.begin(), STILE_COMMAND);
+  command.insert(command.begin(), stile_command());
   if (::geteuid() == 0) {
     command.insert(command.begin(), {"setpriv", "--inh-caps=-all", "--bounding-set=-all"});
   }
@@ -148,7 +148,7 @@ TEST_F(Agent, SetsAsideAnAnnouncementThatItCannotRead) {
 TEST_F(Agent, SaysWhyItCannotStartThoughASighupIsPending) {
   Arguments command = agent_in(directory, {"--announce-file", make_key("key")});
   command.insert(command.begin(), {"--block-signal=HUP", "bash", "-c",
-                                   R"(kill -HUP $$; exec "$0" "$@")", STILE_COMMAND});
+                                   R"(kill -HUP $$; exec "$0" "$@")", stile_command()});
   EXPECT_THAT(Program("/usr/bin/env", command).finish(), Complained(1, "is not an announcement"));
 }
 

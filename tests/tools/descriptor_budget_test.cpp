@@ -24,7 +24,7 @@ Arguments agent_with(rlim_t descriptors, const ScratchDirectory& directory) {
   Arguments arguments = agent_in(directory);
   arguments.insert(
       arguments.begin(),
-      {"-c", fmt::format(R"(ulimit -n {} && exec "$0" "$@")", descriptors), STILE_COMMAND});
+      {"-c", fmt::format(R"(ulimit -n {} && exec "$0" "$@")", descriptors), stile_command()});
   return arguments;
 }
 

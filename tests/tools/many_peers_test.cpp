@@ -42,7 +42,7 @@ class TooFewDescriptors : public testing::TestWithParam<Limits> {
     Arguments arguments = agent_in(directory, {"--config", directory / "agent.toml"});
     arguments.insert(
         arguments.begin(),
-        {"-c", fmt::format(R"(ulimit -n {} && exec "$0" "$@")", kDescriptors), STILE_COMMAND});
+        {"-c", fmt::format(R"(ulimit -n {} && exec "$0" "$@")", kDescriptors), stile_command()});
     return arguments;
   }
 

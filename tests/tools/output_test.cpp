@@ -15,7 +15,7 @@ using testing::HasSubstr;
 
 /// For /bin/sh, which becomes the command.
 Arguments redirected(const std::string& how, Arguments arguments) {
-  arguments.insert(arguments.begin(), {"-c", R"(exec "$0" "$@" )" + how, STILE_COMMAND});
+  arguments.insert(arguments.begin(), {"-c", R"(exec "$0" "$@" )" + how, stile_command()});
   return arguments;
 }
 

@@ -30,7 +30,7 @@ class Screen {
     resize(rows, columns);
     top.emplace("/bin/sh",
                 Arguments{"-c", R"(TERM=xterm exec "$0" top -i 20ms -s "$1" <"$2" >"$2")",
-                          STILE_COMMAND, socket, name.data()});
+                          stile_command(), socket, name.data()});
   }
 
   void resize(unsigned short rows, unsigned short columns) const {
@@ -179,7 +179,7 @@ TEST_F(Top, PutsTheTerminalBackHoweverItEnds) {
 TEST_F(Top, FollowsAnAgentThroughARestart) {
   ASSERT_EQ(add_one(node, peers.emplace_back(node.connect(agent->address)), agent->handle.at(0)),
             Errc::ok);
-  Program top(STILE_COMMAND, {"top", "-i", "20ms", "-s", directory / "control"});
+  Program top(stile_command(), {"top", "-i", "20ms", "-s", directory / "control"});
   const auto read_until = [&](const std::string& words) {
     std::string text;
     await(words, [&] { return (text += top.read_line()).find(words) != std::string::npos; });
@@ -194,7 +194,7 @@ TEST_F(Top, FollowsAnAgentThroughARestart) {
 }
 
 TEST_F(Top, SeesARestartThatFallsBetweenTwoFrames) {
-  Program top(STILE_COMMAND, {"top", "-i", "1s", "-s", directory / "control"});
+  Program top(stile_command(), {"top", "-i", "1s", "-s", directory / "control"});
   await("a frame", [&] { return top.read_line().starts_with("PEER"); });
   top.stop();
   agent.emplace(agent_in(directory));
