@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "bench/fleet/command.hpp"
 #include "bench/pair/command.hpp"
 #include "bench/replay/command.hpp"
 #include "bench/scenario/command.hpp"
@@ -15,6 +16,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): only a 
   stile::bench::add_pair_command(app);
   stile::bench::add_replay_command(app);
   stile::bench::add_merge_command(app);
+  stile::bench::fleet::add_judge_command(app);
   stile::bench::add_scenario_command(app);
   stile::bench::add_demo_command(app);
 

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <cstdint>
 
 namespace stile::bench {
 
@@ -16,5 +17,20 @@ void allow_all_descriptors();
 [[nodiscard]] std::chrono::nanoseconds process_cpu();
 /// Zero if there is no such process.
 [[nodiscard]] std::chrono::nanoseconds process_cpu(pid_t process);
+
+/// The largest number, if the kernel does not say.
+[[nodiscard]] std::uint64_t available_memory_bytes();
+
+/// Since boot, of the cores that the caller may use, whoever used them.
+struct CoreTicks {
+  std::uint64_t busy = 0;
+  std::uint64_t all = 0;
+
+  [[nodiscard]] int busy_percent_since(const CoreTicks& before) const {
+    return all == before.all ? 0
+                             : static_cast<int>(100 * (busy - before.busy) / (all - before.all));
+  }
+};
+[[nodiscard]] CoreTicks core_ticks();
 
 }  // namespace stile::bench

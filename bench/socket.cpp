@@ -97,6 +97,23 @@ Socket Socket::connect(const SocketAddress& address) {
   return socket;
 }
 
+Socket Socket::datagrams(const SocketAddress& address) {
+  Socket udp(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  const sockaddr_in native = to_native(address);
+  checked(bind(udp.descriptor_, reinterpret_cast<const sockaddr*>(&native), sizeof native), "bind");
+  return udp;
+}
+
+void Socket::send_to(const SocketAddress& address, std::span<const std::byte> bytes) const {
+  const sockaddr_in native = to_native(address);
+  sendto(descriptor_, bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&native),
+         sizeof native);
+}
+
+bool Socket::receive_datagram(std::span<std::byte> bytes) const {
+  return recv(descriptor_, bytes.data(), bytes.size(), MSG_TRUNC) == std::ssize(bytes);
+}
+
 Socket Socket::accept() const {
   return Socket(checked(accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC), "accept"));
 }

@@ -30,6 +30,12 @@ class Socket {
   [[nodiscard]] static Socket connect(const SocketAddress& address);
   [[nodiscard]] Socket accept() const;
 
+  /// UDP. Neither call waits or throws: what cannot be sent is lost.
+  [[nodiscard]] static Socket datagrams(const SocketAddress& address);
+  void send_to(const SocketAddress& address, std::span<const std::byte> bytes) const;
+  /// False unless one of just that size was waiting.
+  [[nodiscard]] bool receive_datagram(std::span<std::byte> bytes) const;
+
   [[nodiscard]] SocketAddress local_address() const;
   [[nodiscard]] int descriptor() const { return descriptor_; }
 

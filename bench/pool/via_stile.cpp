@@ -76,15 +76,7 @@ class StileCarrier final : public Carrier {
   }
 
   void inject(const replay::ScheduledFault& scheduled) override {
-    using replay::Action;
-    Fault fault{
-        .action = scheduled.action == Action::stall  ? FaultAction::stall
-                  : scheduled.action == Action::drop ? FaultAction::drop
-                                                     : FaultAction::kill,
-        .lane = scheduled.lane,
-        .duration = std::chrono::microseconds(replay::to_us(scheduled.until - scheduled.from))};
-    if (scheduled.peer) fault.peer = site_.placement.addresses[*scheduled.peer];
-    if (!node_.inject(fault)) throw std::runtime_error("a fault was refused");
+    or_throw(node_.inject(site_.placement.lane_fault(scheduled)));
   }
 
   [[nodiscard]] Snapshot snapshot() const override { return node_.snapshot(); }

@@ -90,6 +90,13 @@ struct Signals {
     to_nodes.ring();
     to_parent.ring();
   }
+  void await(Phase wanted) {
+    for (;;) {
+      const std::uint32_t rings = to_nodes.rings();
+      if (phase >= wanted) return;
+      to_nodes.wait(rings, std::chrono::hours(1));
+    }
+  }
 };
 
 /// Everything in it starts as zeros.

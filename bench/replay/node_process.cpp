@@ -151,11 +151,7 @@ class NodeProcess {
     const bool began_earlier = scheduled.from < life.from;
     if (!scheduled.hits_lanes() || (began_earlier && scheduled.until <= life.from)) return;
 
-    Fault fault{.action = scheduled.action == Action::stall  ? FaultAction::stall
-                          : scheduled.action == Action::drop ? FaultAction::drop
-                                                             : FaultAction::kill,
-                .lane = scheduled.lane};
-    if (scheduled.peer) fault.peer = station_.placement.addresses[*scheduled.peer];
+    Fault fault = station_.placement.lane_fault(scheduled);
     if (scheduled.until != kNever) {
       // A busy machine may delay a fault but never shortens it. Only time that
       // the node spent down or stopped is taken off.

@@ -43,6 +43,18 @@ Config Placement::config_of(NodeId node) const {
   return config;
 }
 
+Fault Placement::lane_fault(const ScheduledFault& scheduled) const {
+  Fault fault{.action = scheduled.action == Action::stall  ? FaultAction::stall
+                        : scheduled.action == Action::drop ? FaultAction::drop
+                                                           : FaultAction::kill,
+              .lane = scheduled.lane};
+  if (scheduled.peer) fault.peer = addresses[*scheduled.peer];
+  if (scheduled.until != kNever) {
+    fault.duration = std::chrono::microseconds(to_us(scheduled.until - scheduled.from));
+  }
+  return fault;
+}
+
 void Placement::enter(NodeId node) const {
   if (network) network->enter(node);
 }

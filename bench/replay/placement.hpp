@@ -12,6 +12,7 @@
 #include "bench/replay/workload.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
+#include "stile/fault.hpp"
 
 namespace stile::bench::replay {
 
@@ -34,6 +35,8 @@ struct Placement {
   [[nodiscard]] bool spans_machines() const { return only_node.has_value(); }
   [[nodiscard]] bool is_here(NodeId node) const { return only_node.value_or(node) == node; }
   [[nodiscard]] Config config_of(NodeId node) const;
+  /// What its node injects, if it does so on time.
+  [[nodiscard]] Fault lane_fault(const ScheduledFault& scheduled) const;
   /// For a node's process to call before it opens a socket or starts a thread.
   void enter(NodeId node) const;
   /// In proportion, for each link that fabric lanes have. Unless known to have more, they have one.

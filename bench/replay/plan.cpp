@@ -91,6 +91,8 @@ Time deadline_of(const Workload& workload, const Options& options) {
   return last + kGrace;
 }
 
+}  // namespace
+
 std::uint64_t digest_of(const Workload& workload, const Options& options) {
   std::uint64_t digest = 0;
   const auto absorb = [&](auto... values) {
@@ -106,8 +108,6 @@ std::uint64_t digest_of(const Workload& workload, const Options& options) {
   }
   return digest;
 }
-
-}  // namespace
 
 const PairRow& Pair::row_of(std::uint64_t block) const {
   return *std::prev(std::ranges::upper_bound(rows, block, {}, &PairRow::first_block));

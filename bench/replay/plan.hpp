@@ -79,6 +79,8 @@ struct NodePlan {
   std::size_t first_rings_bytes = 0;
 };
 
+[[nodiscard]] std::uint64_t digest_of(const Workload& workload, const Options& options);
+
 struct Plan {
   Plan(Workload given_workload, Options given_options);
 

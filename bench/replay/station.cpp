@@ -11,15 +11,6 @@ void Role::reach(Stage stage) const {
   ledger.signals->to_parent.ring();
 }
 
-void Role::await(Phase phase) const {
-  Signals& signals = *ledger.signals;
-  for (;;) {
-    const std::uint32_t rings = signals.to_nodes.rings();
-    if (signals.phase >= phase) return;
-    signals.to_nodes.wait(rings, std::chrono::hours(1));
-  }
-}
-
 void Role::start_clock() const {
   constexpr Time kLeadIn = std::chrono::milliseconds(100);
   ledger.signals->start = std::chrono::steady_clock::now() + kLeadIn;

@@ -37,7 +37,7 @@ struct Role {
   }
 
   void reach(Stage stage) const;
-  void await(Phase phase) const;
+  void await(Phase phase) const { ledger.signals->await(phase); }
   /// Across machines, where no parent can: once the nodes have met.
   void start_clock() const;
 

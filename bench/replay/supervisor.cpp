@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -40,14 +39,10 @@ void check_memory(const Plan& plan, const Placement& placement) {
     if (!placement.is_here(node)) continue;
     needed_bytes += plan.nodes[node].first_rings_bytes;
   }
-  std::ifstream meminfo("/proc/meminfo");
-  std::size_t available_kib = 0;
-  for (std::string word; meminfo >> word;) {
-    if (word != "MemAvailable:" || !(meminfo >> available_kib)) continue;
-    if (needed_bytes >> 10 <= available_kib) return;
+  if (const std::uint64_t available = available_memory_bytes(); needed_bytes > available) {
     throw std::runtime_error(fmt::format(
         "the trace needs {} MiB for its rings, and {} MiB are available; try a smaller --ring-mib",
-        needed_bytes >> 20, available_kib >> 10));
+        needed_bytes >> 20, available >> 20));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/fleet/command.hpp"
 #include "bench/node_flags.hpp"
 #include "bench/replay/command.hpp"
 #include "bench/replay/files.hpp"
@@ -33,6 +34,7 @@ struct Arguments {
   Machines machines;
   std::string variant = "run";
   std::vector<std::string> only;
+  fleet::Flags fleet;
 };
 
 void write_workloads(const std::vector<Variant>& variants, const std::filesystem::path& directory) {
@@ -104,6 +106,30 @@ void run_scenario(const Scenario& chosen, const Arguments& arguments) {
   if (!passed) throw CLI::RuntimeError(1);
 }
 
+void run_ranks(fleet::Job job, const Arguments& arguments) {
+  job.options = arguments.options;
+  job.settings = arguments.settings;
+  Size size = arguments.size;
+  size.nodes = job.nodes();
+  std::vector<fleet::Run> runs;
+  for (const std::string& name :
+       arguments.only.empty() ? std::vector<std::string>{"run", "control"} : arguments.only) {
+    if (name != "run" && name != "control" && name != "absent") {
+      throw std::runtime_error("a fleet of ranks has only the runs `run`, `control` and `absent`");
+    }
+    const auto make = [&arguments, size, name] {
+      Workload workload = fleet_with_faults(arguments.seed, size);
+      if (name == "control") workload.faults.clear();
+      if (name == "absent") workload = with_lanes_absent(std::move(workload)).workload;
+      return workload;
+    };
+    runs.push_back({name, make});
+  }
+  if (!run_all(job, runs, arguments.fleet, arguments.json_file, arguments.timeline)) {
+    throw CLI::RuntimeError(1);
+  }
+}
+
 void add_scenario(CLI::App& parent, const Scenario& chosen) {
   auto arguments = std::make_shared<Arguments>();
   Size& size = arguments->size = chosen.default_size;
@@ -145,7 +171,13 @@ void add_scenario(CLI::App& parent, const Scenario& chosen) {
       command,
       command.add_option("--variant", arguments->variant, "Which of the scenario's replays")
           ->capture_default_str());
-  command.callback([&chosen, arguments] { run_scenario(chosen, *arguments); });
+  const bool has_ranks = chosen.generate == generate_fleet;
+  if (has_ranks) fleet::add_flags(command, arguments->fleet);
+  command.callback([&chosen, &command, arguments, has_ranks] {
+    const std::optional<fleet::Job> job =
+        has_ranks ? job_of(command, arguments->fleet, arguments->size.nodes) : std::nullopt;
+    job ? run_ranks(*job, *arguments) : run_scenario(chosen, *arguments);
+  });
 }
 
 }  // namespace

@@ -54,14 +54,20 @@ std::vector<ScheduledFault> port_faults(Draws& draws, const std::vector<Train>& 
 
 }  // namespace
 
-std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size) {
+Workload fleet_with_faults(std::uint64_t seed, const Size& size) {
   Draws draws(seed, size.nodes);
-  const std::vector<Train> trains = fleet_trains(draws, size);
+  Workload run{.trains = fleet_trains(draws, size)};
+  run.faults = port_faults(draws, run.trains, 3UL * size.seconds);
+  return run;
+}
+
+std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size) {
+  const Workload run = fleet_with_faults(seed, size);
+  const std::vector<Train>& trains = run.trains;
   const Time third = size.seconds * 333ms;
   const std::vector<ScheduledFault> outages = {
       {.from = third, .until = third + 1s, .action = Action::pause, .node = 0},
       {.from = 2 * third, .until = 2 * third + 3s, .action = Action::crash, .node = 1}};
-  const Workload run{trains, port_faults(draws, trains, 3UL * size.seconds)};
   return {{"run", "with the faults", run},
           {"control", "the same trains without faults", {.trains = trains}},
           {"outages", "node 0 is paused for 1 s, and node 1 dead for 3 s", {trains, outages}},

@@ -48,6 +48,8 @@ inline constexpr double kFleetHandoffs = 40'000.0 / 512;
 
 [[nodiscard]] std::vector<Variant> generate_trains(std::uint64_t seed, const Size& size);
 [[nodiscard]] std::vector<Variant> generate_fleet(std::uint64_t seed, const Size& size);
+/// Its "run" alone, for fleets whose trace is too large to have four times.
+[[nodiscard]] replay::Workload fleet_with_faults(std::uint64_t seed, const Size& size);
 [[nodiscard]] std::vector<Variant> generate_surge(std::uint64_t seed, const Size& size);
 
 [[nodiscard]] inline std::span<const Scenario> scenarios() {

@@ -1,0 +1,63 @@
+#include "bench/fleet/beacons.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace stile::bench::fleet {
+
+using namespace std::chrono_literals;
+
+Beacons::Beacons(const Job& job, const Ledger& ledger)
+    : job_(job),
+      ledger_(ledger),
+      least_silence_(std::max<Time>(3 * job.beacon_interval, 250ms)),
+      socket_(Socket::datagrams(job.hosts[job.host])),
+      heard_(job.host_count()),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Beacons::run(const std::stop_token& stop) {
+  // Busy ranks should not pass for a broken network. Without the right to this, it does its best.
+  setpriority(PRIO_PROCESS, gettid(), -15);
+  Beacon own{ledger_.digest, job_.host, 0};
+  for (Time next = ledger_.now(); !stop.stop_requested();) {
+    if (ledger_.now() >= next) {
+      next = ledger_.now() + job_.beacon_interval;
+      ++own.number;
+      for (HostId step = 1; step < job_.host_count(); ++step) {
+        socket_.send_to(job_.hosts[(job_.host + step) % job_.host_count()],
+                        std::as_bytes(std::span(&own, 1)));
+      }
+    }
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next - ledger_.now());
+    if (!socket_.await_readable(std::max(timeout, 0ms))) continue;
+    Beacon beacon{};
+    while (socket_.receive_datagram(std::as_writable_bytes(std::span(&beacon, 1)))) hear(beacon);
+  }
+}
+
+void Beacons::hear(const Beacon& beacon) {
+  if (beacon.digest != ledger_.digest || beacon.host >= heard_.size()) return;
+  const Time now = std::max(ledger_.now(), Time::zero());
+  const std::scoped_lock lock(mutex_);
+  Heard& last = heard_[beacon.host];
+  if (beacon.number <= last.number) return;
+  if (now - last.at >= least_silence_) {
+    ended_.push_back({static_cast<HostId>(beacon.host), to_ms(last.at), to_ms(now),
+                      beacon.number - last.number - 1});
+  }
+  last = {beacon.number, now};
+}
+
+std::vector<Silence> Beacons::silences() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Silence> all = ended_;
+  for (HostId host = 0; host < heard_.size(); ++host) {
+    if (host == job_.host || ledger_.now() - heard_[host].at < least_silence_) continue;
+    all.push_back({.host = host, .from_ms = to_ms(heard_[host].at)});
+  }
+  return all;
+}
+
+}  // namespace stile::bench::fleet

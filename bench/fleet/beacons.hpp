@@ -1,0 +1,46 @@
+// When hosts really could not reach each other, measured without Stile: each sends every other a
+// numbered datagram at a steady rate, and writes down the gaps in what it gets.
+#pragma once
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "bench/fleet/record.hpp"
+#include "bench/socket.hpp"
+
+namespace stile::bench::fleet {
+
+class Beacons {
+ public:
+  /// Once the ledger has its start.
+  Beacons(const Job& job, const Ledger& ledger);
+
+  /// So far, with those that have not ended.
+  [[nodiscard]] std::vector<Silence> silences() const;
+
+ private:
+  struct Beacon {
+    std::uint64_t digest;
+    std::uint64_t host;
+    std::uint64_t number;
+  };
+  struct Heard {
+    std::uint64_t number = 0;
+    Time at{};
+  };
+
+  void run(const std::stop_token& stop);
+  void hear(const Beacon& beacon);
+
+  const Job& job_;
+  const Ledger& ledger_;
+  const Time least_silence_;
+  Socket socket_;
+  mutable std::mutex mutex_;
+  std::vector<Heard> heard_;  // By host.
+  std::vector<Silence> ended_;
+  std::jthread thread_;
+};
+
+}  // namespace stile::bench::fleet

@@ -1,0 +1,186 @@
+#include "bench/fleet/host.hpp"
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "bench/child.hpp"
+#include "bench/fleet/beacons.hpp"
+#include "bench/fleet/directory.hpp"
+#include "bench/fleet/rank.hpp"
+#include "bench/resources.hpp"
+
+namespace stile::bench::fleet {
+namespace {
+
+using namespace std::chrono_literals;
+using replay::Phase;
+using replay::Stage;
+
+constexpr Time kGrace = 10s;
+// For bytes that a stall held to arrive, and be caught if they are written.
+constexpr Time kSettleTime = 100ms;
+// Longer than a peer on another host can wait for its last acknowledgement.
+constexpr Time kSpanningSettleTime = 2500ms;
+constexpr Time kStageTimeout = 5min;
+
+replay::Placement place(const Job& job) {
+  if (job.hosts.empty()) return replay::on_one_machine(job.ranks, job.settings, {});
+  replay::Placement placement{.addresses = std::vector<Address>(job.nodes()),
+                              .settings = job.settings};
+  for (NodeId node = 0; node < job.nodes(); ++node) {
+    for (unsigned lane = 0; lane < replay::kLanes; ++lane) {
+      placement.addresses[node].lanes.push_back(
+          {job.lane_of(node, lane), lane == replay::kLanes - 1});
+    }
+  }
+  return placement;
+}
+
+void check_memory(const Ledger& ledger) {
+  std::uint64_t needed_bytes = 0;
+  for (const RankEntry& rank : ledger.ranks) needed_bytes += rank.region_bytes;
+  if (const std::uint64_t available = available_memory_bytes(); needed_bytes > available) {
+    throw std::runtime_error(
+        fmt::format("the slots need {} MiB, and {} MiB are available; try fewer --seconds",
+                    needed_bytes >> 20, available >> 20));
+  }
+}
+
+class Host {
+ public:
+  Host(const Job& job, const Ledger& ledger) : job_(job), ledger_(ledger), placement_(place(job)) {}
+
+  Record run(const std::function<void(const Record&)>& on_progress) {
+    start_ranks();
+    start_clock();
+    if (on_progress) on_progress(record(false));
+    wait_until([&] { return ledger_.now() >= -20ms; });
+    cpu_ = -cpu_of_ranks();
+    follow_traffic(on_progress);
+    cpu_ += cpu_of_ranks();
+
+    const Time settled = ledger_.now() + (beacons_ ? kSpanningSettleTime : kSettleTime);
+    wait_until([&] { return ledger_.now() >= settled; });
+    ledger_.signals().enter(Phase::auditing);
+    for (RankEntry& rank : ledger_.ranks) rank.doorbell.ring();
+    await(Stage::audited);
+    Record last = record(true);
+    ledger_.signals().enter(Phase::over);
+    for (Child& child : children_) {
+      if (!child.join()) throw std::runtime_error("a node ended badly");
+    }
+    return last;
+  }
+
+ private:
+  void start_ranks() {
+    allow_all_descriptors();
+    for (NodeId node = job_.first_node(); job_.is_here(node); ++node) {
+      children_.emplace_back(fmt::format("node {}", node), [&](const Socket& /*parent*/) {
+        closefrom(STDERR_FILENO + 1);  // It has inherited one for each rank before it.
+        Rank{job_, placement_, ledger_, node}.run();
+      });
+    }
+    await(Stage::ready);
+    for (NodeId rank = 0; rank < job_.ranks; ++rank) {
+      ledger_.directory[job_.first_node() + rank] = ledger_.ranks[rank].handle;
+    }
+  }
+
+  void start_clock() {
+    // Time for every rank to wake, and for the hosts to read each other's directories.
+    const HostId others = job_.host_count() - 1;
+    const Time lead = 50ms + job_.ranks * 200us + (others > 0 ? 1s + others * 20ms : 0ms);
+    start_ = job_.start.value_or(std::chrono::system_clock::now() + lead);
+    if (others > 0) start_ = directory_.emplace(job_, ledger_, start_).gather();
+    ledger_.signals().start =
+        std::chrono::steady_clock::now() + (start_ - std::chrono::system_clock::now());
+    if (others > 0) beacons_.emplace(job_, ledger_);
+    ready_ = ledger_.now();
+    ledger_.signals().enter(Phase::running);
+  }
+
+  void follow_traffic(const std::function<void(const Record&)>& on_progress) {
+    CoreTicks before = core_ticks();
+    wait_until([&] {
+      if (ledger_.now() >= (std::ssize(busy_percent_) + 1) * 1s) {
+        const CoreTicks ticks = core_ticks();
+        busy_percent_.push_back(ticks.busy_percent_since(std::exchange(before, ticks)));
+        if (on_progress) on_progress(record(false));
+      }
+      return traffic_is_over() || ledger_.now() >= std::max(ledger_.last_due, ready_) + kGrace;
+    });
+  }
+
+  // Senders elsewhere are out of sight. If a block never comes, the deadline does.
+  [[nodiscard]] bool traffic_is_over() const {
+    return std::ranges::all_of(ledger_.ranks, [&](const RankEntry& rank) {
+      return rank.stage >= Stage::sent && (!beacons_ || rank.saw_every_block);
+    });
+  }
+
+  void await(Stage stage) const {
+    const auto give_up = std::chrono::steady_clock::now() + kStageTimeout;
+    wait_until([&] {
+      if (std::chrono::steady_clock::now() > give_up) throw std::runtime_error("a node hangs");
+      return std::ranges::all_of(ledger_.ranks,
+                                 [&](const RankEntry& rank) { return rank.stage >= stage; });
+    });
+  }
+
+  void wait_until(const std::function<bool()>& condition) const {
+    for (; !condition(); std::this_thread::sleep_for(10ms)) {
+      siginfo_t ended{};
+      if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid == 0) continue;
+      const auto child = std::ranges::find(children_, ended.si_pid, &Child::pid);
+      if (child == children_.end()) continue;
+      throw std::runtime_error(
+          fmt::format("node {} ended: {} {}", job_.first_node() + (child - children_.begin()),
+                      ended.si_code == CLD_EXITED ? "exit status" : "signal", ended.si_status));
+    }
+  }
+
+  [[nodiscard]] Time cpu_of_ranks() const {
+    Time cpu{};
+    for (const Child& child : children_) cpu += process_cpu(child.pid());
+    return cpu;
+  }
+
+  [[nodiscard]] Record record(bool is_final) const {
+    Record record = Record::of(job_, ledger_, is_final);
+    record.start_unix_ms = to_ms(start_.time_since_epoch());
+    record.ready_ms = to_ms(ready_);
+    record.busy_percent = busy_percent_;
+    if (is_final) record.cpu_s = std::chrono::duration<double>(cpu_).count();
+    if (beacons_) record.silences = beacons_->silences();
+    record.abridge();
+    return record;
+  }
+
+  const Job& job_;
+  const Ledger& ledger_;
+  const replay::Placement placement_;
+  std::deque<Child> children_;
+  std::optional<Directory> directory_;  // These two only among several hosts.
+  std::optional<Beacons> beacons_;
+  WallTime start_;
+  Time ready_{};
+  Time cpu_{};
+  std::vector<int> busy_percent_;
+};
+
+}  // namespace
+
+Record run_host(const Job& job, replay::Workload workload,
+                const std::function<void(const Record&)>& on_progress) {
+  const Ledger ledger(job, workload);
+  workload = {};  // Or every rank would inherit the whole fleet's trace.
+  check_memory(ledger);
+  return Host(job, ledger).run(on_progress);
+}
+
+}  // namespace stile::bench::fleet

@@ -1,0 +1,16 @@
+// Runs one host: a process for each rank, from their start to the last check.
+#pragma once
+
+#include <functional>
+
+#include "bench/fleet/record.hpp"
+
+namespace stile::bench::fleet {
+
+/// Forks, so call it before starting any thread. The faults must be of lanes.
+/// `on_progress`, if given, has the record before the start and then every second, so that a host
+/// that loses power leaves one behind.
+[[nodiscard]] Record run_host(const Job& job, replay::Workload workload,
+                              const std::function<void(const Record&)>& on_progress = {});
+
+}  // namespace stile::bench::fleet

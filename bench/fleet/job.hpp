@@ -1,0 +1,58 @@
+// One host's part in a fleet of thousands of nodes.
+//
+// A replay gives every pair a ring, a lookup and two endpoints before its clock starts. Here most
+// pairs meet once, so each train has slots and a counter of its own instead, at places that follow
+// from the trace. Nothing is set up for a pair, and a node first hears of a peer by its first
+// train.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "bench/replay/plan.hpp"
+#include "stile/address.hpp"
+#include "stile/config.hpp"
+
+namespace stile::bench::fleet {
+
+using replay::NodeId;
+using replay::Time;
+using HostId = std::uint32_t;
+using WallTime = std::chrono::time_point<std::chrono::system_clock, Time>;
+
+struct Job {
+  /// Each with the first of its ports. Empty if this is the only one, and the lanes are on
+  /// loopback.
+  std::vector<SocketAddress> hosts{};
+  HostId host = 0;
+  NodeId ranks = 0;  ///< On each host. Nodes are numbered host by host.
+
+  /// The clock starts at the latest time that any host asks for. Empty: soon after it is ready.
+  std::optional<WallTime> start{};
+  Time beacon_interval = std::chrono::milliseconds(25);
+
+  replay::Options options{};  ///< Only `check` counts.
+  Config settings{};
+
+  [[nodiscard]] HostId host_count() const {
+    return hosts.empty() ? 1 : static_cast<HostId>(hosts.size());
+  }
+  [[nodiscard]] NodeId nodes() const { return host_count() * ranks; }
+  [[nodiscard]] NodeId first_node() const { return host * ranks; }
+  [[nodiscard]] bool is_here(NodeId node) const { return node / ranks == host; }
+
+  /// A host's first port is for its directory and its beacons. Its ranks' lanes have the next ones.
+  [[nodiscard]] SocketAddress lane_of(NodeId node, unsigned lane) const {
+    SocketAddress socket = hosts[node / ranks];
+    socket.port += static_cast<std::uint16_t>(1 + node % ranks * replay::kLanes + lane);
+    return socket;
+  }
+};
+
+[[nodiscard]] inline std::int64_t to_ms(Time time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time).count();
+}
+
+}  // namespace stile::bench::fleet

@@ -1,0 +1,83 @@
+// A host's share of the trace, and what became of it, in memory that the host shares with its
+// ranks. No rank reads what another has written.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "bench/fleet/job.hpp"
+#include "bench/pool/ledger.hpp"
+#include "bench/replay/ledger.hpp"
+#include "stile/region.hpp"
+
+namespace stile::bench::fleet {
+
+/// A train, at its sender.
+struct Departure {
+  std::uint64_t row;  ///< In the trace.
+  replay::Train train;
+  std::uint64_t offset;  ///< In the receiver's region: its counter, and then its slots.
+
+  std::uint64_t done;
+  std::uint64_t failed;
+  Time issued;
+  Time ended;
+  /// If it failed: why, and when the oldest train that failed with it was issued.
+  Errc error;
+  Time waiting_since;
+  std::atomic<bool> is_over;  ///< All of the above is final.
+};
+
+/// A train, at its receiver.
+struct Arrival {
+  std::uint64_t row;
+  replay::Train train;
+  std::uint64_t offset;
+
+  std::uint64_t announced;  ///< Blocks that its counter has covered.
+  Time seen;                ///< When it covered the last.
+};
+
+struct RankEntry {
+  std::span<Departure> departures;  ///< Both are in order of time.
+  std::span<Arrival> arrivals;
+  std::uint64_t region_bytes;
+
+  RegionHandle handle;  ///< Once it is ready.
+  std::atomic<replay::Stage> stage;
+  std::atomic<bool> saw_every_block;
+  Doorbell doorbell;  ///< Its thread sleeps on this.
+  replay::Wrong wrong;
+  std::uint64_t faults_applied;
+  Counters counters;  ///< Once audited.
+  std::uint64_t peak_rss_kib;
+};
+
+/// Slots have a guard on either side, and the first guard follows the counter.
+inline constexpr std::size_t kGuardBytes = 64;
+[[nodiscard]] inline std::uint64_t slot_offset(const replay::Train& train, std::uint64_t block) {
+  const std::uint64_t lines = (train.block_bytes + kGuardBytes - 1) / kGuardBytes;
+  return (2 + block * (lines + 1)) * kGuardBytes;
+}
+
+struct Ledger {
+  Ledger(const Job& job, const replay::Workload& workload);
+
+  [[nodiscard]] replay::Signals& signals() const { return shared_signals[0]; }
+  /// Negative until the clock starts.
+  [[nodiscard]] Time now() const { return std::chrono::steady_clock::now() - signals().start; }
+
+  pool::SharedArray<replay::Signals> shared_signals{1};
+  pool::SharedArray<RankEntry> ranks;
+  pool::SharedArray<Departure> departures;
+  pool::SharedArray<Arrival> arrivals;
+  pool::SharedArray<RegionHandle> directory;  ///< By node. The host fills it in before the start.
+
+  std::vector<replay::ScheduledFault> faults;
+  Time last_due;
+  std::uint64_t digest;  ///< Equal on two hosts if they were given the same job.
+};
+
+}  // namespace stile::bench::fleet

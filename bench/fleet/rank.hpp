@@ -1,0 +1,27 @@
+// The life of one node's process. One thread fills, issues and checks.
+#pragma once
+
+#include "bench/fleet/ledger.hpp"
+#include "bench/replay/placement.hpp"
+
+namespace stile::bench::fleet {
+
+struct Rank {
+  const Job& job;
+  const replay::Placement& placement;
+  const Ledger& ledger;
+  NodeId node;
+
+  [[nodiscard]] RankEntry& entry() const { return ledger.ranks[node % job.ranks]; }
+
+  /// A region's key is random, so no two runs have the same data.
+  [[nodiscard]] std::uint64_t seed_of(NodeId dst, std::uint64_t row, std::uint64_t block) const {
+    const auto key = static_cast<std::uint64_t>(ledger.directory[dst].key);
+    return derive_seed(derive_seed(key, row), block);
+  }
+
+  /// Follows the ledger's signals, and ends the process when they say so.
+  [[noreturn]] void run() const;
+};
+
+}  // namespace stile::bench::fleet
