@@ -58,6 +58,10 @@ class IoThread {
   /// It rises as each run begins and ends.
   [[nodiscard]] std::uint64_t turn() const { return turn_.load(); }
   [[nodiscard]] static bool is_a_run(std::uint64_t turn) { return turn % 2 == 1; }
+  /// Zero between runs.
+  [[nodiscard]] Duration time_in_run(Instant now) const {
+    return now - std::min(now, running_since_.load(std::memory_order_relaxed));
+  }
   /// It is on a core, or waits for one. False if the system does not say.
   [[nodiscard]] bool is_runnable() const;
   /// Takes over on the calling thread, unless that run is over.

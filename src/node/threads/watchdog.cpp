@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 #include <new>
 #include <string>
@@ -15,6 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// A run is seen twice before it is taken for blocked, at least so far apart.
 constexpr Duration kTick = 25ms;
 /// Longer than a wait for a lock whose holder has lost its core.
 constexpr Duration kPatience = 75ms;
@@ -58,14 +60,17 @@ void Watchdog::rouse() {
 void Watchdog::watch() {
   pthread_setname_np(pthread_self(), "stile-watchdog");
   std::array<Sighting, Scheduler::kMaxThreads> sightings{};
-  for (Duration quiet_for{};;) {
-    const bool hurried = surplus_ > 0;
-    const Duration tick = hurried ? kHurriedTick : kTick;
+  Duration quiet_for{};
+  for (Duration tick = kTick;;) {
     if (quiet_for >= kDormantAfter) dormant_ = true;
-    if (look(sightings, tick, hurried ? tick : kPatience)) {
+    const std::optional<Duration> longest_run =
+        look(sightings, tick, surplus_ > 0 ? kHurriedTick : kPatience);
+    if (longest_run) {
       dormant_ = false;
       quiet_for = {};
     }
+    // Each wakeup costs as much as a small operation, so it sleeps until a run could be overdue.
+    tick = surplus_ > 0 ? kHurriedTick : std::max(kPatience - longest_run.value_or(0ms), kTick);
     quiet_for += tick;
     std::erase_if(stand_ins_, [](StandIn& each) {
       if (!each.ended) return false;
@@ -77,14 +82,16 @@ void Watchdog::watch() {
     if (dormant_) {
       alarm_.wait(lock, [&] { return stopping_ || !dormant_; });
     } else {
-      alarm_.wait_for(lock, surplus_ > 0 ? kHurriedTick : kTick, [&] { return stopping_; });
+      alarm_.wait_for(lock, tick, [&] { return stopping_; });
     }
     if (stopping_) return;
   }
 }
 
-bool Watchdog::look(std::span<Sighting> sightings, Duration tick, Duration patience) {
+std::optional<Duration> Watchdog::look(std::span<Sighting> sightings, Duration tick,
+                                       Duration patience) {
   bool active = false;
+  Duration longest{};
   const auto threads = scheduler_.threads();
   for (std::size_t at = 0; at < threads.size(); ++at) {
     IoThread& thread = *threads[at];
@@ -94,14 +101,18 @@ bool Watchdog::look(std::span<Sighting> sightings, Duration tick, Duration patie
     active |= turn != seen.turn || IoThread::is_a_run(turn);
     if (turn != seen.turn) {
       seen = {.turn = turn};
+      if (IoThread::is_a_run(turn) && patience > kTick) {
+        seen.unchanged_for = std::min(thread.time_in_run(clock_now()), patience - kTick);
+      }
     } else if (IoThread::is_a_run(turn) && !seen.relieved) {
       seen.unchanged_for += tick;
       // One that only lacks a core would be joined in the queue by its stand-in.
       seen.relieved = seen.unchanged_for >= patience && surplus_ < kMostBlockedRuns &&
                       !thread.is_runnable() && relieve(thread, turn);
     }
+    longest = std::max(longest, seen.unchanged_for);
   }
-  return active;
+  return active ? std::optional(longest) : std::nullopt;
 }
 
 bool Watchdog::relieve(IoThread& thread, std::uint64_t turn) noexcept {

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 
@@ -45,14 +46,14 @@ class Watchdog {
   };
   struct Sighting {
     std::uint64_t turn = 0;
-    Duration unchanged_for{};  // In our own ticks, so that a stop of the process does not count.
+    Duration unchanged_for{};  // The end in our own ticks, since the process may have been stopped.
     bool relieved = false;
   };
 
   void rouse();
   void watch();
-  /// False if no thread has been in a run since the last look.
-  bool look(std::span<Sighting> sightings, Duration tick, Duration patience);
+  /// How long the longest run has lasted. Nothing if there has been none since the last look.
+  std::optional<Duration> look(std::span<Sighting> sightings, Duration tick, Duration patience);
   [[nodiscard]] bool relieve(IoThread& thread, std::uint64_t turn) noexcept;
 
   Scheduler& scheduler_;
