@@ -64,7 +64,6 @@ Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
                 .host = job.host,
                 .hosts = job.host_count(),
                 .ranks = job.ranks,
-                .last_due_ms = to_ms(ledger.last_due),
                 .written_ms = to_ms(ledger.now()),
                 .is_final = is_final,
                 .last_served_ms = std::vector<std::int64_t>(job.host_count(), -kNeverMs)};

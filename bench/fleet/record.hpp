@@ -59,7 +59,6 @@ struct Record {
   NodeId ranks = 1;
   std::int64_t start_unix_ms = 0;
   std::int64_t ready_ms = 0;  ///< Above zero, it missed the start.
-  std::int64_t last_due_ms = 0;
   std::int64_t written_ms = 0;
   /// Otherwise the run was going on: there are no shortfalls, counters or trains without outcome.
   bool is_final = false;

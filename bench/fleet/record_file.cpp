@@ -31,7 +31,6 @@ void visit(Record& record, const auto& value, const auto& list) {
   value("ranks", record.ranks);
   value("start_unix_ms", record.start_unix_ms);
   value("ready_ms", record.ready_ms);
-  value("last_due_ms", record.last_due_ms);
   value("written_ms", record.written_ms);
   value("is_final", record.is_final);
   value("due", record.handoffs.due);
