@@ -35,4 +35,4 @@ Runs of equal pages of one buffer now take 8 bytes each.
 |---|---|
 | `test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_byte` | Replaced, under the same name. It stalled every connection after 30,000 bytes, and waited for the first page to be rewritten. That needed one refused piece to stop the whole endpoint, which is what failed the neighbours. Now a refusal is heard when its batch is answered, which that stall never allows. So a relay lets the write drip instead, while another sender overwrites all of it three times. It asserts the same, and also that the write is still under way when the bystander writes. It runs twice: once with the sender's lanes killed after each overwrite, as the old one did |
 | `test_a_pointer_to_what_is_not_writable_host_memory_is_refused` | `location="cuda:0"` no longer refuses by itself: the address decides |
-| `test_threads_succeed_while_lanes_die…`, `test_what_is_known_of_a_peer_that_goes_unused_is_let_go` | Inner names only. But endpoints now go after a minute idle, as `LapsesAfterAMinuteUnlessAWriteIsInDoubt` checks, and not with their name: the second's bound holds because a peer has one in place of three |
+| `test_threads_succeed_while_lanes_die…`, `test_what_is_known_of_a_peer_that_goes_unused_is_let_go` | Inner names only. But endpoints now go after a minute idle, as `LapsesAfterAMinuteUnlessAWriteIsInDoubt` checks, and not with their name: the second's bound holds because a peer has one in place of three. [Since restored](breaking-names-nixl-and-rdma.md#were-the-changed-tests-as-strict) |
