@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "bench/fleet/command.hpp"
+#include "bench/names/command.hpp"
 #include "bench/pair/command.hpp"
 #include "bench/replay/command.hpp"
 #include "bench/scenario/command.hpp"
@@ -18,6 +19,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): only a 
   stile::bench::add_merge_command(app);
   stile::bench::fleet::add_judge_command(app);
   stile::bench::add_scenario_command(app);
+  stile::bench::add_names_command(app);
   stile::bench::add_demo_command(app);
 
   try {
