@@ -16,7 +16,7 @@ namespace {
 
 struct Arguments {
   names::Job job;
-  std::int64_t lease_s = RegistryConfig().lease.count();
+  std::int64_t lease_s = 20;  // What docs/scale.md advises for so many.
   double hold_s = job.hold.count();
   std::string json_file;
 };

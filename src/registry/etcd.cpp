@@ -89,6 +89,10 @@ std::vector<Entry> entries_in(const JsonValue& reply) {
   return entries;
 }
 
+std::uint64_t term_in(const JsonValue& reply) {
+  return number_in<std::uint64_t>(reply["header"], "raft_term");
+}
+
 std::optional<Entry> entry_in(const JsonValue& reply) {
   const std::vector<Entry> entries = entries_in(reply);
   return entries.empty() ? std::nullopt : std::optional(entries.front());
@@ -153,9 +157,12 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
   }
 }
 
-Result<std::vector<Entry>> Etcd::get_range(const KeyRange& range, const Patience& patience) {
+Result<Found> Etcd::get_range(const KeyRange& range, const Patience& patience) {
   return call(gateway_, patience, "/v3/kv/range",
-              {{"key", encode(range.start)}, {"range_end", encode(range.end)}}, entries_in);
+              {{"key", encode(range.start)}, {"range_end", encode(range.end)}},
+              [](const JsonValue& reply) {
+                return Found{entries_in(reply), term_in(reply)};
+              });
 }
 
 Result<std::vector<std::vector<Entry>>> Etcd::get_ranges(std::span<const KeyRange> ranges,
@@ -236,16 +243,12 @@ Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
   return call(gateway_, patience, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
               [](const JsonValue& reply) {
                 return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
-                                number_in<std::chrono::seconds>(reply, "TTL"),
-                                number_in<std::uint64_t>(reply["header"], "raft_term")};
+                                number_in<std::chrono::seconds>(reply, "TTL"), term_in(reply)};
               });
 }
 
 Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
-              [](const JsonValue& reply) {
-                return number_in<std::uint64_t>(reply["header"], "raft_term");
-              });
+  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, term_in);
 }
 
 void Etcd::revoke(LeaseId lease, const Patience& patience) {

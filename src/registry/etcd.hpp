@@ -43,6 +43,11 @@ struct Dated {
   std::uint64_t date_s = 0;  ///< Since 1970, by the clock of the member that answered.
 };
 
+struct Found {
+  std::vector<Entry> entries;
+  std::uint64_t term = 0;  ///< The leader's, as a quorum confirmed it.
+};
+
 struct LeaseAge {
   std::chrono::seconds granted{};
   std::chrono::seconds left{};  ///< Rounded down. Negative if there is no such lease.
@@ -59,8 +64,7 @@ class Etcd {
   /// As they were at one moment. The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
                                                    const Patience& patience = {});
-  [[nodiscard]] Result<std::vector<Entry>> get_range(const KeyRange& range,
-                                                     const Patience& patience = {});
+  [[nodiscard]] Result<Found> get_range(const KeyRange& range, const Patience& patience = {});
   /// The entries of each, in one request for every 4,096.
   [[nodiscard]] Result<std::vector<std::vector<Entry>>> get_ranges(std::span<const KeyRange> ranges,
                                                                    const Patience& patience = {});
@@ -84,6 +88,7 @@ class Etcd {
 
   /// For one request to one member.
   [[nodiscard]] std::chrono::milliseconds timeout() const { return gateway_.timeout(); }
+  [[nodiscard]] Patience::Clock::duration last_latency() const { return gateway_.last_latency(); }
 
  private:
   Gateway gateway_;

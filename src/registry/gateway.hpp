@@ -34,6 +34,8 @@ class Gateway {
                                                const Patience& patience = {});
 
   [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
+  /// Of the latest request that was answered.
+  [[nodiscard]] Patience::Clock::duration last_latency() const { return last_took_; }
 
  private:
   using Session = std::unique_ptr<HttpClient>;

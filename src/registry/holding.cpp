@@ -51,8 +51,10 @@ Holding Holding::among(std::span<const Entry> entries, const std::string& key) {
 }
 
 Result<Holding> Holding::read(Etcd& etcd, const std::string& key, const Patience& patience) {
-  return etcd.get_range(keys_of(key), patience).map([&](const std::vector<Entry>& entries) {
-    return among(entries, key);
+  return etcd.get_range(keys_of(key), patience).map([&](const Found& found) {
+    Holding holding = among(found.entries, key);
+    holding.term = found.term;
+    return holding;
   });
 }
 

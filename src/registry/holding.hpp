@@ -45,6 +45,7 @@ struct Holding {
   Entry entry;   ///< At Revision::never if the name is vacant.
   Entry record;  ///< The key that has the claim, likewise.
   std::optional<Claim> claim;
+  std::uint64_t term = 0;  ///< Of etcd's leader then, if this is from read().
 
   [[nodiscard]] static KeyRange keys_of(const std::string& key);
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);

@@ -13,6 +13,7 @@ using Clock = Patience::Clock;
 
 constexpr int kMaxElections = 8;
 constexpr auto kPoll = 100ms;
+constexpr auto kLongestPoll = 5s;
 constexpr auto kLongestWaitForAVacantName = 1min;
 
 /// Etcd tells what is left of a lease in whole seconds, so this has a second's margin.
@@ -24,10 +25,19 @@ bool is_unrenewed(const LeaseAge& age) {
   return age.left < 0s || age.granted - age.left > time_to_miss_renewals(age.granted);
 }
 
+// Until it is sure to look unrenewed, unless its holder lives. Thousands may be waiting at once, so
+// they ask no sooner, but for seeing a living holder's renewals in good time.
+Clock::duration time_to_ask_again(const LeaseAge& age) {
+  const auto until_unrenewed = time_to_miss_renewals(age.granted) - (age.granted - age.left) + 1s;
+  return std::clamp<Clock::duration>(
+      std::min<Clock::duration>(until_unrenewed, renewal_interval(age.granted) * 3 / 2), kPoll,
+      kLongestPoll);
+}
+
 // A leader answers from its own memory, and one that has hung may not know that it is deposed. So
 // that a lease is unrenewed is believed only if a quorum shows the same term before and after.
-Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, const Patience& patience) {
-  std::uint64_t term_before = 0;
+Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, std::uint64_t term_before,
+                        const Patience& patience) {
   for (int election = 0; election < kMaxElections; ++election) {
     auto age = etcd.age(entry.lease, patience);
     if (!age || !is_unrenewed(*age)) return age;
@@ -40,16 +50,21 @@ Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, const Patience& patience
 
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and
 // a member may tell of that before it tells of the new term.
-Status confirm_unrenewed(Etcd& etcd, const Entry& entry, const Patience& patience) {
+Status confirm_unrenewed(Etcd& etcd, const Entry& entry, std::uint64_t term_before,
+                         const Patience& patience) {
   auto expires_by = Clock::time_point::max();
   std::uint64_t term = 0;
-  for (int renewals = 0; renewals < 2; patience.sleep(kPoll)) {
+  Clock::duration pause{};
+  for (int renewals = 0; renewals < 2;) {
+    patience.sleep(pause);
     const auto asked = Clock::now();
-    const auto age = age_of(etcd, entry, patience);
+    const auto age = age_of(etcd, entry, term_before, patience);
     if (!age) return tl::unexpected(age.error());
     if (is_unrenewed(*age)) return {};
     // Between leaders a lease is said to last for ever.
-    if (std::exchange(term, age->term) != age->term || age->left > 2 * age->granted) {
+    const bool is_leaderless = age->left > 2 * age->granted;
+    pause = is_leaderless ? kPoll : time_to_ask_again(*age);
+    if (std::exchange(term, age->term) != age->term || is_leaderless) {
       renewals = 0;
       expires_by = Clock::time_point::max();
       continue;
@@ -81,7 +96,7 @@ Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
     waited += std::min<Clock::duration>(Clock::now() - asked_at, 5 * kPoll);
   }
   // A lease lives on if its key is deleted by hand.
-  return confirm_unrenewed(etcd, {key, last.address, last.lease}, patience);
+  return confirm_unrenewed(etcd, {key, last.address, last.lease}, 0, patience);
 }
 
 }  // namespace
@@ -107,7 +122,7 @@ Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, const Pa
     return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, patience);
   }
   if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
-  return confirm_unrenewed(etcd, entry, patience);
+  return confirm_unrenewed(etcd, entry, holding.term, patience);
 }
 
 tl::unexpected<Error> held_by(const std::string& key, std::string_view address,

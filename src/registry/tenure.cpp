@@ -21,6 +21,12 @@ constexpr int kMaxRaces = 8;
 /// Whoever takes a name revokes its holder's lease, so a sure holder need not read its entry at
 /// each renewal. It does so this often, for changes by hand and revocations that have failed.
 constexpr int kRenewalsPerLook = 5;
+/// An answer that takes longer has probably queued behind other claimants' requests.
+constexpr auto kPromptAnswer = 200ms;
+constexpr int kMostDeferrals = 3;
+/// A claim makes about so many requests, so a crowd needs that many times what its first ones took.
+constexpr int kRequestsPerClaim = 10;
+constexpr auto kLongestDeferral = 15s;
 /// How long a claim's record outlasts its entry.
 constexpr std::chrono::hours kRecordLife{24};
 /// Etcd tells whole seconds. This leaves room for all the claims of one, below the next.
@@ -69,10 +75,10 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   return taken;
 }
 
-// Only a look tells whether a write took effect, since its answer may be a repeat's.
+// Only a look tells whether a refused write took effect, since its answer may be a repeat's.
 Status Tenure::take(Node& node, const Patience& patience) {
   for (int race = 0; race < kMaxRaces; ++race) {
-    const auto holding = look(patience);
+    const auto holding = race == 0 ? look_in_turn(patience) : look(patience);
     if (!holding) return tl::unexpected(holding.error());
     node_->claimed.set_pending(lanes::kNoName);
     // After the write too, so that of two who come at once, at least one sees the other.
@@ -92,8 +98,13 @@ Status Tenure::take(Node& node, const Patience& patience) {
     // First, so that whoever finds the entry is answered.
     if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
     answers_to_it_ = true;
-    standing_->begin(values::boot_time());
-    if (Status written = write_over(*holding, patience); !written) return written;
+    const auto began_at = values::boot_time();
+    standing_->begin(began_at);
+    const auto written = write_over(*holding, patience);
+    if (!written) return tl::unexpected(written.error());
+    // It must stay sure until its first renewal.
+    const bool was_quick = values::boot_time() - began_at < interval() / 2;
+    if (*written && was_quick && terms_.transfer_lease == 0ms) return {};
   }
   return lost_races(key_);
 }
@@ -198,10 +209,10 @@ Status Tenure::check_entry(const Patience& patience) {
     if (!holding->is_vacant() && !holding->is_claimed() && entry.value != claim_.address) {
       return held_by(key_, entry.value, "which no node wrote there; delete the key");
     }
-    Status written = write_over(*holding, patience);
+    const auto written = write_over(*holding, patience);
     // A successor's time to return counts only while etcd takes writes.
     if (has_lapsed) standing_->note_lapse();
-    if (!written) return written;
+    if (!written) return tl::unexpected(written.error());
   }
   return lost_races(key_);
 }
@@ -213,14 +224,28 @@ Result<Holding> Tenure::look(const Patience& patience) {
   return holding;
 }
 
+// If thousands went straight on, each request would queue until it timed out, holders' renewals
+// too, and no claim would ever finish. This comes before any verdict on the holder, which would go
+// stale meanwhile.
+Result<Holding> Tenure::look_in_turn(const Patience& patience) {
+  for (int deferrals = 0;; ++deferrals) {
+    auto holding = look(patience);
+    const auto queued_for = etcd_->last_latency() - kPromptAnswer;
+    if (!holding || queued_for <= 0ms || deferrals == kMostDeferrals) return holding;
+    const auto most =
+        std::min<std::chrono::nanoseconds>(kRequestsPerClaim * queued_for, kLongestDeferral);
+    patience.sleep(randombytes_uniform(static_cast<std::uint32_t>(most / 1ms)) * 1ms);
+  }
+}
+
 bool Tenure::is_current(const Holding& holding) const {
   return holding.is_claimed_by(claim_) && claim_.lease != LeaseId::none &&
          holding.entry.lease == claim_.lease && holding.entry.value == address_().to_string();
 }
 
-// It writes nothing if the name's keys have changed meanwhile.
-Status Tenure::write_over(const Holding& holding, const Patience& patience) {
-  if (Status kept = keep_record_lease(patience); !kept) return kept;
+// False, with nothing written, if the name's keys have changed meanwhile.
+Result<bool> Tenure::write_over(const Holding& holding, const Patience& patience) {
+  if (Status kept = keep_record_lease(patience); !kept) return tl::unexpected(kept.error());
   if (claim_.lease == LeaseId::none) {
     const auto lease = etcd_->grant(terms_.lease, patience);
     if (!lease) return tl::unexpected(lease.error());
@@ -239,10 +264,10 @@ Status Tenure::write_over(const Holding& holding, const Patience& patience) {
   }
   const auto written = etcd_->apply(change, patience);
   if (!written) return tl::unexpected(written.error());
-  if (!*written || holding.record.lease == record_lease_) return {};
+  if (!*written || holding.record.lease == record_lease_) return *written;
   etcd_->revoke(holding.entry.lease, patience);
   etcd_->revoke(holding.record.lease, patience);
-  return {};
+  return true;
 }
 
 Status Tenure::keep_record_lease(const Patience& patience) {

@@ -50,8 +50,9 @@ class Tenure {
   [[nodiscard]] Status choose_generation(const Holding& holding, const Patience& patience);
   [[nodiscard]] Status check_entry(const Patience& patience);
   [[nodiscard]] Result<Holding> look(const Patience& patience);
+  [[nodiscard]] Result<Holding> look_in_turn(const Patience& patience);
   [[nodiscard]] bool is_current(const Holding& holding) const;
-  [[nodiscard]] Status write_over(const Holding& holding, const Patience& patience);
+  [[nodiscard]] Result<bool> write_over(const Holding& holding, const Patience& patience);
   [[nodiscard]] Status keep_record_lease(const Patience& patience);
   void withdraw(const Patience& patience);
   void answer_until_etcd_does(node::Agent& agent);
