@@ -159,6 +159,11 @@ class Handshake {
 
   /// What is to be written. After a failure it may hold a parting word.
   [[nodiscard]] Bytes output() const { return output_; }
+  /// Of output(): as a rule, more can be written without waiting for the other end.
+  [[nodiscard]] bool is_followed_at_once() const {
+    if (role_ == Role::dialler) return step_ == Step::verdict && !awaits_verdict_;
+    return step_ == Step::opening || (step_ == Step::done && !needs_link());
+  }
   void wrote(std::size_t count) { output_ = output_.subspan(count); }
 
   /// Where the next bytes go: never more than belong to the handshake.

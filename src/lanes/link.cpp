@@ -104,7 +104,15 @@ void Link::set_up_carrier() {
 
 void Link::write_handshake() {
   const Bytes from = handshake_->output();
-  if (!from.empty()) handshake_->wrote(checked(stream_.write({&from, 1})));
+  if (from.empty()) return;
+  holds_a_message_ = gathers_ && handshake_->is_followed_at_once();
+  handshake_->wrote(
+      checked(stream_.write({&from, 1}, holds_a_message_ ? Sending::more : Sending::copy)));
+}
+
+void Link::push() {
+  if (holds_a_message_) stream_.socket().push();
+  holds_a_message_ = false;
 }
 
 std::size_t Link::read(std::span<const MutableBytes> into) {
@@ -127,7 +135,9 @@ void Link::await(std::size_t bytes) {
 
 std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
   if (!may_write()) return 0;
-  return checked(sealer_.write(stream_, from, handling));
+  const std::size_t count = checked(sealer_.write(stream_, from, handling));
+  if (holds_a_message_ && count > 0) holds_a_message_ = false;
+  return count;
 }
 
 std::size_t Link::checked(Transfer transfer) {

@@ -30,6 +30,10 @@ class Link {
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
   void service();
+  /// From now on, a message of the handshake waits for the next, or for the user's first, so that
+  /// they cost the other end one wakeup. The user calls push() before it waits.
+  void gather_writes() { gathers_ = true; }
+  void push();
   /// Makes it fail if the key that it was made with has been withdrawn.
   void check_key(const Keyring& keyring);
 
@@ -119,6 +123,8 @@ class Link {
   Handshake::Role role_;
   bool was_hung_up_on_ : 1 = false;
   bool was_refused_ : 1 = false;
+  bool gathers_ : 1 = false;
+  bool holds_a_message_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
   KeyNumber key_number_{};
   std::uint32_t wakes_for_bytes_ = 1;

@@ -327,6 +327,10 @@ bool Socket::has_ended() const {
   return ::poll(&asked, 1, 0) > 0;
 }
 
+void Socket::push() const {
+  set_option(fd(), IPPROTO_TCP, TCP_NODELAY, 1);
+}
+
 void Socket::wake_for(std::size_t bytes) const {
   set_option(fd(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(bytes));
 }

@@ -68,6 +68,8 @@ class Socket {
                               std::size_t limit = SIZE_MAX) const;
   [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
                                Sending how = Sending::copy) const;
+  /// Sends what Sending::more has held back.
+  void push() const;
   /// What is copied from now on leaves in bursts of no more than this. Zero is no limit.
   void limit_bursts(std::size_t bytes) { burst_bytes_ = static_cast<std::uint32_t>(bytes); }
   /// Reads what has arrived and throws it away.

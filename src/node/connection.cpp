@@ -24,6 +24,7 @@ Task::Next Connection::run(std::uint32_t events) {
     link_->check_key(context_.keyring);
   }
   const Turn turn = take_turn(events);
+  if (link_) link_->push();
   if (!turn.over && !link_) return {};
 
   if (!turn.over && !link_->failure()) {

@@ -15,6 +15,7 @@
 #include "node/inbound/staging_area.hpp"
 #include "node/inbound/sweeper.hpp"
 #include "node/lane_news.hpp"
+#include "node/peers/answer_delays.hpp"
 #include "node/peers/herald.hpp"
 #include "node/peers/peers.hpp"
 #include "node/peers/queue_budget.hpp"
@@ -55,6 +56,7 @@ struct Context {
   Peers peers;
   protocol::Debts debts;
   DialBudget dials;
+  AnswerDelays delays;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Crowd, kMaxLanes> crowds;
   Roster roster;

@@ -232,8 +232,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, now);
     pace_lanes(now);
-    if (is_resting() ? now - clock_.since() >= kLapse
-                     : now - stuck_since() >= detector_.probe_timeout()) {
+    if (is_resting() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout()) {
       paths_.probe_all(now);
     }
     set_deadline(now);
@@ -267,11 +266,13 @@ void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back
   dialer_.drop_if_needless(channel, times(now));
 }
 
+Duration Origin::probe_timeout() const {
+  return std::max(detector_.probe_timeout(), dialer_.is_wide() ? 0ns : Duration(usual_delay_));
+}
+
 Dialer::Times Origin::times(Instant now, Duration late) const {
-  return {.now = now,
-          .waiting_since = stuck_since(),
-          .probe_timeout = detector_.probe_timeout(),
-          .late = late};
+  return {
+      .now = now, .waiting_since = stuck_since(), .probe_timeout = probe_timeout(), .late = late};
 }
 
 bool Origin::is_unheard(Instant now) const {
@@ -293,7 +294,7 @@ void Origin::excuse_delay_in_asking(Instant now) {
                            : std::ranges::any_of(paths_.channels(), awaits_thread);
   if (!is_ours) return clock_.handle_asked();
   STILE_RARE("origin: is itself slow to ask");
-  clock_.excuse_delay_in_asking(detector_.probe_timeout(), now);
+  clock_.excuse_delay_in_asking(probe_timeout(), now);
 }
 
 void Origin::tend_lanes(Instant now, Duration late) {
@@ -311,7 +312,7 @@ void Origin::tend_lanes(Instant now, Duration late) {
 }
 
 void Origin::set_deadline(Instant now) {
-  const Duration timeout = detector_.probe_timeout();
+  const Duration timeout = probe_timeout();
   const Duration stuck_for = now - stuck_since();
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =

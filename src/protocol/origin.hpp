@@ -96,6 +96,15 @@ class Origin {
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   /// After issue(): every fabric lane is to be dialled, though one would carry the work.
   void widen() { dialer_.widen(); }
+  [[nodiscard]] bool is_wide() const { return dialer_.is_wide(); }
+  /// The one that it dials first.
+  [[nodiscard]] LaneId preferred_lane() const {
+    return LaneId{static_cast<std::uint8_t>(dialer_.preferred_lane())};
+  }
+  /// Until it has widened, a silence that is no longer than this is no sign of trouble.
+  void set_usual_delay(Duration delay) {
+    usual_delay_ = std::chrono::floor<decltype(usual_delay_)>(std::min(delay, kLapse));
+  }
   void handle_issued(Instant now);
 
   // For a driver that stages requests for a device, by the queue's calls for that.
@@ -256,6 +265,7 @@ class Origin {
   void fail(const Failure& failure, Errc rest);
   void hang_up_all();
   void tend_lanes(Instant now, Duration late = {});
+  [[nodiscard]] Duration probe_timeout() const;
   [[nodiscard]] Dialer::Times times(Instant now, Duration late = {}) const;
   void excuse_delay_in_asking(Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
@@ -387,7 +397,8 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
-  std::uint32_t questions_ = 0;      // Hellos, probes, copies of operations and ticks. It wraps.
+  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
+  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.

@@ -57,6 +57,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
                 lanes::Path{.lane = lane}, lanes::Sought(),
                 std::shared_ptr<const ports::Host>(own, &own->host));
   offer_rdma();
+  link_->gather_writes();
   set_lane(lane);
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
     spell_ = own->spell(lane);
@@ -66,6 +67,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
 
 bool InboundConnection::challenge() {
   link_->service();
+  link_->push();
   vouched_for_ = link_->vouched_for();
   return !link_->failure() || link_->failure()->code() != Errc::system;
 }

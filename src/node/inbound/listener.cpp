@@ -63,6 +63,7 @@ Task::Next Listener::run(std::uint32_t events) {
     return {.finished = true};
   }
   forget_acquaintances();
+  awaits_dials_ = false;
   Next next = accept_some();
   next.line = Line::urgent;
   // Only now, so that a lane which nobody dials has no thread.
@@ -70,7 +71,16 @@ Task::Next Listener::run(std::uint32_t events) {
     set_lane(lane_);
     next.move = Move::home;
   }
+  // A burst may have moved it to another thread, from which each connection has to be handed over.
+  const Instant now = clock_now();
+  if (now - std::exchange(ran_at_, now) > kFairChance && dialled_) next.move = Move::home;
   return next;
+}
+
+Instant Listener::put_off_timer(Instant at) noexcept {
+  if (!awaits_dials_ || strangers_.size() > kFewPlaces) return at;
+  forget_acquaintances();
+  return strangers_.empty() ? kNever : at;
 }
 
 Task::Next Listener::accept_some() {
@@ -100,6 +110,7 @@ Task::Next Listener::accept_some() {
       cap.stranger_came();
       context_.scheduler.adopt(connection, Line::urgent);
     } else if (socket.error() == EAGAIN && watch(socket_.fd(), EPOLLIN)) {
+      awaits_dials_ = true;
       // Members may need their places meanwhile.
       return {.at = strangers_.empty() ? kNever : now + kFairChance};
     } else if (socket.error() != ECONNABORTED) {

@@ -25,6 +25,7 @@ class Listener final : public Task {
   void hand_over() { handed_over_ = true; }
 
   Next run(std::uint32_t events) override;
+  Instant put_off_timer(Instant at) noexcept override;
 
  private:
   struct Stranger {
@@ -45,6 +46,8 @@ class Listener final : public Task {
   const unsigned lane_;
   const std::size_t lane_count_;
   std::atomic<unsigned> listeners_{1};
+  bool awaits_dials_ = false;  // Its socket will wake it, and its timer is only for strangers.
+  Instant ran_at_{};
   bool dialled_ = false;
   std::atomic<bool> retired_{false};
   std::atomic<bool> handed_over_{false};

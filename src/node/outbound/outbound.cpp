@@ -104,8 +104,17 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
       return {.batch = batch, .line = Line::urgent, .at = timer_};
     if (attending_) return {.batch = batch, .line = Line::bulk, .at = timer_};
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
+    if (!origin->has_channels())
+      last_woken_ = context_->scheduler.home(raw(origin->preferred_lane()));
     return {.batch = batch, .join = last_woken_, .at = timer_};
   }
+}
+
+Instant Outbound::put_off_timer(Instant at) noexcept {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  // While lanes attend to the submissions, the timer collects any that they have left.
+  if (!lock || attending_ || closed_ || !origin_.idle()) return at;
+  return timer_ = std::min(origin_.deadline(), trim_at_);
 }
 
 void Outbound::keep_time(Instant now) {
@@ -231,7 +240,10 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
-    if (!origin_.is_waiting() && peer_->lag().lags(now)) await_turn(now);
+    if (!origin_.is_waiting()) {
+      origin_.set_usual_delay(context_->delays.usual(now));
+      if (peer_->lag().lags(now)) await_turn(now);
+    }
     origin_.handle_issued(now);
     recall_lanes();
     health_.note_work(now);

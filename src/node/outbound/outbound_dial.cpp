@@ -33,7 +33,10 @@ OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Tur
     set_lane(link_->stream().path().lane);
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
-  if (connecting_ && (events != 0 || link_->may_write())) {
+  // Within one machine, connect() has as a rule done it all.
+  const bool at_once = turn.move == Move::home && dialled_.is_loopback() &&
+                       link_->stream().socket().remote_address() == dialled_;
+  if (connecting_ && (events != 0 || link_->may_write() || at_once)) {
     connecting_ = false;
     if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
   }
@@ -115,6 +118,7 @@ bool OutboundConnection::dial() {
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
   offer_rdma();
+  link_->gather_writes();
   has_link_ = true;
   link_->service();
   return true;
@@ -187,6 +191,9 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     if (channel_.is_closed()) return false;
     moved_ = has_moved(origin);
     if (moved_ || !origin.meet(channel_.lane, answerer)) return false;
+    if (const Instant greeted_at = channel_.dial.greeted_at();
+        greeted_at != kNever && !origin->is_wide())
+      context_.delays.observe(clock_now() - greeted_at, clock_now());
     channel_.proved = protocol::Incarnation{answerer.address.incarnation};
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer_lanes().name()};
   }

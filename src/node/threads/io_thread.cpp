@@ -36,6 +36,8 @@ constexpr std::chrono::microseconds kTimerGrain{500};
 constexpr std::chrono::microseconds kPollEvery{5};
 /// What it takes to sleep and be woken, at both ends, on a virtual machine.
 constexpr Duration kSleepCost = std::chrono::microseconds(75);
+/// Work that follows such a pause is most likely followed by another.
+constexpr std::chrono::milliseconds kLongSleep{3};
 constexpr std::chrono::milliseconds kSurveyEvery{1};
 /// No run takes so long by its own work, and seldom for want of a core.
 constexpr std::chrono::milliseconds kStuckAfter{250};
@@ -253,7 +255,7 @@ bool IoThread::run(Task& task) {
   if (figures->work_log.wants_reading(began)) figures->work_log.note(began, thread_cpu_time());
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
-    core_wait_.look(began);
+    core_wait_.look(began, load_.at(began));
     keep_to_a_core(began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
@@ -396,6 +398,7 @@ void IoThread::wait_for_work() {
   Instant now = clock_now();
   for (; ready_.empty() && !has_mail() && !scheduler_.is_stopping(); now = clock_now()) {
     if (now >= awake_until) {
+      if (now - rested_at_ < 2 * kLongSleep) put_off_needless_timers();
       asleep_.store(true);
       if (!has_mail()) poll(true);
       asleep_.store(false, std::memory_order_relaxed);
@@ -405,6 +408,7 @@ void IoThread::wait_for_work() {
       values::spin_politely();
     }
   }
+  if (now - worked_at_ >= kLongSleep) rested_at_ = now;
   usual_wait_ += (std::min(now - worked_at_, 4 * kSleepCost) - usual_wait_) / 8;
 }
 
@@ -423,7 +427,7 @@ void IoThread::poll(bool block) {
   }
 }
 
-// Timers are never put off: the task runs early, and asks again.
+// A task never puts its timer off: it runs early, and asks again.
 void IoThread::add_timer(Task& task, Instant at) {
   if (at == kNever) return;
   // Timers that fall together cost one wakeup.
@@ -440,6 +444,19 @@ void IoThread::drop_timer(Task& task) {
   task.timer_ = kNever;
 }
 
+// Where work comes seldom, each piece would otherwise wake the thread once more. Where it comes
+// often, that is cheaper than setting the clock twice for each.
+void IoThread::put_off_needless_timers() {
+  while (!timers_.empty()) {
+    Task& task = *timers_.begin();
+    const Instant at = task.away_ ? task.timer_ : task.put_off_timer(task.timer_);
+    if (at <= task.timer_) break;
+    drop_timer(task);
+    add_timer(task, at);
+  }
+  if ((timers_.empty() ? kNever : timers_.begin()->timer_) != clock_set_for_) arm_clock();
+}
+
 void IoThread::expire_timers() {
   while (!timers_.empty() && timers_.begin()->timer_ <= polled_at_) {
     Task& task = *timers_.begin();
@@ -451,8 +468,10 @@ void IoThread::expire_timers() {
 }
 
 void IoThread::arm_clock() {
-  clock_set_for_ = timers_.begin()->timer_;
-  const auto ns = std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
+  clock_set_for_ = timers_.empty() ? kNever : timers_.begin()->timer_;
+  // Zero stops it.
+  const auto ns =
+      timers_.empty() ? 0 : std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
   const itimerspec when{
       .it_value = {.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den}};
   STILE_CHECK(timerfd_settime(clock_.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0);

@@ -106,6 +106,7 @@ class IoThread {
   void poll(bool block);
   void add_timer(Task& task, Instant at);
   void drop_timer(Task& task);
+  void put_off_needless_timers();
   void expire_timers();
   void arm_clock();
 
@@ -139,6 +140,7 @@ class IoThread {
   Instant clock_set_for_ = kNever;
   Instant polled_at_{};
   Instant worked_at_{};
+  Instant rested_at_{};  // When its last long sleep ended.
   Duration usual_wait_ = std::chrono::milliseconds(1);
   Instant surveyed_at_{};
   Instant promoted_at_{};

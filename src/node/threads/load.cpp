@@ -14,11 +14,15 @@ namespace {
 constexpr Duration kLookEvery = std::chrono::milliseconds(10);
 /// Asking costs as much as a small operation, so a thread that runs only now and then seldom does.
 constexpr unsigned kLooksPassedOver = 4;
+/// And one that has next to nothing to do decides nothing by it.
+constexpr float kTrivialLoad = 0.2F;
+constexpr Duration kLookAtLeastEvery = std::chrono::seconds(1);
 
 }  // namespace
 
-void CoreWait::look(Instant now) {
-  if (passed_over_++ < kLooksPassedOver || now - looked_at_ < kLookEvery) return;
+void CoreWait::look(Instant now, float load) {
+  const Duration interval = load < kTrivialLoad ? kLookAtLeastEvery : kLookEvery;
+  if (passed_over_++ < kLooksPassedOver || now - looked_at_ < interval) return;
   passed_over_ = 0;
   looked_at_ = now;
   // Nanoseconds on a core, and waiting for one: "156417 70037 2".

@@ -44,8 +44,8 @@ class Load {
 /// machine's load average, that is true in a container too.
 class CoreWait {
  public:
-  /// On the thread itself, as often as it likes.
-  void look(Instant now);
+  /// On the thread itself, as often as it likes, with its Load.
+  void look(Instant now, float load = 1);
   /// The next look is by another thread.
   void restart() { ran_ = waited_ = Duration(); }
   /// The thread has moved to where its earlier waits say nothing.

@@ -73,6 +73,9 @@ class Task : public Queued {
   virtual Next run(std::uint32_t events) = 0;
   /// Takes over from a run that has thrown std::bad_alloc. Most tasks can just try later.
   virtual Next handle_no_memory() noexcept { return {.at = clock_now() + kAwaitMemory}; }
+  /// Its timer is set for `at`, and its thread is about to sleep. Gives a later time, if a run then
+  /// would find nothing to do. It must be quick, and wait for no lock.
+  [[nodiscard]] virtual Instant put_off_timer(Instant at) noexcept { return at; }
 
   // From any thread, with any locks held. They do nothing before the task is adopted, or after it
   // has finished. Given `signals`, they leave it to those to wake a thread that sleeps.

@@ -54,6 +54,7 @@ class Dialer {
   }
   [[nodiscard]] bool is_wide() const { return wide_; }
   /// As in Origin.
+  [[nodiscard]] std::size_t preferred_lane() const;
   void set_redial_gap(Duration gap);
   void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
@@ -179,7 +180,6 @@ class Dialer {
   [[nodiscard]] Path* first_lane() const;
   [[nodiscard]] const Path* heard_lane(Kind kind, Instant now) const;
   [[nodiscard]] bool waits_in_line(const Times& times);
-  [[nodiscard]] std::size_t preferred_lane() const;
   [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
   [[nodiscard]] Duration glance_time(const Path& lane) const;

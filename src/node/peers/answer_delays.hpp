@@ -1,0 +1,47 @@
+// How long this node's peers have lately taken to answer a hello.
+//
+// An endpoint with one lane knows too little of its own peer to tell a dead lane from a busy
+// machine. Where all machines are busy, probing and dialling the other lanes only makes them
+// busier.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "node/mutex.hpp"
+#include "protocol/multipath/rtt_estimator.hpp"
+
+namespace stile::node {
+
+class AnswerDelays {
+ public:
+  void observe(Duration delay, Instant now) {
+    const std::lock_guard lock(mutex_);
+    if (is_stale(now)) estimate_ = {};
+    // The first sample of an RttEstimator counts threefold.
+    if (estimate_.timeout() == Duration()) estimate_.observe(protocol::kUsualLag / 4);
+    estimate_.observe(std::min(delay, kLongest));
+    usual_.store(std::min(estimate_.timeout(), kLongest), std::memory_order_relaxed);
+    observed_at_.store(now, std::memory_order_relaxed);
+  }
+  /// A sound lane seldom takes longer. Zero if no peer has been dialled lately.
+  [[nodiscard]] Duration usual(Instant now) const {
+    return is_stale(now) ? Duration() : usual_.load(std::memory_order_relaxed);
+  }
+
+ private:
+  /// No failover waits for longer.
+  static constexpr Duration kLongest = protocol::kLapse / 2;
+
+  [[nodiscard]] bool is_stale(Instant now) const {
+    return now - observed_at_.load(std::memory_order_relaxed) > protocol::kPeerDeadline;
+  }
+
+  Mutex mutex_;
+  protocol::RttEstimator estimate_;
+  std::atomic<Duration> usual_{};
+  std::atomic<Instant> observed_at_{};
+};
+
+}  // namespace stile::node
