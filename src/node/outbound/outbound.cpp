@@ -242,7 +242,8 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     if (!origin_.is_waiting()) {
-      origin_.set_usual_delay(context_->delays.usual(now));
+      // One that is connected has measured its own peer.
+      origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
       if (peer_->lag().lags(now)) await_turn(now);
     }
     origin_.handle_issued(now);
