@@ -1,4 +1,4 @@
-"""Transfers beside put_pages and get_pages, between two processes, with the same scattered pages.
+"""Transfers and stile.nixl beside put_pages and get_pages: two processes, the same scattered pages.
 
     PYTHONPATH=build/python /usr/bin/python3 bench/python_transfers.py
 """
@@ -6,52 +6,91 @@
 import argparse
 import collections
 import multiprocessing
+import os
 import statistics
+import tempfile
 import time
 import zlib
 from collections.abc import Callable
 from multiprocessing.connection import Connection
+from typing import TypeAlias
 
 import numpy as np
 import stile
 from numpy.typing import NDArray
+from stile.nixl import nixl_agent, nixl_xfer_handle
 
 POOL_BYTES = 256 << 20
 Indices = NDArray[np.int64]
-Start = Callable[[Indices, Indices], stile.Operation | stile.Transfer]
+
+
+class NixlRequest:
+    def __init__(self, agent: nixl_agent, handle: nixl_xfer_handle):
+        self.agent, self.handle = agent, handle
+        agent.transfer(handle)
+
+    def wait(self) -> None:
+        while self.agent.check_xfer_state(self.handle) == "PROC":  # NIXL can only be polled.
+            os.sched_yield()
+        self.agent.release_xfer_handle(self.handle)
+
+
+Work: TypeAlias = stile.Operation | stile.Transfer | NixlRequest
+Start = Callable[[Indices, Indices], Work]
 
 
 def serve(config: stile.Config, pipe: Connection) -> None:
-    memory = np.ones(POOL_BYTES, np.uint8)
     with stile.Node(config) as node:
-        pipe.send((node.address, node.register(memory).handle))
-        while pipe.recv():
-            pipe.send(zlib.crc32(memory.data))
+        offer(node, np.ones(POOL_BYTES, np.uint8), pipe)
+
+
+def serve_with_nixl(pipe: Connection) -> None:
+    memory = np.ones(POOL_BYTES, np.uint8)
+    with nixl_agent("far") as agent:
+        agent.register_memory([(memory.ctypes.data, POOL_BYTES, 0, "")], "DRAM")
+        pipe.send((agent.get_agent_metadata(), memory.ctypes.data))
+        offer(agent.node, memory, pipe)
+
+
+def offer(node: stile.Node, memory: NDArray[np.uint8], pipe: Connection) -> None:
+    pipe.send((node.address, node.register(memory).handle))
+    while pipe.recv():
+        pipe.send(zlib.crc32(memory.data))
 
 
 class Bench:
-    def __init__(self, node: stile.Node, pipe: Connection, options: argparse.Namespace):
+    def __init__(self, agent: nixl_agent, pipe: Connection, options: argparse.Namespace):
         self.pipe, self.options, self.draw = pipe, options, np.random.default_rng()
-        address, handle = pipe.recv()
+        node, (metadata, far_base), (address, handle) = agent.node, pipe.recv(), pipe.recv()
         size, at, peer = options.page_bytes, handle.at(0), node.connect(address)
         memory = self.memory = np.frombuffer(bytearray(self.draw.bytes(POOL_BYTES)), np.uint8)
         ours, theirs = stile.PagePool(memory, size), stile.PagePool(handle, size)
-        self.ways: dict[str, Start] = {
-            "put_pages": lambda a, b: peer.put_pages(memory, at, *offsets(a, b), size),
-            "push": lambda a, b: node.push(address, [(ours[a], theirs[b])]),
-            "get_pages": lambda a, b: peer.get_pages(memory, at, *offsets(a, b), size),
-            "pull": lambda a, b: node.pull(address, [(ours[a], theirs[b])]),
-        }
+        agent.register_memory([(memory.ctypes.data, POOL_BYTES, 0, "")], "DRAM")
+        agent.add_remote_agent(metadata)
+        offsets = range(0, POOL_BYTES, size)
+        near, far = (
+            agent.prep_xfer_dlist(name, [(base + each, size, 0) for each in offsets], "DRAM")
+            for name, base in [("", memory.ctypes.data), ("far", far_base)]
+        )
 
-        def offsets(here: Indices, there: Indices) -> tuple[list[int], list[int]]:
-            return (here * size).tolist(), (there * size).tolist()
+        def by_nixl(way: str) -> Start:
+            return lambda a, b: NixlRequest(agent, agent.make_prepped_xfer(way, near, a, far, b))
+
+        self.ways: dict[str, Start] = {
+            "put_pages": lambda a, b: peer.put_pages(memory, at, a * size, b * size, size),
+            "push": lambda a, b: node.push(address, [(ours[a], theirs[b])]),
+            "WRITE": by_nixl("WRITE"),
+            "get_pages": lambda a, b: peer.get_pages(memory, at, a * size, b * size, size),
+            "pull": lambda a, b: node.pull(address, [(ours[a], theirs[b])]),
+            "READ": by_nixl("READ"),
+        }
 
     def gigabytes_per_second(self, start: Start) -> float:
         """Moves the whole pool again and again, and then compares the two ends."""
         count, each = POOL_BYTES // self.options.page_bytes, self.options.pages
         here, there = self.draw.permutation(count), self.draw.permutation(count)
         self.memory += 1
-        running: collections.deque[stile.Operation | stile.Transfer] = collections.deque()
+        running: collections.deque[Work] = collections.deque()
         began, passes = time.perf_counter(), 0
         while time.perf_counter() - began < self.options.seconds or passes == 0:
             for request in zip(here.reshape(-1, each), there.reshape(-1, each)):
@@ -78,14 +117,19 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--key", metavar="FILE", help="the cluster key (default: a new one)")
     options = parser.parse_args()
-    key = stile.ClusterKey.load(options.key) if options.key else stile.ClusterKey.generate()
-    config = stile.Config(key=key)
+    with tempfile.TemporaryDirectory() as folder:
+        os.environ["STILE_KEY_FILE"] = options.key or f"{folder}/key"
+        stile.ClusterKey.generate().save(f"{folder}/key")
+        compare(options)
+
+
+def compare(options: argparse.Namespace) -> None:
     context = multiprocessing.get_context("spawn")
     pipe, theirs = context.Pipe()
-    server = context.Process(target=serve, args=(config, theirs), daemon=True)
+    server = context.Process(target=serve_with_nixl, args=[theirs], daemon=True)
     server.start()
-    with stile.Node(config) as node:
-        bench = Bench(node, pipe, options)
+    with nixl_agent("near") as agent:
+        bench = Bench(agent, pipe, options)
         rates: dict[str, list[float]] = {name: [] for name in bench.ways}
         for _ in range(options.rounds):
             for name, start in bench.ways.items():

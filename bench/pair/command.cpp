@@ -40,13 +40,14 @@ void require(bool condition, const char* rule) {
 }
 
 void settle_pages(Workload& workload, const std::string& via) {
-  if (workload.page_bytes == 0 && workload.pages == 0 && !workload.pull) return;
+  if (workload.page_bytes == 0 && workload.pages == 0 && !workload.pull && via != "transfers")
+    return;
   if (workload.page_bytes == 0) workload.page_bytes = kPieceBytes;
   if (workload.pages == 0) {
     workload.pages = std::max<std::size_t>(kBlockBytes / workload.page_bytes, 1);
   }
-  require(workload.op == Op::handoff && via == "stile",
-          "--page-bytes, --pages and --pull need --op handoff and --via stile");
+  require(workload.op == Op::handoff && (via == "stile" || via == "transfers"),
+          "pages need --op handoff, and --via stile or --via transfers");
   require(workload.block_bytes() <= kMaxOutstandingBytes / workload.depth,
           "--depth blocks of these pages would be more than 4 GiB");
   require(!workload.pull || (workload.fence && !workload.blocking_flush && !workload.release),
@@ -70,7 +71,7 @@ Workload workload_from(const Arguments& arguments) {
   workload.checked = workload.fence || !arguments.check.empty();
 
   const bool peer =
-      arguments.via != "stile" && arguments.via != "sockets" && arguments.via != "inbox";
+      arguments.via == "ucx" || arguments.via == "libfabric" || arguments.via == "provider";
   require(arguments.via != "inbox" || workload.op == Op::handoff, "--via inbox needs --op handoff");
   require(workload.op != Op::handoff || workload.depth <= kMaxHandoffDepth,
           "--depth is at most 1024 for handoffs");
@@ -114,6 +115,7 @@ Driver load_peer_driver(const std::string& via, const char* symbol) {
 Driver choose_driver(const std::string& via, Op op) {
   if (via == "stile") return stile_driver();
   if (via == "inbox") return inbox_driver();
+  if (via == "transfers") return transfers_driver();
   if (via == "sockets") {
     return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
   }
@@ -141,7 +143,8 @@ void add_options(CLI::App& command, Arguments& arguments) {
       ->check(CLI::IsMember({"handoff", "small", "fetch-add"}));
   command
       .add_option("--via", arguments.via, "The transport; provider is Stile by way of libfabric")
-      ->check(CLI::IsMember({"stile", "inbox", "sockets", "ucx", "libfabric", "provider"}));
+      ->check(CLI::IsMember(
+          {"stile", "inbox", "transfers", "sockets", "ucx", "libfabric", "provider"}));
   command.add_option("--memory", arguments.memory, "Where both ends keep their blocks")
       ->check(CLI::IsMember({"host", "cuda"}));
   command.add_option("--depth", workload.depth, "Operations outstanding")

@@ -88,7 +88,8 @@ constexpr Driver driver_of() {
 
 [[nodiscard]] Driver stile_driver();
 [[nodiscard]] Driver inbox_driver();
-// What those two share.
+[[nodiscard]] Driver transfers_driver();
+// What those three share.
 [[nodiscard]] Config config_for(const Workload& workload);
 [[nodiscard]] std::map<std::string, std::uint64_t> totals_of(const Node& node);
 /// Plain sockets, for Op::handoff and for the other two.
