@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <optional>
+
 #include "failure.hpp"
+#include "interpreter.hpp"
 
 namespace stile::python {
 
@@ -11,16 +14,24 @@ void Batch::add(const Memory& local, RemoteAddress remote) {
   pieces.push_back({local.bytes, remote});
 }
 
-void Batch::add_parts(const Memory& local, RemoteAddress remote, const Numbers& local_offsets,
-                      const Numbers& remote_offsets, const Numbers& sizes_bytes) {
-  require_equal_lengths(local_offsets, remote_offsets, sizes_bytes);
+void Batch::add_parts(const Memory& local, RemoteAddress remote, const Integers& local_offsets,
+                      const Integers& remote_offsets, const Integers* sizes_bytes,
+                      std::uint64_t size_bytes) {
+  constexpr std::size_t kPartsInATurn = 1 << 14;
+  const Numbers& here = local_offsets.values;
+  const Numbers& there = remote_offsets.values;
+  require_equal_lengths(here, there, sizes_bytes != nullptr ? sizes_bytes->values : here);
   held.push_back(local);
-  for (std::size_t at = 0; at < sizes_bytes.size(); ++at) {
+  std::optional<Unlocked> unlocked;
+  if (here.size() > kPartsInATurn) unlocked.emplace();
+  pieces.reserve(pieces.size() + here.size());
+  for (std::size_t at = 0; at < here.size(); ++at) {
     // An offset that wrapped around could be in bounds again.
-    if (remote_offsets[at] > UINT64_MAX - remote.offset) {
+    if (there[at] > UINT64_MAX - remote.offset) {
       throw Failure(Errc::invalid_argument, "a remote offset does not fit in 64 bits");
     }
-    pieces.push_back({local.part(local_offsets[at], sizes_bytes[at]), remote + remote_offsets[at]});
+    const std::uint64_t size = sizes_bytes != nullptr ? sizes_bytes->values[at] : size_bytes;
+    pieces.push_back({local.part(here[at], size), remote + there[at]});
   }
 }
 

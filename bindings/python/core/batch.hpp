@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "integers.hpp"
 #include "memory.hpp"
 #include "stile/endpoint.hpp"
 
@@ -16,8 +17,11 @@ struct Batch {
   std::vector<Memory> held;
 
   void add(const Memory& local, RemoteAddress remote);
-  void add_parts(const Memory& local, RemoteAddress remote, const Numbers& local_offsets,
-                 const Numbers& remote_offsets, const Numbers& sizes_bytes);
+  /// With no `sizes_bytes`, each has `size_bytes`. Other Python threads run while many are added,
+  /// so none of those may know of the batch yet.
+  void add_parts(const Memory& local, RemoteAddress remote, const Integers& local_offsets,
+                 const Integers& remote_offsets, const Integers* sizes_bytes,
+                 std::uint64_t size_bytes);
   /// Only if the memory was borrowed as writable.
   [[nodiscard]] std::vector<Get> gets() const;
 };

@@ -120,9 +120,10 @@ class Batch(metaclass=_Bound):
         self,
         local: Memory,
         remote: RemoteAddress,
-        local_offsets: _Numbers,
-        remote_offsets: _Numbers,
-        sizes_bytes: _Numbers,
+        local_offsets: Integers,
+        remote_offsets: Integers,
+        sizes_bytes: Integers | None,
+        size_bytes: int,
         /,
     ) -> None: ...
 

@@ -11,6 +11,7 @@ from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow, borrow_from_host
+from ._pages import chunks
 from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
 from ._work import EndpointWork
@@ -265,21 +266,27 @@ def _parts(
     expect(RemoteAddress, remote)
     if any(getattr(each, "ndim", 1) > 1 for each in (local_offsets, remote_offsets, size_bytes)):
         raise TypeError("offsets and sizes must have one dimension; flatten them")
-    # An array gives up its numbers much faster all at once.
-    here, there, sizes = (
-        numbers.tolist() if hasattr(numbers, "tolist") else numbers
-        for numbers in (local_offsets, remote_offsets, size_bytes)
-    )
+    here, there = _integers(local_offsets), _integers(remote_offsets)
+    size: Any = size_bytes
+    is_one = isinstance(size, int) or getattr(size, "ndim", 1) == 0
+    sizes, size = (None, operator.index(size)) if is_one else (_integers(size), 0)
     batch = _core.Batch()
-    each = [sizes] * len(local_offsets) if isinstance(sizes, int) else sizes
     memory = borrow(buffer, writable=writable, any_order=True)
     try:
         _require_wide_enough(local_offsets, memory.size_bytes)
         _require_wide_enough(remote_offsets, remote.region_bytes)
-        batch.add_parts(memory, remote, here, there, each)
+        batch.add_parts(memory, remote, here, there, sizes, size)
         return batch
     finally:
         del batch, memory  # As in _issue().
+
+
+def _integers(numbers: Any) -> _core.Integers:
+    dtype: Any = getattr(numbers, "dtype", None)
+    is_plain = getattr(dtype, "kind", None) in ("i", "u") and dtype.isnative
+    if not (is_plain and _core.has_buffer(numbers)) and hasattr(numbers, "tolist"):
+        numbers = [number for chunk in chunks(numbers) for number in chunk]
+    return _core.Integers(numbers, 1)
 
 
 def _require_wide_enough(offsets: Sequence[int], memory_bytes: int) -> None:

@@ -118,7 +118,7 @@ def _as_array(indices: Any) -> memoryview:
         if view.ndim == 1 and view.format.lstrip(_NATIVE_ORDER) in _INTEGER_FORMATS:
             return view
     numbers = array.array("q")
-    for chunk in _chunks(indices):
+    for chunk in chunks(indices):
         if "bool" in str(getattr(chunk[0], "dtype", type(chunk[0]))):
             raise TypeError("indices must be integers, and not a mask")
         try:
@@ -128,7 +128,7 @@ def _as_array(indices: Any) -> memoryview:
     return memoryview(numbers)
 
 
-def _chunks(indices: Any) -> Iterator[list[int]]:
+def chunks(indices: Any) -> Iterator[list[int]]:
     if hasattr(indices, "tolist"):  # A tensor gives up its numbers much faster that way.
         return (indices[at:][:_CHUNK].tolist() for at in range(0, len(indices), _CHUNK))
     each = iter(indices)

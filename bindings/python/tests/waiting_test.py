@@ -72,6 +72,25 @@ def test_other_threads_run_during_a_wait(wait):
     )
 
 
+def test_other_threads_run_while_a_long_list_of_pages_is_read():
+    run_program(
+        """
+        import contextlib, sys, threading, numpy as np, stile
+        node = stile.Node()
+        peer, at = node.connect(node.address), node.register(bytearray(8)).handle.at(0)
+        offsets = np.arange(120_000)
+        too_short = bytes(len(offsets) - 1)
+        sys.setswitchinterval(1000)
+        go, ran = threading.Event(), []
+        threading.Thread(target=lambda: ran.append(go.wait())).start()
+        go.set()
+        while not ran:
+            with contextlib.suppress(stile.InvalidArgument):
+                peer.put_pages(too_short, at, offsets, offsets, 1)
+        """
+    )
+
+
 @pytest.mark.parametrize(
     "wait", ["region.wait_until(0, 1)", "added.wait()", "asyncio.run(region.until(0, 1))"]
 )
