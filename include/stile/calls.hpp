@@ -87,6 +87,8 @@ struct Call {
   bool in_order = true;
 };
 
+class Doorbell;
+
 /// Who made a call. It is valid only while the handler runs.
 struct Caller {
   const Address& address;  ///< Its node's, with the incarnation that the handshake proved.
@@ -103,6 +105,10 @@ class CallHandler {
   /// check it.
   [[nodiscard]] virtual CallResult handle(const Caller& caller,
                                           std::span<const std::byte> request) noexcept = 0;
+  /// Asked after each call. The doorbell that it gives, if any, is rung once the caller's endpoint
+  /// is no longer held up, which is cheaper than to wake a thread in handle(). Serving::stop()
+  /// waits for that.
+  [[nodiscard]] virtual Doorbell* doorbell_to_ring() noexcept { return nullptr; }
 
  protected:
   ~CallHandler() = default;

@@ -12,7 +12,9 @@ struct Handler final : CallHandler {
   CallResult handle(const Caller& caller, ConstBytes request) noexcept override {
     return body(caller, request);
   }
+  Doorbell* doorbell_to_ring() noexcept override { return doorbell; }
 
+  Doorbell* doorbell = nullptr;
   std::function<CallResult(const Caller&, ConstBytes)> body;
 };
 
@@ -63,6 +65,20 @@ TEST_F(Calls, AreOverWhenTheirServiceHasStopped) {
   entered.wait();
   serving.stop();
   EXPECT_TRUE(left);
+}
+
+TEST_F(Calls, HaveRungTheirHandlersDoorbellsWhenTheirServiceHasStopped) {
+  std::array<Doorbell, 2> doorbells;
+  const std::uint32_t seen = doorbells[0].rings();
+  handler.body = [&](const Caller&, ConstBytes request) {
+    handler.doorbell = &doorbells.at(request.size());
+    return CallResult{};
+  };
+  must(endpoint.call({kTickets}));
+  must(endpoint.call({kTickets, ConstBytes(source).first(1)}, Tag{}));
+  EXPECT_EQ(next().code, Errc::ok);
+  serving.stop();
+  for (const Doorbell& doorbell : doorbells) EXPECT_NE(doorbell.rings(), seen);
 }
 
 TEST_F(Calls, AreHandledOnceAndInOrderAndKeepTheirResultsWhileLanesFail) {

@@ -1,9 +1,11 @@
 // An inbox on a node of this process.
 #include <fmt/core.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "handoff/inbox/slot_table.hpp"
+#include "node/mutex.hpp"
 #include "node/tally.hpp"
 #include "stile/node.hpp"
 #include "values/pages.hpp"
@@ -38,13 +40,14 @@ class ServedStore final : public BlockStore, public CallHandler {
   }
 
   CallResult handle(const Caller& caller, Bytes request) noexcept override {
-    std::unique_lock lock(mutex_);
+    const std::lock_guard lock(mutex_);
     const std::size_t ready = table_.ready();
     const CallResult result = table_.handle(caller.address, request, Instant::clock::now());
-    const bool has_arrived = table_.ready() > ready;
-    lock.unlock();
-    if (has_arrived) doorbell_.ring();
+    if (table_.ready() > ready) must_ring_ = true;
     return result;
+  }
+  Doorbell* doorbell_to_ring() noexcept override {
+    return must_ring_.exchange(false) ? &doorbell_ : nullptr;
   }
 
   Result<Arrival> take() override {
@@ -85,7 +88,8 @@ class ServedStore final : public BlockStore, public CallHandler {
   const std::unique_ptr<Ground> ground_;
   Doorbell& doorbell_;
   Region region_;  // Its own key is told to nobody.
-  std::mutex mutex_;
+  std::atomic<bool> must_ring_{false};
+  node::Mutex mutex_;
   SlotTable table_;
   std::mutex closing_;
   std::optional<Serving> serving_;

@@ -25,7 +25,8 @@ void Services::remove(Service service) {
   }
 }
 
-CallResult Services::handle(Service service, const Caller& caller, Bytes request) noexcept {
+CallResult Services::handle(Service service, const Caller& caller, Bytes request,
+                            DueRing& ring) noexcept {
   std::unique_lock lock(mutex_);
   const auto found = entries_.find(service);
   if (found == entries_.end()) return {.status = Errc::not_found};
@@ -33,8 +34,18 @@ CallResult Services::handle(Service service, const Caller& caller, Bytes request
   entry.running.fetch_add(1, std::memory_order_relaxed);
   lock.unlock();
   const CallResult result = entry.handler.handle(caller, request);
-  entry.running.fetch_sub(1, std::memory_order_release);
+  Doorbell* const doorbell = entry.handler.doorbell_to_ring();
+  if (doorbell != nullptr && doorbell != ring.get()) {
+    ring = DueRing(doorbell, {&entry.running});
+  } else {
+    entry.running.fetch_sub(1, std::memory_order_release);
+  }
   return result;
+}
+
+void Services::Ring::operator()(Doorbell* doorbell) const noexcept {
+  doorbell->ring();
+  running->fetch_sub(1, std::memory_order_release);
 }
 
 }  // namespace node

@@ -3,21 +3,32 @@
 
 #include <atomic>
 #include <map>
+#include <memory>
 
 #include "node/mutex.hpp"
 #include "stile/calls.hpp"
+#include "stile/doorbell.hpp"
 #include "values/bytes.hpp"
 
 namespace stile::node {
 
 class Services {
+  struct Ring {
+    void operator()(Doorbell* doorbell) const noexcept;
+    std::atomic<unsigned>* running;
+  };
+
  public:
+  /// A handler's doorbell, which rings when this lets go of it. Until then its call is running.
+  using DueRing = std::unique_ptr<Doorbell, Ring>;
+
   /// False if that service has a handler.
   [[nodiscard]] bool add(Service service, CallHandler& handler);
   /// Waits for its calls that are being handled.
   void remove(Service service);
 
-  [[nodiscard]] CallResult handle(Service service, const Caller& caller, Bytes request) noexcept;
+  [[nodiscard]] CallResult handle(Service service, const Caller& caller, Bytes request,
+                                  DueRing& ring) noexcept;
 
  private:
   struct Entry {

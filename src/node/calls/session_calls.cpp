@@ -12,7 +12,7 @@ CallResult SessionCalls::handle(Service service, Bytes request) noexcept {
   } catch (const std::bad_alloc&) {
     return {.status = Errc::try_again};
   }
-  return services_.handle(service, {caller_, protocol::raw(session_)}, request);
+  return services_.handle(service, {caller_, protocol::raw(session_)}, request, ring_);
 }
 
 Errc SessionCalls::try_notify(Bytes data) {

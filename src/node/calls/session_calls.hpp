@@ -25,6 +25,8 @@ class SessionCalls final : public protocol::Calls {
   }
   /// Whether there are notifications to announce, once the lock is free.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
+  /// Likewise.
+  [[nodiscard]] Services::DueRing take_ring() { return std::move(ring_); }
 
   CallResult handle(Service service, Bytes request) noexcept override;
   [[nodiscard]] bool has_room_for_notifications() const noexcept override {
@@ -41,6 +43,7 @@ class SessionCalls final : public protocol::Calls {
   const protocol::SessionId session_;
   Address caller_;
   std::shared_ptr<NotificationQueue::Sender> sender_;  // From its first notification on.
+  Services::DueRing ring_;
   bool news_ = false;
 };
 

@@ -57,6 +57,7 @@ Session::Access::~Access() {
   Registration* const signalled = session_.regions_.take_signalled();
   NotificationQueue* const notified =
       session_.calls_.take_news() ? session_.context_.notifications.get() : nullptr;
+  const Services::DueRing ring = session_.calls_.take_ring();
   session_.turn_.store(session_.turn_.load(std::memory_order_relaxed) + 1,
                        std::memory_order_relaxed);
   session_.mutex_.unlock();
