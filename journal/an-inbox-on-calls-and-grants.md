@@ -49,4 +49,4 @@ The pair's runs last one second, and the Python row gives the three runs' own me
 
 The aims were 0.9, and 10,000 a second from eight senders. With eight senders both ways take 41 s of CPU, so that limit is the transport's.
 With `--streams 3`, on a later commit, the pair's ratio was 0.87-0.93 at depth 16 and 0.86-0.91 at depth 32. So much of the gap seems to lie in the search for
-extra streams. Why that does worse under an outbox is not known.
+extra streams. Why that does worse under an outbox was [found later](turns-of-the-lock.md#the-inbox).

@@ -15,8 +15,8 @@ inline constexpr std::uint64_t kBatchWeight = 1 << 20;
 class Window {
  public:
   static constexpr std::uint64_t kLeast = 3 * kBatchWeight;
-  /// The most that an endpoint keeps in flight, on the longest path.
-  static constexpr std::uint64_t kMost = 32 * kBatchWeight;
+  /// Twice the most that an endpoint keeps in flight, since its batches complete only in order.
+  static constexpr std::uint64_t kMost = 64 * kBatchWeight;
   static constexpr Duration kQueueTime = std::chrono::milliseconds(10);
 
   [[nodiscard]] bool has_room() const { return used_ < limit_; }

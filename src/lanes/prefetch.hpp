@@ -11,10 +11,22 @@ namespace stile::lanes {
 /// A page is asked for while the one so many before it is copied.
 inline constexpr std::size_t kPagesAhead = 2;
 
-/// Only as much of it as the processor needs to see where this is going.
-inline void prefetch(Bytes page) {
-  const std::size_t bytes = std::min<std::size_t>(page.size(), 4 << 10);
-  for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&page[at], 0, 2);
+/// It asks for the rest of the `page`, and then for a `later` one, a little at a time as it goes.
+/// Asked for much at once, the processor would stand still until most of that had come.
+inline void copy_cold_page(Bytes page, std::byte* to, Bytes later) {
+  constexpr std::size_t kStepBytes = 512;
+  const std::size_t lead_bytes = std::min<std::size_t>(page.size(), 4 << 10);
+  for (std::size_t begin = 0; begin < page.size(); begin += kStepBytes) {
+    const std::size_t end = std::min(begin + kStepBytes, page.size());
+    for (std::size_t at = begin + lead_bytes; at < end + lead_bytes; at += kCacheLineBytes) {
+      if (at < page.size()) {
+        __builtin_prefetch(&page[at], 0, 2);
+      } else if (at - page.size() < later.size()) {
+        __builtin_prefetch(&later[at - page.size()], 0, 2);
+      }
+    }
+    std::copy(page.data() + begin, page.data() + end, to + begin);
+  }
 }
 
 }  // namespace stile::lanes

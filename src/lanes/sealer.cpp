@@ -32,9 +32,9 @@ bool is_short(Bytes slice) {
 Bytes pack(SliceCursor<Bytes>& from, std::size_t wanted_bytes, MutableBytes room) {
   std::size_t size = 0;
   do {
-    prefetch(from.peek(kPagesAhead));
+    const Bytes later = from.peek(kPagesAhead);
     const Bytes slice = from.take(kMaxChunkBytes);
-    std::copy(slice.begin(), slice.end(), &room[size]);
+    copy_cold_page(slice, &room[size], later);
     size += slice.size();
   } while (size < wanted_bytes && is_short(from.peek()) &&
            size + from.peek().size() <= kMaxChunkBytes);

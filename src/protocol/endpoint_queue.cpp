@@ -172,8 +172,9 @@ bool EndpointQueue::is_settled(Sequence sequence) const {
 bool EndpointQueue::is_settled(Range range) const {
   if (range.end <= floor_) return true;
   if (!applied_.contains(range)) return false;
-  for (Sequence at = std::max(range.begin, floor_); at < range.end; ++at) {
-    if ((*this)[at].awaits_result) return false;
+  // From the back, since a lane's replies come in order.
+  for (auto at = raw(range.end); at-- > raw(std::max(range.begin, floor_));) {
+    if (operations_[at].awaits_result) return false;
   }
   return true;
 }

@@ -351,7 +351,7 @@ Sequence Origin::in_use() const {
 void Origin::retire() {
   // A twin may have settled an operation while a thread is still inside a write
   // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
-  const Sequence in_use = this->in_use();
+  const Sequence in_use = queue_.head() < queue_.floor() ? this->in_use() : Sequence::none;
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
   const std::size_t before = completions_.size();
   queue_.retire(in_use, completions_);

@@ -339,6 +339,7 @@ class Origin {
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   [[nodiscard]] bool is_called_for(OriginChannel& channel) const;
+  [[nodiscard]] bool is_in_mid_flight(const OriginChannel& channel, Range gets) const;
   void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
@@ -408,6 +409,7 @@ class Origin {
   Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
   LaneId last_lane_{};
   Lending lending_ = Lending::none;
+  bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
   bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
 
   Instant progress_at_{};    // Or when work began to wait.

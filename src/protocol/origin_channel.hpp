@@ -98,8 +98,7 @@ struct OriginChannel {
   bool wakeup_queued = false;
   Ring<Flight> flights;
   std::size_t flight_bytes = 0;
-  std::size_t reply_bytes = 0;    ///< Of its flights.
-  std::size_t replied_bytes = 0;  ///< Since the last report.
+  std::size_t reply_bytes = 0;  ///< Of its flights.
 
   // Places in its stream, which begins after the hello.
   std::uint64_t composed_bytes = 0;
@@ -121,8 +120,9 @@ struct OriginChannel {
   Sequence in_use = Sequence::none;
   Instant found_in_use_at = kNever;  ///< By the timer, during that same write or copy.
   [[no_unique_address]] ByteQueue input;
-  std::uint32_t read_bytes = 0;  ///< How much the last read asked for.
-  std::vector<Copy> copies;      ///< Under way, from replies in `input`.
+  std::uint32_t read_bytes = 0;   ///< How much the last read asked for.
+  std::size_t replied_bytes = 0;  ///< Since the last report.
+  std::vector<Copy> copies;       ///< Under way, from replies in `input`.
   /// How many more the target may send. It starts with some for what was asked before the hello.
   std::uint32_t frames_due = 256;
   std::uint32_t questions_seen = 0;
@@ -151,12 +151,6 @@ struct OriginChannel {
     return is_silent() ? LaneState::silent : LaneState::up;
   }
 
-  [[nodiscard]] std::size_t bytes_to_write() const {
-    std::size_t bytes = output.size();
-    for (auto at = payloads.head(); at != payloads.tail(); ++at)
-      bytes += payloads[at].unsent.size();
-    return bytes;
-  }
   [[nodiscard]] std::size_t owed_bytes(Direction way) const {
     return way == Direction::in ? reply_bytes : composed_bytes - arrived_bytes;
   }

@@ -14,7 +14,9 @@ using Standing = OriginChannel::Standing;
 
 // Acknowledgements are small. The buffer grows only while reads fill it.
 constexpr std::uint32_t kSmallestRead = 256;
-constexpr std::uint32_t kLargestRead = 256 << 10;
+constexpr std::uint32_t kLargeRead = 256 << 10;
+/// Each read takes the lock three times. So where many streams wait for that, a read takes more.
+constexpr std::uint32_t kLargestRead = 1 << 20;
 /// A report is dear to judge by, and one that was not asked for can be done without.
 constexpr std::uint8_t kReportsPerRead = 8;
 /// An operation or a probe may be answered by a reply, results, outcomes and an acknowledgement.
@@ -38,6 +40,8 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
   channel.heard_at = now;
   // A welcome is no answer: a path can pass handshakes and nothing else.
   if (channel.is_up()) clock_.handle_bytes(channel.arrivals, channel.own_wait, now);
+  // Every stream's thread reads these fields' neighbours, so a needless store is dear.
+  if (channel.answered == channel.is_up() && !channel.holds_back) return;
   channel.answered = channel.is_up();
   if (std::exchange(channel.holds_back, false)) paths_.wake(channel);
 }
@@ -48,16 +52,20 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     if (channel.standing == Standing::reread) hedge(channel, now);
     return;
   }
+  const Duration gap = now - channel.heard_at;
   handle_activity(channel, now);
-  const bool cramped = count == channel.read_bytes && count < kLargestRead;
-  if (cramped) channel.read_bytes = std::min(4 * channel.read_bytes, kLargestRead);
+  const bool cramped = count == channel.read_bytes && count < kLargeRead;
+  if (count == channel.read_bytes) {
+    channel.read_bytes =
+        std::min(4 * channel.read_bytes, streams_.carry() ? kLargestRead : kLargeRead);
+  }
   channel.input.commit(count);
   channel.reports_read = 0;
   const bool replies =
       channel.reply_bytes > 0 ||
       wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
   if (replies && !channel.replies_in_vain) channel.replied_bytes += count;
-  if (channel.reply_bytes > 0 && !cramped) detector_.handle_replies_read(channel, count);
+  if (channel.reply_bytes > 0 && !cramped) detector_.handle_replies_read(channel, count, gap);
   take_frames(channel, now);
 }
 
@@ -75,14 +83,35 @@ void Origin::end_copy(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_closed() && !failure_, "origin: closed in mid-copy");
   channel.in_use = Sequence::none;
   channel.found_in_use_at = kNever;
+  Range run;
   for (const Copy& copy : channel.copies) {
     Operation* get = queue_.awaiting(copy.get);
     if (get == nullptr) continue;
     get->awaits_result = false;
-    queue_.acknowledge({copy.get, copy.get + 1});
+    if (copy.get != run.end) queue_.acknowledge(std::exchange(run, {copy.get, copy.get}));
+    ++run.end;
   }
+  queue_.acknowledge(run);
+  const bool is_one_run = !channel.copies.empty() && run.begin == channel.copies.front().get;
   channel.copies.clear();
+  // The window is freed by whole flights, and completions wait for the floor. To work out the
+  // consequences of every read, on all the streams, would keep the lock for most of the time.
+  if (!has_news_ && is_one_run && run.begin > queue_.floor() && is_in_mid_flight(channel, run)) {
+    STILE_RARE("origin: replies have no consequence yet");
+    channel.advanced_at = now;
+    return;
+  }
   take_frames(channel, now);
+}
+
+// These gets are of the channel's oldest flight, and it has yet to bring the reply to the next.
+bool Origin::is_in_mid_flight(const OriginChannel& channel, Range gets) const {
+  if (channel.flights.empty()) return false;
+  const Range flight = channel.flights.front().range;
+  if (!flight.contains(gets.begin) || !flight.contains(gets.end) || gets.end >= rejected_)
+    return false;
+  return queue_[gets.end].opcode == wire::Opcode::get && queue_[gets.end].awaits_result &&
+         wire::peek_frame(channel.input.bytes()).state == wire::Frame::State::incomplete;
 }
 
 // A target speaks only of what it is sent, though by any lane. One that could go on regardless
@@ -104,6 +133,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
     if (frame.state == wire::Frame::State::incomplete) break;
     // A report must not find the lane still owing the replies that came ahead of it.
     if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
+    const std::size_t copies = channel.copies.size();
     if (frame.state == wire::Frame::State::malformed ||
         !(frame.header.credit ? handle_frame_with_credit(channel, frame, now)
                               : handle_frame(channel, frame, now))) {
@@ -111,9 +141,11 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
       dialer_.lose(channel, now);
       break;
     }
+    has_news_ |= channel.copies.size() == copies;
     channel.input.consume(frame.size());
   }
   if (!channel.copies.empty()) return;
+  has_news_ = false;
   settle(now);
   pace_lanes(now);
   follow_up(&channel);

@@ -84,11 +84,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   stripe_.takers.set(paths_.place(channel));
   const bool reissue = run.begin < unsent_;
   channel.reissuing = reissue;
-  // Pages that wait in a queue may be hedged, and changed by the caller, which costs the
-  // connection.
+  // Pages that queue may be hedged, and changed by the caller, which costs the connection.
   channel.lending =
       stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
-  const Sequence limit = stripe_.range.empty() ? run.end : stripe_.range.end;
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
   const std::size_t frame_at = channel.output.size();
   const wire::Bundle bundle{run.begin, queue_.floor(), lease_.grant(now)};
@@ -97,7 +95,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   Sequence end = run.begin;
   std::size_t payload_bytes = 0;
   std::size_t reply_bytes = 0;
-  std::size_t frame_bytes = 0;
+  std::size_t bulk_bytes = 0;
   bool awaited = reissue;
   const auto more = [&] {
     return end < run.end && !(reissue && queue_.is_settled(end)) && may_leave(end, channel);
@@ -107,19 +105,21 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     append_operation(channel, end, end == run.begin);
     payload_bytes += operation.payload_bytes();
     if (operation.opcode == Opcode::get) reply_bytes += operation.length;
+    if (operation.is_bulk()) bulk_bytes += operation.length;
     awaited |= operation.tagged || !operation.is_bulk();
     if (!reissue) unsent_bytes_ -= operation.length;
-    frame_bytes = channel.output.size() - frame_at;
     ++end;
     // The add behind a block's last put should not need a bundle of its own.
-  } while (frame_bytes < kFullTableBytes && end < limit && more() &&
+  } while (channel.output.size() - frame_at < kFullTableBytes &&
+           (stripe_.range.empty() || end < stripe_.range.end) && more() &&
            (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
-  const bool pulls = reply_bytes > channel.bytes_to_write() + wire::kMaxInlineBytes;
-  const std::uint64_t end_bytes = channel.written_bytes + channel.bytes_to_write();
+  const std::size_t frame_bytes = channel.output.size() - frame_at;
+  const bool pulls = reply_bytes > channel.output.size() + bulk_bytes + wire::kMaxInlineBytes;
+  const std::uint64_t end_bytes = channel.written_bytes + channel.output.size() + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
                       .reissue = reissue,
                       .bytes = frame_bytes + payload_bytes,

@@ -57,7 +57,8 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
   Sequence end = run.begin;
   for (; end < run.end && bytes < most_bytes && small_operations < kMostSmallPerStripe; ++end) {
     const Operation& operation = queue_[end];
-    if (!operation.is_bulk()) ++small_operations;
+    if (!operation.is_bulk() && operation.payload_bytes() <= wire::kMaxInlineBytes)
+      ++small_operations;
     if (operation.payload_bytes() == 0) continue;
     // A put in the next epoch. Releases have barriers of their own, and no payload.
     if (operation.barrier != barrier && bytes > 0) break;

@@ -67,7 +67,9 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   channel.output.consume(of_output);
   channel.lone_bytes -=
       static_cast<std::uint8_t>(std::min<std::size_t>(of_output, channel.lone_bytes));
-  for (count -= of_output; count > 0;) {
+  const bool is_whole = channel.is_up() && channel.written_bytes == channel.composed_bytes;
+  if (is_whole) channel.payloads.clear();
+  for (count -= of_output; count > 0 && !is_whole;) {
     Bytes& unsent = channel.payloads.front().unsent;
     const std::size_t taken = std::min(count, unsent.size());
     unsent = unsent.subspan(taken);
@@ -118,8 +120,13 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     channel.lone_bytes = static_cast<std::uint8_t>(probe_bytes);
     channel.lending = false;
   }
-  channel.composed_bytes = channel.written_bytes + channel.bytes_to_write();
-  // What is left may be for another lane to take.
+  const bool has_bundle = channel.output.size() > probe_bytes;
+  channel.composed_bytes =
+      has_bundle ? channel.flights.back().end_bytes : channel.written_bytes + probe_bytes;
+  // What is left may be for another lane to take. Gets are so soon written that it can wait.
+  if (has_bundle && channel.flights.back().pulls() && channel.payloads.empty() &&
+      !channel.holds_back)
+    return;
   if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
     invite_lanes(nullptr);
   }

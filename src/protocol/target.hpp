@@ -176,6 +176,7 @@ class Target {
   void plan_read(TargetChannel& channel);
   [[nodiscard]] bool may_join_read(const Arrival& put) const;
   void take_read(TargetChannel& channel, std::size_t count, bool written);
+  void mark_written(TargetChannel& channel);
   void refuse(TargetChannel& channel);
 
   // target_apply.cpp: order, exactly once, and no late writes.

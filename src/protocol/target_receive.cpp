@@ -125,12 +125,10 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
 void Target::take_read(TargetChannel& channel, std::size_t count, bool written) {
   if (Landing* landing = landings_ ? landings_->find(channel, Landing::State::filling) : nullptr)
     return end_filling(channel, *landing, count);
-  for (const MutableBytes slice : std::span(channel.slices).first(channel.payload_slices)) {
-    if (count == 0) break;
-    const std::size_t filled = std::min(count, slice.size());
-    received(channel, filled, written);
-    count -= filled;
-  }
+  const std::span<const MutableBytes> slices(channel.slices);
+  const std::size_t filled = std::min(count, total_size(slices.first(channel.payload_slices)));
+  if (filled > 0) received(channel, filled, written);
+  count -= filled;
   channel.input.commit(count);
   if (count == channel.slices.back().size()) {
     channel.lookahead_bytes = static_cast<std::uint32_t>(std::min(8 * count, kLongLookahead));
@@ -309,8 +307,9 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
 // A put that is discarded in part is discarded to its end, so if its last bytes
 // were written, all were.
 void Target::received(TargetChannel& channel, std::size_t count, bool written) {
-  const Arrival& put = channel.arrivals[channel.next];
   channel.received_bytes += count;
+  if (written) return mark_written(channel);
+  const Arrival& put = channel.arrivals[channel.next];
   if (channel.received_bytes < put.descriptor.length) return;
 
   if (channel.staging) counters_.staged_bytes += put.descriptor.length;
@@ -320,16 +319,29 @@ void Target::received(TargetChannel& channel, std::size_t count, bool written) {
   }
   if (channel.staging) {
     held_.hold(channel.unstage());
-  } else if (written) {
-    // A twin may have been staged in full during this read.
-    STILE_RARE_IF(held_.contains(put.sequence), "target: held put was overtaken");
-    held_.discard({put.sequence, put.sequence + 1});
-    mark_applied(put);
   } else if (put.sequence < rejected_ && !(outcomes_ && outcomes_->is_refused(put.sequence))) {
     ++counters_.duplicates_dropped;
   }
   channel.received_bytes = 0;
   ++channel.next;
+}
+
+// One read may have finished hundreds of pages, which are recorded together.
+void Target::mark_written(TargetChannel& channel) {
+  const auto rest = std::span(channel.arrivals).subspan(channel.next);
+  std::size_t count = 0;
+  std::size_t left_bytes = channel.received_bytes;
+  for (; left_bytes > 0 && left_bytes >= rest[count].descriptor.length; ++count) {
+    STILE_RARE_IF(held_.contains(rest[count].sequence), "target: held put was overtaken");
+    left_bytes -= rest[count].descriptor.length;
+  }
+  if (count == 0) return;
+  const Range puts{rest.front().sequence, rest.front().sequence + count};
+  held_.discard(puts);  // A twin may have been staged in full during this read.
+  applied_.insert(puts);
+  counters_.applied_operations += count;
+  counters_.applied_bytes += std::exchange(channel.received_bytes, left_bytes) - left_bytes;
+  channel.next += count;
 }
 
 void Target::refuse(TargetChannel& channel) {

@@ -270,34 +270,32 @@ void InboundConnection::note_channel(const Session::Access& target) {
   if (parked_bytes_ > 0 && !has_time && target->extra_streams() == 0) parked_bytes_ = 0;
 }
 
-// False if there were none to fill.
-bool InboundConnection::fill_replies() {
-  const std::span<const protocol::Copy> copies = access()->begin_copy(*channel_);
-  if (copies.empty()) return false;
+void InboundConnection::fill_replies(std::span<const protocol::Copy> copies) {
   for (std::size_t at = 0; at < copies.size(); ++at) {
     const std::size_t ahead = at + lanes::kPagesAhead;
-    if (ahead < copies.size()) lanes::prefetch(copies[ahead].from);
-    std::copy(copies[at].from.begin(), copies[at].from.end(), copies[at].to);
+    lanes::copy_cold_page(copies[at].from, copies[at].to,
+                          ahead < copies.size() ? copies[ahead].from : Bytes());
   }
   channel_->pins.release();
   untold_ = Untold::copy;
-  resume();
-  return true;
 }
 
 // False if the channel is closed.
 bool InboundConnection::write(Turn& turn) {
   if (channel_->asked_bytes() >= kLongCopyBytes) turn.bulk_bytes += channel_->asked_bytes();
-  while (channel_->has_gets() && fill_replies()) continue;
   Bytes from;
-  {
+  for (std::span<const protocol::Copy> copies;; fill_replies(copies)) {
     const auto target = access();
+    if (std::exchange(untold_, Untold::nothing) == Untold::copy) target->end_copy(*channel_);
+    copies = target->begin_copy(*channel_);
+    if (!copies.empty()) continue;
     target->set_room(room_for_each(IoThread::survey().waiting_tasks, context_.cap->count()));
     target->set_spare_threads(spare_threads());
     target->set_thread_load(thread_load());
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
+    break;
   }
   blocked_ = false;
   if (from.empty()) return true;

@@ -57,7 +57,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool read_ahead(Turn& turn);
   void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
-  [[nodiscard]] bool fill_replies();
+  void fill_replies(std::span<const protocol::Copy> copies);
   [[nodiscard]] bool write(Turn& turn);
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 

@@ -14,10 +14,13 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   const Instant until = clock_now() + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
-    const Step wrote = write(turn);
+    MutableBytes for_replies;
+    const Step wrote = write(turn, for_replies);
     // Most of a train's streams bring no acknowledgement, and looking takes the lock twice.
     const bool quiet = events == 0 && sound_ && link_->unread_bytes() == 0;
-    const Step got = wrote == Step::closed ? wrote : quiet ? Step::nothing : read(turn);
+    const Step got = wrote == Step::closed ? wrote
+                     : quiet               ? Step::nothing
+                                           : read(turn, for_replies);
     if (got == Step::closed || link_->failure()) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
@@ -28,12 +31,12 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   return turn;
 }
 
-OutboundConnection::Step OutboundConnection::write(Turn& turn) {
+OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for_replies) {
   std::span<const Bytes> slices;
   protocol::Rate rate = protocol::kFastestLane;
   {
     const auto origin = access();
-    origin.top_up();
+    if (channel_.invited || !origin->has_backlog()) origin.top_up();
     origin->set_spare_threads(spare_threads());
     origin->set_thread_load(thread_load());
     turn.extra = channel_.is_extra();
@@ -42,12 +45,13 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
     moved_ = has_moved(origin);
     if (moved_) return Step::closed;
     const Instant now = clock_now();
-    channel_.own_wait = waited(now);
+    if (const auto wait = waited(now); wait != channel_.own_wait) channel_.own_wait = wait;
     if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
       origin.peer().ports().heard(dialled_, now - channel_.dial.began_at(), now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) rate = origin->rate(channel_);
     sound_ = channel_.is_up() && !channel_.is_suspect();
+    if (slices.empty()) for_replies = room_for_replies(origin);
   }
   blocked_ = false;
   if (slices.empty()) return Step::nothing;
@@ -56,7 +60,8 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   // A caller that changes a buffer too soon breaks its seal, and would every time.
   const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
                                  .snapshot = channel_.reissuing};
-  const std::size_t count = write_fairly(slices, handling, rate);
+  const std::size_t count = bursts_.write(*link_, slices, handling, rate,
+                                          context_.trains.load(std::memory_order_relaxed));
   turn.bytes += count;
   if (offered >= kLongCopyBytes) turn.bulk_bytes += count;
   blocked_ = count < offered;
@@ -65,36 +70,21 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn) {
   origin->end_write(channel_, count, now);
   turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
   set_standing(origin.standing(now));
+  for_replies = room_for_replies(origin);
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
 
-// Linux lets each socket have two bursts in its own machine's queue. They are of 64 KiB for one
-// that has ever seen that queue empty, and of two packets for one that came when it was full. So
-// where trains share a slow link, all keep to about what it drains in an eighth of a millisecond.
-std::size_t OutboundConnection::write_fairly(std::span<const Bytes> slices,
-                                             lanes::Handling handling, protocol::Rate rate) {
-  const unsigned trains = context_.trains.load(std::memory_order_relaxed);
-  const std::size_t bytes = rate.bytes_in(std::chrono::microseconds(125)) * trains;
-  link_->limit_bursts(0);
-  if (trains < 2 || bytes >= 64 << 10 || total_size(slices) <= kBatchBytes)
-    return link_->write(slices, handling);
-
-  const lanes::Socket& socket = link_->stream().socket();
-  const std::size_t unit_bytes = 6 * socket.segment_bytes();
-  // With jumbo frames, the kernel's longest burst is hardly longer than our shortest.
-  if (unit_bytes >= 48 << 10) return link_->write(slices, handling);
-  if (meets_own_queue_)
-    link_->limit_bursts(std::max<std::size_t>(bytes / unit_bytes, 1) * unit_bytes);
-  const std::size_t count = link_->write(slices, handling);
-  meets_own_queue_ = !socket.has_all_left();
-  return count;
+// While many are owed, a read follows each write, and is begun in the same turn of the lock.
+MutableBytes OutboundConnection::room_for_replies(const Outbound::Access& origin) {
+  if (channel_.reply_bytes < kLongCopyBytes || channel_.is_suspect()) return {};
+  return origin->begin_read(channel_);
 }
 
-OutboundConnection::Step OutboundConnection::read(Turn& turn) {
+OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_replies) {
   if (!link_->may_read()) return Step::nothing;
-  MutableBytes into;
-  bool pulling = false;
-  {
+  MutableBytes into = for_replies;
+  bool pulling = !into.empty();
+  if (!pulling) {
     const auto origin = access();
     into = origin->begin_read(channel_);
     pulling = channel_.reply_bytes >= kLongCopyBytes;

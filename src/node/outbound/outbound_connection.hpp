@@ -5,6 +5,7 @@
 
 #include "node/connection.hpp"
 #include "node/outbound/outbound.hpp"
+#include "node/outbound/short_bursts.hpp"
 
 namespace stile::node {
 
@@ -44,10 +45,9 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
 
   // Carrying its bytes.
-  [[nodiscard]] Step write(Turn& turn);
-  [[nodiscard]] std::size_t write_fairly(std::span<const Bytes> slices, lanes::Handling handling,
-                                         protocol::Rate rate);
-  [[nodiscard]] Step read(Turn& turn);
+  [[nodiscard]] Step write(Turn& turn, MutableBytes& for_replies);
+  [[nodiscard]] MutableBytes room_for_replies(const Outbound::Access& origin);
+  [[nodiscard]] Step read(Turn& turn, MutableBytes for_replies);
   void note_heard(const Outbound::Access& origin, bool is_answer, Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
@@ -64,9 +64,9 @@ class OutboundConnection final : public Connection {
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
   std::atomic<bool> has_link_{false};  // For other threads.
-  bool meets_own_queue_ = true;  // If not, a slow lane is slow for want of cores, or further on.
-  bool connecting_ = false;      // The protocol is to be told when TCP has connected.
-  bool sound_ = false;           // The protocol needs no read of it that finds nothing.
+  ShortBursts bursts_;
+  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
+  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

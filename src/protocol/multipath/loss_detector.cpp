@@ -224,10 +224,20 @@ void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, 
   for (Path& path : paths_.all()) bound_reply_rate(path, now);
 }
 
-// A slow link brings a packet or a burst of them at a time. What one stream finds goes for all on
-// its lane: one that was believed slow would be asked for too little to show otherwise.
-void LossDetector::handle_replies_read(const OriginChannel& channel, std::size_t bytes) {
-  paths_[channel.lane][Direction::in].observe_read(bytes >= 2 * tuning_.piece_bytes);
+// A slow link brings a packet or a burst of them at a time, with pauses. A fast one brings more at
+// once or, if our thread keeps up with it, one burst right behind another. What one stream finds
+// goes for all on its lane: one that was believed slow would be asked for too little to show
+// otherwise.
+void LossDetector::handle_replies_read(const OriginChannel& channel, std::size_t bytes,
+                                       Duration gap) {
+  RateEstimator& lane = paths_[channel.lane][Direction::in];
+  const std::size_t pieces = bytes / tuning_.piece_bytes;
+  if (pieces >= 2 ||
+      (2 * bytes >= tuning_.piece_bytes && Rate::of(bytes, gap) >= kFastestLane / 4)) {
+    lane.observe_plenty(pieces);
+  } else if (bytes < channel.reply_bytes) {
+    lane.observe_trickle();
+  }
   if (!outruns_threads(channel)) return;
   for (Path& path : paths_.all()) {
     if (path[Direction::in].is_measured() && path.is_up() && path.current->lane == channel.lane)

@@ -22,7 +22,7 @@ class LossDetector {
   /// Some of the channel's flights have been settled, and taken out.
   void handle_settled(OriginChannel& channel, const Flight& newest, Instant now);
   /// A read has found so many bytes, on a channel that is owed replies.
-  void handle_replies_read(const OriginChannel& channel, std::size_t bytes);
+  void handle_replies_read(const OriginChannel& channel, std::size_t bytes, Duration gap);
   /// A suspect has had nothing to say for itself. It loses its work, until it answers a probe.
   void hedge(OriginChannel& channel, Instant now);
   /// Until then, each hedge doubles the wait for the next.

@@ -37,6 +37,7 @@ class Pacer {
   /// though it is not heard: a full queue drops probes too. Those that go unanswered lead to a
   /// failover as ever.
   void update(bool sending, bool works, Instant now) {
+    if (!sending_ && !is_crowded() && !rests()) return;
     if (sending_) sent_at_ = now;
     sending_ &= sending;
     const Instant until = sent_at_ + Duration(1ms) * rest_ms_ * piece_part_ / kWholePiece;

@@ -60,10 +60,13 @@ class RateEstimator {
 
   void presume_fast() { rate_ = kFastestLane; }
 
-  /// For replies: a read has found `plenty` waiting, or not.
-  void observe_read(bool plenty) {
-    lead_ = static_cast<std::int8_t>(std::clamp(lead_ + (plenty ? 2 : -1), -kLead, kLead));
+  /// For replies: a read has found so many pieces, and more than a slow link would bring.
+  void observe_plenty(std::size_t pieces) {
+    const auto weight = static_cast<int>(std::clamp<std::size_t>(pieces, 2, kLead));
+    lead_ = static_cast<std::int8_t>(std::min(lead_ + weight, kLead));
   }
+  /// Or little, and more is owed.
+  void observe_trickle() { lead_ = static_cast<std::int8_t>(std::max(lead_ - 1, -kLead)); }
   /// Then the time that its replies take is spent waiting for threads, and is not the path's.
   [[nodiscard]] bool outruns_threads() const { return lead_ > 0; }
 
