@@ -120,10 +120,12 @@ std::size_t Link::read(std::span<const MutableBytes> into) {
   return checked(unsealer_.read(stream_, into));
 }
 
-Link::Ahead Link::read_ahead(std::size_t bytes) {
+Link::Ahead Link::read_ahead(std::size_t bytes, std::size_t batch_bytes) {
   if (!may_read()) return {};
   Transfer result;
-  const bool wants_more = unsealer_.read_ahead(stream_, bytes, result);
+  reading_ahead_.store(true, std::memory_order_relaxed);
+  const bool wants_more = unsealer_.read_ahead(stream_, bytes, result, batch_bytes);
+  reading_ahead_.store(false, std::memory_order_relaxed);
   return {checked(result), wants_more};
 }
 

@@ -50,7 +50,8 @@ class Link {
     bool wants_more = false;
   };
   /// As the Unsealer's.
-  [[nodiscard]] Ahead read_ahead(std::size_t bytes);
+  [[nodiscard]] Ahead read_ahead(std::size_t bytes, std::size_t batch_bytes = kBatchBytes);
+  [[nodiscard]] std::size_t checked_bytes() const { return unsealer_.checked_bytes(); }
 
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.
@@ -58,6 +59,8 @@ class Link {
   /// From any thread, once the link is admitted. It counts seals too, and is zero only if a read
   /// would find nothing.
   [[nodiscard]] std::size_t unread_bytes() const {
+    // To ask the socket would be to wait for that read.
+    if (reading_ahead_.load(std::memory_order_relaxed) && unsealer_.has_unread_bytes()) return 1;
     return stream_.unread_bytes() + (unsealer_.has_unread_bytes() ? 1 : 0);
   }
   /// Reads are sure to get so many more bytes, and the link need not be readable for fewer.
@@ -126,6 +129,7 @@ class Link {
   bool gathers_ : 1 = false;
   bool holds_a_message_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
+  std::atomic<bool> reading_ahead_{false};
   KeyNumber key_number_{};
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;

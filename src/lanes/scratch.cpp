@@ -21,6 +21,18 @@ MutableBytes Shelf::take() {
   return taken_ ? store_->pages.bytes() : MutableBytes();
 }
 
+MutableBytes Shelf::make_room() {
+  const MutableBytes whole = store_->pages.bytes();
+  const std::size_t shift = (front - whole.data()) / kCacheLineBytes * kCacheLineBytes;
+  if (shift > kept().size()) {
+    std::ranges::copy(kept(), &whole[front - whole.data() - shift]);
+    for (Bytes& chunk : opened) chunk = {chunk.data() - shift, chunk.size()};
+    held = {held.data() - shift, held.size()};
+    front -= shift;
+  }
+  return whole.subspan(held.data() + held.size() - whole.data());
+}
+
 void Shelf::leave() {
   opened.clear();
   opened_bytes = 0;

@@ -20,8 +20,10 @@ namespace stile::lanes {
 /// calls. So that takes memory for each thread, and not for each peer.
 class Shelf {
  public:
-  /// A stream's share of a block, with its seals and the head of what follows.
-  static constexpr std::size_t kBytes = 4 * kBatchBytes + 4 * kMaxChunkBytes;
+  /// How much it takes beyond a stream's share of a block.
+  static constexpr std::size_t kSpareBytes = 2 * kBatchBytes;
+  /// Both, with their seals and the head of what follows.
+  static constexpr std::size_t kBytes = 4 * kBatchBytes + kSpareBytes + 4 * kMaxChunkBytes;
 
   Shelf() = default;
   Shelf(const Shelf&) = delete;
@@ -35,6 +37,10 @@ class Shelf {
   [[nodiscard]] bool is_taken() const { return taken_; }
 
   // Its holder's.
+  /// What is free behind `held`. If most has been passed on, the rest first moves to the start.
+  [[nodiscard]] MutableBytes make_room();
+  [[nodiscard]] Bytes kept() const { return {front, held.data() + held.size()}; }
+
   std::vector<Bytes> opened;  ///< Chunks that have been checked, and not yet passed on.
   std::size_t opened_bytes = 0;
   Bytes held;                        ///< What follows them, and is still sealed.

@@ -85,7 +85,8 @@ void Unsealer::keep(Bytes held, bool has_moved) {
   if (kept_.empty()) kept_.shrink_to_fit();
 }
 
-bool Unsealer::read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result) {
+bool Unsealer::read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result,
+                          std::size_t batch_bytes) {
   if (error_ != 0 || (!uses_shelf() && kept_.size() >= bytes)) return false;
   if (!shelf_) shelf_ = std::make_unique<Shelf>();
   const bool begins = !shelf_->is_taken();
@@ -94,17 +95,18 @@ bool Unsealer::read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& res
   if (begins) shelve(whole);
 
   Bytes& held = shelf_->held;
-  const auto room = [&] { return whole.subspan(held.data() + held.size() - whole.data()); };
+  MutableBytes room = shelf_->make_room();
   const auto wants_more = [&] {
-    return error_ == 0 && shelf_->opened_bytes < bytes && !room().empty() &&
+    return error_ == 0 && shelf_->opened_bytes < bytes && !room.empty() &&
            shelf_->opened.size() < kMostChunksAhead;
   };
   if (wants_more()) {
     // The seals too, and the head of what follows.
-    const std::size_t missing = std::min(bytes - shelf_->opened_bytes, kBatchBytes);
+    const std::size_t missing = std::min(bytes - shelf_->opened_bytes, batch_bytes);
     const MutableBytes into =
-        room().first(std::min(missing + missing / 256 + kMaxChunkBytes / 8, room().size()));
+        room.first(std::min(missing + missing / 256 + kMaxChunkBytes / 8, room.size()));
     result = socket.read({&into, 1});
+    room = room.subspan(result.bytes);
     position_ += result.bytes;
     active_ |= result.bytes > 0;
     held = {held.data(), held.size() + result.bytes};

@@ -34,7 +34,8 @@ class Unsealer {
   /// For a reader that has to wait before it may have the next `bytes`. Meanwhile each call takes a
   /// batch of them from the socket and checks it, so that only the last copy is left for its turn.
   /// True if it would take more, once they are there.
-  [[nodiscard]] bool read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result);
+  [[nodiscard]] bool read_ahead(FaultySocket& socket, std::size_t bytes, Transfer& result,
+                                std::size_t batch_bytes = kBatchBytes);
 
   /// One of its own, or zero. It comes after all the sound bytes ahead of it have been read.
   [[nodiscard]] int error() const { return uses_shelf() ? 0 : error_; }
@@ -47,8 +48,11 @@ class Unsealer {
 
   /// Taken from the socket, and not yet passed on.
   [[nodiscard]] std::size_t kept_bytes() const {
-    return uses_shelf() ? shelf_->held.data() + shelf_->held.size() - shelf_->front : kept_.size();
+    return uses_shelf() ? shelf_->kept().size() : kept_.size();
   }
+
+  /// Of those, the ones that read_ahead() has checked.
+  [[nodiscard]] std::size_t checked_bytes() const { return shelf_ ? shelf_->opened_bytes : 0; }
 
   /// Gives back the memory that has nothing in it.
   void trim();

@@ -119,6 +119,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   STILE_RARE_IF(!has_channels() && held_.in_use(),
                 "target: held operations leave with their origin");
   if (!has_channels()) held_.discard(kEverything);
+  wake_next_in_line();
   // It may have been the one to come back for held operations or after a landing, or the write that
   // a twin or a welcome was waiting for.
   if (next_due() == nullptr && !used_regions && !landings_) return;

@@ -164,7 +164,6 @@ class Target {
 
   // target_receive.cpp: from bytes to operations. False means "cannot go on for now".
   void advance(TargetChannel& channel, Instant now);
-  void reconsider_parking(TargetChannel& channel);
   [[nodiscard]] bool take_frame(TargetChannel& channel, Instant now);
   [[nodiscard]] bool open_bundle(TargetChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool confirm(Sequence confirmed);
@@ -178,6 +177,12 @@ class Target {
   void take_read(TargetChannel& channel, std::size_t count, bool written);
   void mark_written(TargetChannel& channel);
   void refuse(TargetChannel& channel);
+
+  // target_parking.cpp: waiting at fences.
+  [[nodiscard]] Sequence next_awaited_barrier() const;
+  void time_parking(TargetChannel& channel, Instant now);
+  void wake_next_in_line();
+  void reconsider_parking(TargetChannel& channel);
 
   // target_apply.cpp: order, exactly once, and no late writes.
   struct Destination {

@@ -180,6 +180,7 @@ void Target::follow_up(TargetChannel& channel) {
     flushes_.erase_below(applied_.floor());
     channel.ack_due = true;
   }
+  wake_next_in_line();  // First, since the last to be woken are the first to be polled.
   for (const auto& other : channels_) {
     if (other->state == TargetChannel::State::greeted) wake(*other);
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;

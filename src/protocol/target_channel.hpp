@@ -34,7 +34,7 @@ struct Greeting {
   std::uint8_t stream;
 };
 
-/// Drivers read `state`, `wait`, `parked_until` and `awaited_bytes`, and own `driver`,
+/// Drivers read `state`, `wait`, `queued`, `parked_until` and `awaited_bytes`, and own `driver`,
 /// `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets with no lock
 /// held: only calls for this channel change those. The rest is the protocol's.
 struct TargetChannel {
@@ -92,7 +92,10 @@ struct TargetChannel {
   std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
   bool wakeup_queued = false;
   bool pulls = false;  ///< It has asked for a long reply.
-  Range writing;       ///< The puts whose places in memory it has been given.
+  /// It is parked, but not first in line: another channel waits for an earlier barrier. It is woken
+  /// when that changes, and so one turn ahead of its own. Only where there are extra streams.
+  bool queued = false;
+  Range writing;  ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
   /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
@@ -128,6 +131,10 @@ struct TargetChannel {
     return {put, std::move(staging)};
   }
 
+  /// None, unless it is parked.
+  [[nodiscard]] Sequence awaited_barrier() const {
+    return is_open() && wait == Wait::barrier ? arrivals[next].barrier : Sequence::none;
+  }
   /// While it waits for a barrier: the payload that it will then want to read.
   [[nodiscard]] std::uint32_t parked_bytes() const {
     if (wait != Wait::barrier) return 0;

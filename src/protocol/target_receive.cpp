@@ -29,23 +29,6 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
   return channel.slices;
 }
 
-// An early put is best left in the socket, which is as good a buffer as any. But
-// what it waits for may have been reissued behind it. So unless another lane is
-// visibly at work, the channels start setting puts aside, and read on.
-void Target::reconsider_parking(TargetChannel& channel) {
-  channel.parked_until = kNever;
-  const bool progress = std::any_of(channels_.begin(), channels_.end(), [&](const auto& other) {
-    if (other->wait != Wait::barrier) return is_busy(*other);
-    return other->is_open() && is_ready(other->arrivals[other->next]);
-  });
-  if (progress || next_due() != nullptr || has_landings()) return;
-  for (const auto& parked : channels_) {
-    if (parked->wait != Wait::barrier) continue;
-    parked->gave_up_on = parked->arrivals[parked->next].barrier;
-    if (parked.get() != &channel) wake(*parked);
-  }
-}
-
 bool Target::may_join_read(const Arrival& put) const {
   return put.is_bulk() && is_wanted(put) && is_ready(put) && !twin_is_at_work(put);
 }
@@ -188,8 +171,7 @@ void Target::advance(TargetChannel& channel, Instant now) {
       going = take_small(channel, arrival);
     }
   }
-  const bool parked = channel.wait == Wait::barrier;
-  channel.parked_until = parked ? std::min(channel.parked_until, now + tuning_.park_for) : kNever;
+  time_parking(channel, now);
   follow_up(channel);
 }
 

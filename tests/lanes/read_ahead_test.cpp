@@ -89,6 +89,35 @@ TEST_F(ReadingAhead, MayBeMixedWithReadsAnywhereInTheStream) {
   }
 }
 
+TEST_F(ReadingAhead, GoesOnForMoreThanTheShelfHoldsThoughThatIsNeverEmpty) {
+  constexpr std::size_t kShares = 3 * Shelf::kBytes / kShareBytes;
+  const Buffer train = test::pattern((kShares + 1) * kShareBytes, 1);
+  SealedPair pair;
+  std::vector<Bytes> unsent{train};
+  for (std::size_t share = 0; share < kShares; ++share) {
+    const std::size_t wanted = kShareBytes + 2 * kMaxChunkBytes + pair.any_size(kShareBytes / 2);
+    test::await("a share and the start of the next are checked", [&] {
+      if (!unsent.empty()) pair.offer(unsent, 0);
+      Transfer result;
+      std::ignore = pair.unsealer.read_ahead(*pair.receiving, wanted, result);
+      return pair.unsealer.checked_bytes() >= wanted;
+    });
+    Buffer memory(kShareBytes);
+    const MutableBytes into = memory;
+    ASSERT_EQ(pair.unsealer.read(*pair.receiving, {&into, 1}).bytes, kShareBytes);
+    ASSERT_TRUE(same(memory, Bytes(train).subspan(share * kShareBytes, kShareBytes))) << share;
+  }
+}
+
+TEST_F(ReadingAhead, TakesAboutABatchAtATime) {
+  Reader reader;
+  reader.deposit(Bytes(reader.stream).first(2 * kMaxChunkBytes));
+  EXPECT_TRUE(
+      reader.unsealer.read_ahead(*reader.receiving, kShareBytes, reader.result, kMaxChunkBytes));
+  EXPECT_EQ(reader.unsealer.checked_bytes(), kMaxChunkBytes);
+  EXPECT_LT(reader.result.bytes, 3 * kMaxChunkBytes / 2);
+}
+
 TEST_F(ReadingAhead, PassesOnNothingOfADamagedChunkNorOfWhatFollowsIt) {
   for (std::size_t chunk = 0; chunk < kChunks; ++chunk) {
     Reader reader;

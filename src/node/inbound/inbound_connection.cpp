@@ -16,6 +16,8 @@ using Centiseconds = std::chrono::duration<std::int64_t, std::centi>;
 /// Longer than a dialler keeps trying.
 constexpr std::chrono::seconds kHelloTimeout{3};
 constexpr float kSharedThreadLoad = 1.5F;
+/// It is read and checked in a fraction of the time that a wakeup takes.
+constexpr std::size_t kShortReadBytes = 64 << 10;
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
@@ -115,7 +117,21 @@ bool InboundConnection::read_ahead(Turn& turn) {
   const auto [bytes, wants_more] = link_->read_ahead(parked_bytes_);
   if (bytes >= kLongCopyBytes) turn.bulk_bytes += bytes;
   turn.again = wants_more && bytes >= lanes::kBatchBytes;
+  if (is_next_ && link_->checked_bytes() >= parked_bytes_) read_until_woken(turn);
   return wants_more;
+}
+
+// Its share is ready and its turn is next. To sleep now would put a wakeup between two blocks, so
+// it has saved some work for this moment: the start of its following share. If that runs out, it
+// sleeps after all (journal/awake-at-the-fence.md).
+void InboundConnection::read_until_woken(Turn& turn) {
+  const std::size_t most_bytes = parked_bytes_ + lanes::Shelf::kSpareBytes;
+  for (turn.again = true; turn.again && !thread()->has_mail();) {
+    const auto [bytes, wants_more] = link_->read_ahead(most_bytes, kShortReadBytes);
+    turn.bulk_bytes += bytes;
+    turn.again = wants_more && bytes >= kShortReadBytes;
+    if (thread()->keeps_tasks_waiting()) return;
+  }
 }
 
 // False if there will never be one.
@@ -267,7 +283,9 @@ void InboundConnection::note_channel(const Session::Access& target) {
   const Survey survey = IoThread::survey();
   const bool has_time = !survey.starved && survey.own_load < kSharedThreadLoad;
   parked_bytes_ = channel_->parked_bytes();
-  if (parked_bytes_ > 0 && !has_time && target->extra_streams() == 0) parked_bytes_ = 0;
+  const bool among_streams = parked_bytes_ > 0 && target->extra_streams() > 0;
+  if (!has_time && !among_streams) parked_bytes_ = 0;
+  is_next_ = among_streams && has_time && !channel_->queued;
 }
 
 void InboundConnection::fill_replies(std::span<const protocol::Copy> copies) {

@@ -55,6 +55,7 @@ class InboundConnection final : public Connection {
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
   [[nodiscard]] bool read_ahead(Turn& turn);
+  void read_until_woken(Turn& turn);
   void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
   void fill_replies(std::span<const protocol::Copy> copies);
@@ -80,11 +81,12 @@ class InboundConnection final : public Connection {
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
-  bool end_counted_ = false;
-  Untold untold_ = Untold::nothing;
-  bool owes_ = false;  // The channel's, as it was when we last had the lock.
   std::uint32_t untold_bytes_ = 0;
+  Untold untold_ = Untold::nothing;
+  bool end_counted_ = false;
+  bool owes_ = false;  // The channel's, as it was when we last had the lock.
   // So are these.
+  bool is_next_ = false;  // It is first in line at a fence, among extra streams.
   std::uint32_t parked_bytes_ = 0;
   std::uint32_t awaited_bytes_ = 0;
   Instant parked_until_ = kNever;

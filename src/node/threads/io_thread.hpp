@@ -69,6 +69,10 @@ class IoThread {
 
   // From a task's run.
   [[nodiscard]] int epoll() const { return epoll_.get(); }
+  /// A task has been woken since the run began: perhaps this one.
+  [[nodiscard]] bool has_mail() const { return inbox_.load() != nullptr; }
+  /// Others were ready when it began.
+  [[nodiscard]] bool keeps_tasks_waiting() const { return waiting_tasks_.load() > 0; }
   [[nodiscard]] static Survey survey();
   /// For how long it has computed since `then`, at least.
   [[nodiscard]] static Duration worked_since(Instant then);
@@ -85,7 +89,6 @@ class IoThread {
       boost::intrusive::member_hook<Task, decltype(Task::among_timers_), &Task::among_timers_>>;
 
   void work();
-  [[nodiscard]] bool has_mail() const { return inbox_.load() != nullptr; }
   void take_mail();
   void make_ready(Task& task);
   void promote_those_kept_waiting();
