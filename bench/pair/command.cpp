@@ -87,8 +87,9 @@ Workload workload_from(const Arguments& arguments) {
   require(!workload.settings.encrypt || arguments.via == "stile" || arguments.via == "provider",
           "--encrypt needs --via stile or --via provider");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
-  require(!peer || arguments.via == "provider" || workload.threads <= 1,
-          "UCX and libfabric move bytes on the caller's one thread");
+  require(!peer || arguments.via == "provider" ||
+              workload.threads <= (workload.op == Op::handoff ? kMostRails : 1),
+          "UCX and libfabric take up to 16 threads for handoffs, and one otherwise");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
   const bool stages =
       arguments.via == "stile" || arguments.via == "inbox" || arguments.via == "sockets";
@@ -112,20 +113,21 @@ Driver load_peer_driver(const std::string& via, const char* symbol) {
   return *static_cast<const Driver*>(driver);
 }
 
-Driver choose_driver(const std::string& via, Op op) {
+Driver choose_driver(const std::string& via, const Workload& workload) {
   if (via == "stile") return stile_driver();
   if (via == "inbox") return inbox_driver();
   if (via == "transfers") return transfers_driver();
   if (via == "sockets") {
-    return op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
+    return workload.op == Op::handoff ? striped_sockets_driver() : batched_sockets_driver();
   }
   if (via == "provider") return load_peer_driver("libfabric", "stile_bench_provider_driver");
-  return load_peer_driver(via, "stile_bench_driver");
+  const Driver peer = load_peer_driver(via, "stile_bench_driver");
+  return workload.threads > 1 ? side_by_side(peer) : peer;
 }
 
 void run_command(const Arguments& arguments) {
   const Workload workload = workload_from(arguments);
-  const Outcome outcome = run(workload, choose_driver(arguments.via, workload.op));
+  const Outcome outcome = run(workload, choose_driver(arguments.via, workload));
   fmt::print("{}", as_table(arguments.via, workload, outcome));
   if (!arguments.json.empty()) {
     std::ofstream file(arguments.json);

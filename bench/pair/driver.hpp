@@ -5,12 +5,14 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 
+#include "bench/pair/rail.hpp"
 #include "bench/pair/workload.hpp"
 #include "bench/relay/relay.hpp"
 #include "bench/socket.hpp"
@@ -32,6 +34,10 @@ struct Side {
   const Ring& ring;
   const Socket& other;            ///< For swapping addresses, in the constructors only.
   relay::Relay* relay = nullptr;  ///< The sender's, if the workload has a round trip.
+  Rail rail{};  ///< For a driver that runs side by side with others. Its operations carry parts.
+
+  /// Which of the ring's counters its adds go to.
+  [[nodiscard]] unsigned counter() const { return rail.count == 1 ? 0 : 1 + rail.index; }
 };
 
 /// Operations are numbered from 0, and operation n carries block n. Failures are thrown.
@@ -72,12 +78,12 @@ class Receiver {
 };
 
 struct Driver {
-  std::unique_ptr<Sender> (*make_sender)(const Side&);
-  std::unique_ptr<Receiver> (*make_receiver)(const Side&);
+  std::function<std::unique_ptr<Sender>(const Side&)> make_sender;
+  std::function<std::unique_ptr<Receiver>(const Side&)> make_receiver;
 };
 
 template <typename SenderType, typename ReceiverType>
-constexpr Driver driver_of() {
+Driver driver_of() {
   return {[](const Side& side) -> std::unique_ptr<Sender> {
             return std::make_unique<SenderType>(side);
           },
@@ -95,6 +101,8 @@ constexpr Driver driver_of() {
 /// Plain sockets, for Op::handoff and for the other two.
 [[nodiscard]] Driver striped_sockets_driver();
 [[nodiscard]] Driver batched_sockets_driver();
+/// For handoffs by a library that has no threads: each of the workload's runs an instance of it.
+[[nodiscard]] Driver side_by_side(const Driver& one);
 
 /// Calls `step` until it says true, or for kPatience. For spinning: it rarely reads the clock.
 template <typename Step>

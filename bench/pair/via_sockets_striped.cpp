@@ -1,16 +1,14 @@
-// Handoffs over plain sockets, as fast as they go. Each lane carries a fixed
-// third of every block in one write, with no header, and never waits for another
-// lane. The counter is the number of blocks that every lane has finished, and
-// goes back on a connection of its own. Nothing here would survive a fault.
-// A GPU's blocks are copied through pinned memory, a stripe at a time.
+// Handoffs over plain sockets, as fast as they go. Each lane carries its fixed part of the train,
+// with no header, and never waits for another lane. The counter is the number of blocks that every
+// lane has finished, and goes back on a connection of its own. Nothing here would survive a fault.
+// A GPU's blocks are copied through pinned memory, a part at a time.
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "bench/pair/level.hpp"
 #include "bench/pair/sockets.hpp"
 
 namespace stile::bench::pair {
@@ -18,50 +16,17 @@ namespace {
 
 constexpr unsigned kLanes = 3;
 
-std::span<std::byte> stripe(std::span<std::byte> block, unsigned lane) {
-  const auto bound = [](unsigned i) { return kBlockBytes * i / kLanes / 4096 * 4096; };
-  return block.subspan(bound(lane), bound(lane + 1) - bound(lane));
-}
-
-/// A number that one thread raises and others wait on.
-class Level {
- public:
-  Level(std::uint64_t& value, bool spin) : value_(value), spin_(spin) {}
-
-  [[nodiscard]] std::uint64_t get() const { return value_.load(std::memory_order_acquire); }
-
-  void raise_to(std::uint64_t value) {
-    std::unique_lock lock(mutex_);
-    value_.store(value, std::memory_order_release);
-    lock.unlock();
-    raised_.notify_all();
-  }
-
-  /// False after kPatience.
-  bool await_above(std::uint64_t value) {
-    const auto above = [&] { return get() > value; };
-    if (spin_) {
-      spin_until(above);
-      return above();
-    }
-    std::unique_lock lock(mutex_);
-    return raised_.wait_for(lock, kPatience, above);
-  }
-
- private:
-  std::atomic_ref<std::uint64_t> value_;
-  bool spin_;
-  std::mutex mutex_;
-  std::condition_variable raised_;
-};
-
 /// The lanes, and the threads that take turns at them. Both sides share them out
 /// alike, so a thread that blocks on a lane always has a partner coming to it.
 class Lanes {
  public:
   Lanes(const Workload& workload, const std::function<Socket(unsigned lane)>& connect)
-      : thread_count_(workload.threads == 0 ? kLanes : std::min(workload.threads, kLanes)) {
-    for (unsigned lane = 0; lane < kLanes; ++lane) sockets_[lane] = connect(lane);
+      : thread_count_(workload.threads == 0 ? kLanes : std::min(workload.threads, kMostRails)) {
+    const unsigned count = std::max(thread_count_, kLanes);
+    for (unsigned lane = 0; lane < count; ++lane) {
+      rails_.push_back(Rail::of(workload, lane, count));
+      sockets_.push_back(connect(lane % kLanes));
+    }
   }
   ~Lanes() {
     for (std::jthread& thread : threads_) thread.request_stop();
@@ -83,18 +48,21 @@ class Lanes {
     }
   }
 
-  void send(unsigned thread, const Ring& ring, std::uint64_t block) const {
-    for (unsigned lane = thread; lane < kLanes; lane += thread_count_) {
-      const std::span<std::byte> part = stripe(ring.slot_of(block), lane);
-      ring.download(part);
-      sockets_[lane].send(part);
+  [[nodiscard]] std::uint64_t block_of(unsigned thread, std::uint64_t part) const {
+    return rails_[thread].block_of(part);
+  }
+  void send(unsigned thread, const Ring& ring, std::uint64_t part) const {
+    for (unsigned lane = thread; lane < rails_.size(); lane += thread_count_) {
+      const std::span<std::byte> bytes = rails_[lane].bytes_of(ring, part);
+      ring.download(bytes);
+      sockets_[lane].send(bytes);
     }
   }
-  void receive(unsigned thread, const Ring& ring, std::uint64_t block) const {
-    for (unsigned lane = thread; lane < kLanes; lane += thread_count_) {
-      const std::span<std::byte> part = stripe(ring.slot_of(block), lane);
-      sockets_[lane].receive(part);
-      ring.upload(part);
+  void receive(unsigned thread, const Ring& ring, std::uint64_t part) const {
+    for (unsigned lane = thread; lane < rails_.size(); lane += thread_count_) {
+      const std::span<std::byte> bytes = rails_[lane].bytes_of(ring, part);
+      sockets_[lane].receive(bytes);
+      ring.upload(bytes);
     }
   }
 
@@ -104,7 +72,8 @@ class Lanes {
   }
 
   unsigned thread_count_;
-  std::array<Socket, kLanes> sockets_;
+  std::vector<Rail> rails_;
+  std::vector<Socket> sockets_;
   std::vector<std::jthread> threads_;
 };
 
@@ -130,13 +99,14 @@ class StripedSender final : public Sender {
 
  private:
   void send_next(unsigned thread) {
-    if (issued_.await_above(sent_[thread])) lanes_.send(thread, ring_, sent_[thread]++);
+    if (issued_.await_above(lanes_.block_of(thread, sent_[thread])))
+      lanes_.send(thread, ring_, sent_[thread]++);
   }
 
   const Ring& ring_;
   std::uint64_t issued_blocks_ = 0;
   Level issued_;
-  std::array<std::uint64_t, kLanes> sent_{};  // By thread.
+  std::array<std::uint64_t, kMostRails> sent_{};  // By thread.
   std::uint64_t applied_ = 0;
   Socket return_path_;
   Inbox<std::uint64_t> counters_;
@@ -160,7 +130,9 @@ class StripedReceiver final : public Receiver {
     lanes_.receive(thread, ring_, received_[thread]);
     const std::lock_guard lock(mutex_);
     ++received_[thread];
-    const std::uint64_t whole = std::ranges::min(std::span(received_).first(lanes_.threads()));
+    std::uint64_t whole = UINT64_MAX;
+    for (unsigned each = 0; each < lanes_.threads(); ++each)
+      whole = std::min(whole, lanes_.block_of(each, received_[each]));
     if (whole == counter_.get()) return;
     counter_.raise_to(whole);
     return_path_.send_value(whole);
@@ -169,7 +141,7 @@ class StripedReceiver final : public Receiver {
   const Ring& ring_;
   Level counter_;
   std::mutex mutex_;
-  std::array<std::uint64_t, kLanes> received_{};  // By thread.
+  std::array<std::uint64_t, kMostRails> received_{};  // By thread.
   Socket return_path_;
   Lanes lanes_;
 };

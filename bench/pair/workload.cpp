@@ -31,7 +31,7 @@ Ring::Ring(const Workload& workload, End end)
       slots_(slots_for(workload)),
       page_bytes_(workload.page_bytes),
       pages_(workload, end),
-      buffer_(counter_offset() + kWordBytes) {
+      buffer_(counter_offset(kMostRails) + kWordBytes) {
   if (workload.on_device) twin_.emplace(blocks());
 }
 

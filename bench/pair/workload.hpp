@@ -19,6 +19,7 @@ inline constexpr std::size_t kBlockBytes = 2 << 20;
 inline constexpr std::size_t kPieceBytes = 64 << 10;
 inline constexpr std::size_t kPieces = kBlockBytes / kPieceBytes;
 inline constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+inline constexpr unsigned kMostRails = 16;  ///< As many as Stile has streams.
 
 enum class Op : std::uint8_t {
   handoff,    ///< kPieces puts of kPieceBytes, a fence and an add.
@@ -85,7 +86,7 @@ class PageTable {
   std::vector<std::size_t> offsets_;
 };
 
-/// Slots for blocks, then the counter. Each side has one, and block n goes from
+/// Slots for blocks, then the counters. Each side has one, and block n goes from
 /// a slot of the sender's to the same slot of the receiver's.
 class Ring {
  public:
@@ -109,11 +110,12 @@ class Ring {
     return memory().subspan(offset_of(block), block_bytes_);
   }
   [[nodiscard]] const PageTable& pages() const { return pages_; }
-  [[nodiscard]] std::size_t counter_offset() const {
-    return (slots_ * block_bytes_ + kWordBytes - 1) / kWordBytes * kWordBytes;
+  /// The first counts blocks. Each rail may have another, for its parts.
+  [[nodiscard]] std::size_t counter_offset(unsigned index = 0) const {
+    return ((slots_ * block_bytes_ + kWordBytes - 1) / kWordBytes + index) * kWordBytes;
   }
-  [[nodiscard]] std::uint64_t& counter() const {
-    return *reinterpret_cast<std::uint64_t*>(buffer_.data() + counter_offset());
+  [[nodiscard]] std::uint64_t& counter(unsigned index = 0) const {
+    return *reinterpret_cast<std::uint64_t*>(buffer_.data() + counter_offset(index));
   }
 
   // Both act on the blocks from `first` up to, but not including, `end`.

@@ -200,6 +200,8 @@ class FabricSender final : public Sender {
  public:
   explicit FabricSender(const Side& side)
       : ring_(side.ring),
+        rail_(side.rail),
+        counter_offset_(ring_.counter_offset(side.counter())),
         fence_(Via == Provider::stile && side.workload.op != Op::fetch_add ? FI_FENCE : 0),
         outstanding_(side.workload.depth),
         port_(side, Via),
@@ -208,11 +210,11 @@ class FabricSender final : public Sender {
 
   void issue(std::uint64_t first, std::uint64_t end) override {
     for (std::uint64_t n = first; n < end; ++n) {
-      const std::span<const std::byte> block = ring_.slot_of(n);
+      const std::span<const std::byte> block = rail_.bytes_of(ring_, n);
       for (std::size_t at = 0; at < block.size(); at += kPieceBytes) {
         until_accepted("fi_write", [&] {
-          return fi_write(port_.endpoint(), &block[at], std::min(kPieceBytes, block.size()),
-                          nullptr, peer_, ring_.offset_of(n) + at, key_, nullptr);
+          return fi_write(port_.endpoint(), &block[at], std::min(kPieceBytes, block.size() - at),
+                          nullptr, peer_, rail_.offset_of(ring_, n) + at, key_, nullptr);
         });
       }
       fetch_add(outstanding_.reply_to(n));
@@ -236,7 +238,7 @@ class FabricSender final : public Sender {
  private:
   void fetch_add(Outstanding::Reply& reply) {
     const fi_ioc operand{&one_, 1};
-    const fi_rma_ioc counter{ring_.counter_offset(), 1, key_};
+    const fi_rma_ioc counter{counter_offset_, 1, key_};
     const fi_msg_atomic add{.msg_iov = &operand,
                             .iov_count = 1,
                             .addr = peer_,
@@ -267,6 +269,8 @@ class FabricSender final : public Sender {
   }
 
   const Ring& ring_;
+  Rail rail_;
+  std::size_t counter_offset_;
   std::uint64_t fence_;
   std::uint64_t one_ = 1;
   Outstanding outstanding_;
@@ -279,7 +283,9 @@ template <Provider Via>
 class FabricReceiver final : public Receiver {
  public:
   explicit FabricReceiver(const Side& side)
-      : spin_(side.workload.busy_poll), counter_(side.ring.counter()), port_(side, Via) {
+      : spin_(side.workload.busy_poll),
+        counter_(side.ring.counter(side.counter())),
+        port_(side, Via) {
     side.other.send_string(port_.address());
     side.other.send_value(port_.key());
   }

@@ -1,6 +1,6 @@
-// The workloads over UCX's UCP, on one TCP rail. That is its fastest setting here,
-// and the one in which ucp_worker_fence() orders correctly without a round trip.
-// A setting that is already in the environment wins over those below.
+// The workloads over UCX's UCP, with one TCP rail for each worker. That is its fastest setting
+// here, and the one in which ucp_worker_fence() orders correctly without a round trip. A setting
+// that is already in the environment wins over those below.
 #include <fmt/core.h>
 #include <poll.h>
 #include <ucp/api/ucp.h>
@@ -112,7 +112,11 @@ class Worker {
 class UcxSender final : public Sender {
  public:
   explicit UcxSender(const Side& side)
-      : ring_(side.ring), outstanding_(side.workload.depth), worker_(side) {
+      : ring_(side.ring),
+        rail_(side.rail),
+        counter_offset_(ring_.counter_offset(side.counter())),
+        outstanding_(side.workload.depth),
+        worker_(side) {
     const std::string address = side.other.receive_string();
     const ucp_ep_params_t peer{.field_mask = UCP_EP_PARAM_FIELD_REMOTE_ADDRESS,
                                .address = reinterpret_cast<const ucp_address_t*>(address.data())};
@@ -126,9 +130,10 @@ class UcxSender final : public Sender {
 
   void issue(std::uint64_t first, std::uint64_t end) override {
     for (std::uint64_t n = first; n < end; ++n) {
-      const std::span<const std::byte> block = ring_.slot_of(n);
+      const std::span<const std::byte> block = rail_.bytes_of(ring_, n);
       for (std::size_t at = 0; at < block.size(); at += kPieceBytes) {
-        put(block.subspan(at, std::min(kPieceBytes, block.size())), ring_.offset_of(n) + at);
+        put(block.subspan(at, std::min(kPieceBytes, block.size() - at)),
+            rail_.offset_of(ring_, n) + at);
       }
       if (!block.empty()) check(ucp_worker_fence(worker_.handle()), "ucp_worker_fence");
       fetch_add(outstanding_.reply_to(n));
@@ -164,9 +169,8 @@ class UcxSender final : public Sender {
       static_cast<Outstanding::Reply*>(user_data)->arrived = status == UCS_OK;
       ucp_request_free(request);
     };
-    ucs_status_ptr_t request =
-        ucp_atomic_op_nbx(endpoint_, UCP_ATOMIC_OP_ADD, &kOne, 1, base_ + ring_.counter_offset(),
-                          key_.get(), &options);
+    ucs_status_ptr_t request = ucp_atomic_op_nbx(endpoint_, UCP_ATOMIC_OP_ADD, &kOne, 1,
+                                                 base_ + counter_offset_, key_.get(), &options);
     if (UCS_PTR_IS_PTR(request)) return;
     check(UCS_PTR_STATUS(request), "ucp_atomic_op_nbx");
     reply.arrived = true;
@@ -179,6 +183,8 @@ class UcxSender final : public Sender {
   }
 
   const Ring& ring_;
+  Rail rail_;
+  std::size_t counter_offset_;
   Outstanding outstanding_;
   Worker worker_;
   ucp_ep_h endpoint_ = nullptr;  // Goes with the worker.
@@ -188,7 +194,8 @@ class UcxSender final : public Sender {
 
 class UcxReceiver final : public Receiver {
  public:
-  explicit UcxReceiver(const Side& side) : counter_(side.ring.counter()), worker_(side) {
+  explicit UcxReceiver(const Side& side)
+      : counter_(side.ring.counter(side.counter())), worker_(side) {
     side.other.send_string(worker_.address());
     side.other.send_string(worker_.key());
     side.other.send_value(reinterpret_cast<std::uint64_t>(side.ring.memory().data()));

@@ -14,22 +14,33 @@ P50 = {"": at("p50_us")}
 COLD = {**P50, "idle": at("after_idle_us"), "first": at("first_us")}
 
 STILE = {"stile": "", EARLIER: ""}
-SOCKETS = {"sockets": "--via sockets --threads {threads}"}
-# Spinning is the peers' habit and may be faster, but sleeping may cost less. They get both.
+SOCKETS = {"sockets": "--via sockets"}
+# Spinning and many threads may be faster, but sleeping and one may cost less. The peers get all four.
+TUNINGS = {
+    "": "",
+    "-spin": "--busy-poll",
+    "-wide": "--threads {threads}",
+    "-wide-spin": "--threads {threads} --busy-poll",
+}
+PEERS = {"ucx": "--via ucx", "fabric": "--via libfabric"}
 HANDOFFS = {
     **STILE,
     **SOCKETS,
-    "ucx": "--via ucx",
-    "ucx-spin": "--via ucx --busy-poll",
-    "fabric": "--via libfabric",
-    "fabric-spin": "--via libfabric --busy-poll",
+    "sockets-wide": "--via sockets --threads {threads}",
+    **{
+        peer + tuning: f"{via} {options}"
+        for peer, via in PEERS.items()
+        for tuning, options in TUNINGS.items()
+    },
 }
-WORDS = {**STILE, "sockets": "--via sockets", "ucx": "--via ucx", "fabric": "--via libfabric"}
+WORDS = STILE | SOCKETS | PEERS
 ONE_THREAD = {"stile-1": "--threads 1", f"{EARLIER}-1": "--threads 1"}
 
 
 def count_threads(bench, **_):
-    return {"threads": bench("pair --seconds 0 --warm-up-seconds 0 --ring-mib 4")["threads"]}
+    """Half of the cores, less one for the caller, and no more than Stile has streams."""
+    cores = bench("pair --seconds 0 --warm-up-seconds 0 --ring-mib 4")["threads"]
+    return {"threads": max(1, min(16, cores // 2 - 1))}
 
 
 def runs(options, entrants, figures):
@@ -42,7 +53,7 @@ def case(case_runs):
 
 
 CASES = {
-    "rate": case(runs("--depth 8", HANDOFFS | ONE_THREAD, COST)),
+    "rate": case(runs("--depth 32", HANDOFFS | ONE_THREAD, COST)),
     "latency": case(runs("--depth 1", HANDOFFS, P50)),
     "small": case(runs("--op small --depth 256", WORDS, RATE)),
     "fetch-add": case(runs("--op fetch-add", WORDS, P50)),
@@ -57,7 +68,7 @@ CASES = {
 
 # The heading, the case, the figure, and whether more is better.
 HEADLINES = (
-    ("2 MiB handoffs a second, depth 8", "rate", "", True),
+    ("2 MiB handoffs a second, depth 32", "rate", "", True),
     ("One handoff, p50, µs", "latency", "", False),
     ("CPU a handoff, both ends, ms", "rate", ".cpu", False),
     ("Small fenced handoffs a second", "small", "", True),
@@ -67,12 +78,12 @@ HEADLINES = (
 
 def entrants(rounds, figure, more_is_better):
     def tuned(peer):
-        return best((rounds(peer + figure), rounds(f"{peer}-spin{figure}")), more_is_better)
+        return best([rounds(peer + tuning + figure) for tuning in TUNINGS], more_is_better)
 
     return {
         "Stile": rounds(f"stile{figure}"),
         "its baseline": rounds(EARLIER + figure),
-        "plain sockets": rounds(f"sockets{figure}"),
+        "plain sockets": tuned("sockets"),
         "UCX": tuned("ucx"),
         "libfabric": tuned("fabric"),
     }
@@ -92,10 +103,11 @@ def tables(results):
 
     rate, train, cold = results["rate"], results["train"], results["cold"]
     warm = cold("stile")
+    sockets = entrants(rate, "", True)["plain sockets"]
     yield against_targets(
         "Targets; the peer is the better of UCX and libfabric",
         more("Handoffs/s, over the peer's", over_peer(rate, True), 3),
-        more("...over plain sockets'", rate("stile") / rate("sockets"), 0.9),
+        more("...over plain sockets'", rate("stile") / sockets, 0.9),
         more("Handoffs/s with one I/O thread", rate("stile-1")),
         more("...the baseline's", rate(f"{EARLIER}-1")),
         more("...over the peer's", over_peer(rate, True, ours="stile-1"), 1.1),
