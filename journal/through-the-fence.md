@@ -43,7 +43,7 @@ So the rate is what it was, 0.54 of plain sockets, for a quarter less CPU. **The
 
 **The roofline.** A trace of every read shows that the turns are the limit: 94% of blocks were checked and waiting when their turn came. To wake a thread costs the waker 22 µs there, and the thread runs some 45 µs later.
 A core lands 10 to 12 GB/s. So a block in *k* shares takes about 45 + 22*k* + 190/*k* µs, which is 175 to 185 at best, or 11.5 GB/s. The target needs 140. Only a thread that is awake when its turn comes can beat that,
-or a machine with cheaper wakeups and faster stores. Waking early is the cheapest way to be awake, and was left out because it spins without being asked.
+or a machine with cheaper wakeups and faster stores. Waking early is the cheapest way to be awake, and was left out because it spins without being asked. [A later design](awake-at-the-fence.md) fills that wait with work.
 
 **Wrong guesses.** That whole blocks would be best, since they need one wakeup. And a strict rotation, in which each of the origin's threads waited for the one before it to wake.
 
