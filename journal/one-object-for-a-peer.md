@@ -29,14 +29,6 @@ where it cost over 200. Sending only one scout for each lane would save a quarte
 
 After a split, each peer would be found up to 400 ms late. So the first that answers lifts the budget for 40 ms, at most once a second.
 
-## Peers that refuse
-
-A living peer still lost a fifth of its rate: it kept 80 and 78%, at 3,800 dials a second. But a refusal on every lane says more than silence does, and the next dial's result comes at once.
-So such a peer keeps strictly to its gap, ticks every 80 ms, and has one round of dials *at* the deadline in place of four before it. A late timer cannot miss that round.
-
-That leaves 1,600 to 1,800 dials a second. The living peer kept 109, 99, 104 and 108%, and 97% while each dead one was reset as it failed. Those are against the lower of its rates before and after, on a machine with other
-loads, which flatters them: against the mean, the last is 91%. The cost is that `peer_failed` comes 100 ms later, and that one lane which listens for under 1.6 s, between refusals on all, may be missed. Silent peers cost what they did.
-
 ## Tests renamed
 
 `APeerBoard.*` is `APeer.*`, with the same scenes and assertions. `RedialPace.AFewDialAtOnceAndTheRestTwoAMillisecond` is `TheDialBudget.LetsAFewSpareLanesDialAtOnceAndTheRestTwoAMillisecond`.

@@ -223,8 +223,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     handle_activity(*channel, now);
     unread = true;
   }
-  const bool unanswered = now >= clock_.expires_at() && !unread &&
-                          !dialer_.has_yet_to_look(late, now) && !dialer_.begin_last_try(now);
+  const bool unanswered =
+      now >= clock_.expires_at() && !unread && !dialer_.has_yet_to_look(late, now);
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
     fail_unanswered();
@@ -317,8 +317,7 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  const Duration longest = dialer_.seems_dead() ? 4 * kSlowestTick : kSlowestTick;
-  deadline_ = now + (is_resting() ? kSlowestTick : std::min(wait, longest));
+  deadline_ = now + (is_resting() ? kSlowestTick : std::min(wait, kSlowestTick));
   for (const Path& path : paths_.all()) {
     if (path.pacer.rests()) deadline_ = std::min(deadline_, now + path.pacer.rest_left());
   }

@@ -232,8 +232,7 @@ class Origin {
   void set_ration(Ration ration) { dialer_.set_ration(ration); }
   /// Likewise. While the peer is unheard, its lanes are redialled one at a time, up to so far
   /// apart. Each is still tried every 400 ms, and as often as ever just before the deadline.
-  /// But if the peer `refuses` on all of them, the gap holds, with one last try at the deadline.
-  void set_redial_gap(Duration gap, bool refuses = false) { dialer_.set_redial_gap(gap, refuses); }
+  void set_redial_gap(Duration gap) { dialer_.set_redial_gap(gap); }
   /// Likewise, and it lasts until the endpoint is idle. While the peer answers other endpoints,
   /// this one dials one connection at a time, and does not fail for want of an answer.
   void set_saturation(const Saturation& saturation) {

@@ -105,30 +105,5 @@ TEST_F(AmongManyDeadPeers, EachLaneIsStillTriedOftenAndAtTheLastMoment) {
   }
 }
 
-/// Its driver has seen that nothing listens at any of its lanes.
-class AmongManyThatRefuse : public AmongManyDeadPeers {
- protected:
-  AmongManyThatRefuse() { origin.set_redial_gap(500ms, /*refuses=*/true); }
-};
-
-TEST_F(AmongManyThatRefuse, OneCostsFewDialsAndFailsWithinTheOvertime) {
-  refuse_for(kPeerDeadline);
-  EXPECT_FALSE(origin.failure());
-  refuse_for(kUsualOvertime / 2);
-  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
-  EXPECT_LT(ends.size(), 24U);
-}
-
-TEST_F(AmongManyThatRefuse, ALaneThatListensAgainAtTheLastMomentIsFound) {
-  refuse_for(kPeerDeadline - kStep);
-  const std::array before{dials(0), dials(1), dials(2), dials(3)};
-  challenged = true;
-  advance(kSlowestTick);
-  for (unsigned index = 0; index < 4; ++index) ASSERT_GT(dials(index), before.at(index));
-  tell(1, forge::welcome());
-  tell(1, forge::ack(2_s));
-  EXPECT_THAT(succeeded(), ElementsAre(1));
-}
-
 }  // namespace
 }  // namespace stile::protocol

@@ -167,8 +167,7 @@ protocol::Saturation Outbound::saturation(Instant now) const {
 void Outbound::heed_peer(Instant now) {
   const bool unheard = origin_.is_unheard(now);
   if (unheard) context_->dials.note_unheard(peer_->dials(), now);
-  origin_.set_redial_gap(unheard ? context_->dials.redial_gap(now) : Duration(),
-                         identity_.is_nowhere());
+  origin_.set_redial_gap(unheard ? context_->dials.redial_gap(now) : Duration());
   if (!origin_.is_in_doubt(now)) return;
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   for (std::size_t at = 0; at < lanes_.address().lanes.size(); ++at) {

@@ -61,8 +61,6 @@ class PeerIdentity {
   [[nodiscard]] protocol::Incarnation pin() const { return pin_; }
   /// It got the pin with only some of the lanes, so it may be a neighbour.
   [[nodiscard]] bool is_presumed() const { return is_presumed_; }
-  /// Since it last spoke, every lane has refused or led elsewhere.
-  [[nodiscard]] bool is_nowhere() const { return was_nowhere_; }
 
   /// `who` has admitted a dial on that lane.
   [[nodiscard]] Verdict judge(protocol::LaneId lane, protocol::Incarnation who, Match match,
@@ -112,7 +110,7 @@ class PeerIdentity {
   bool has_met_ = false;
   bool is_presumed_ = false;
   bool fell_silent_ = false;  // The pinned process has, for two seconds.
-  bool was_nowhere_ = false;
+  bool was_nowhere_ = false;  // Since it last spoke, every lane has refused or led elsewhere.
 };
 
 }  // namespace stile::node

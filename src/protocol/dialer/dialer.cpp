@@ -138,8 +138,7 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   lane.rival = dial(lane, now);
 }
 
-void Dialer::set_redial_gap(Duration gap, bool refuses) {
-  seems_dead_ = refuses && gap >= kLapse && history_ && history_->spoke_at <= clock_.since();
+void Dialer::set_redial_gap(Duration gap) {
   redial_gap_ = std::chrono::floor<decltype(redial_gap_)>(std::min(gap, kLongestRedialGap));
 }
 
@@ -150,8 +149,7 @@ bool Dialer::is_within_budget(const Path& lane, Instant now) const {
   const Instant dialled_at = dials(lane).dialled_at;
   if (redial_gap_ == 0ns || !history_ || lane.redials.beckons_ || dialled_at < since) return true;
   // Peers that fell silent together are then not all tried together.
-  if (!seems_dead_ &&
-      now - dialled_at >= kLongestRedialGap - kLongestRedialGap / 4 * seed_ / UINT8_MAX)
+  if (now - dialled_at >= kLongestRedialGap - kLongestRedialGap / 4 * seed_ / UINT8_MAX)
     return true;
   if (history_->spoke_at > std::max(since, now - kLongestDial)) return true;
   Instant latest = dialled_at;
@@ -162,14 +160,6 @@ bool Dialer::is_within_budget(const Path& lane, Instant now) const {
   }
   STILE_RARE("lanes: redials are on a budget");
   return now - latest >= std::min<Duration>(redial_gap_, std::max(latest - since, kSlowestTick));
-}
-
-// Scouts for hundreds of peers fall due together, so each lane needs several to be sure of one.
-bool Dialer::begin_last_try(Instant now) {
-  if (!seems_dead_ || clock_.expires_at() > clock_.due_at()) return false;
-  for (Path& lane : paths_.lanes()) lane.redials.beckons_ = !lane.gone;
-  clock_.wait_for_handshake(now + kLapse + 2 * paths_.min_rtt(), kLongestDoubt, now);
-  return true;
 }
 
 Duration Dialer::longest_timeout() const {
@@ -248,7 +238,7 @@ Dialer::Dials& Dialer::note_dials(const Path& lane) {
 }
 
 void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now) {
-  given_up_ = seems_dead_ = false;
+  given_up_ = false;
   const wire::Verdict verdict = welcome.verdict;
   Path& path = paths_[channel];
   paths_.observe_rtt(path, now - std::min(now, channel.dial.greeted_at_));

@@ -55,7 +55,7 @@ class Dialer {
   [[nodiscard]] bool is_wide() const { return wide_; }
   /// As in Origin.
   [[nodiscard]] std::size_t preferred_lane() const;
-  void set_redial_gap(Duration gap, bool refuses);
+  void set_redial_gap(Duration gap);
   void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
   /// As the target last said.
@@ -101,11 +101,6 @@ class Dialer {
   /// For an idle endpoint, whose lanes nobody tends: gives up rivals, connections
   /// that are half made, and a fallback that is not needed.
   void trim();
-
-  /// It is one of many peers that are unheard, and nothing listens at its lanes.
-  [[nodiscard]] bool seems_dead() const { return seems_dead_; }
-  /// Its two seconds are over. True if its lanes are now to have their last try.
-  [[nodiscard]] bool begin_last_try(Instant now);
 
   /// Either node is short of descriptors.
   [[nodiscard]] bool keeps_to_one_lane() const { return ration_.one_lane || target_crowded_; }
@@ -215,7 +210,6 @@ class Dialer {
   bool wide_ = false;
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
   bool last_chance_ = false;
-  bool seems_dead_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
 
   // The ration.

@@ -34,7 +34,7 @@ Instant Dialer::next_scout_at(const Path& lane) const {
   const Duration trip = lane.rtt.least_ever();
   const Instant last_moment = clock_.due_at() - 2 * trip;
   const Duration gap = last_moment - dials(lane).dialled_at;
-  if (gap < kCloseEnough || seems_dead_) return kNever;
+  if (gap < kCloseEnough) return kNever;
   const Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
   if (!lane.is_up()) return due;
   const Instant since = lane.current->mute_since();
