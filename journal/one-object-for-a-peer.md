@@ -29,6 +29,17 @@ where it cost over 200. Sending only one scout for each lane would save a quarte
 
 After a split, each peer would be found up to 400 ms late. So the first that answers lifts the budget for 40 ms, at most once a second.
 
+## Peers that refuse: tried, and taken back
+
+A living peer still lost a fifth of its rate: it kept 80 and 78%, at 3,800 dials a second. But a refusal on every lane says more than silence does, and the next dial's result comes at once.
+So in commit 3618e4d0 such a peer kept strictly to its gap, ticked every 80 ms, and had one round of dials *at* the deadline in place of four before it. A late timer cannot miss that round.
+
+That left 1,600 to 1,800 dials a second. The living peer kept 109, 99, 104 and 108%, and 97% while each dead one was reset as it failed. Those are against the lower of its rates before and after, on a machine with other
+loads, which flatters them: against the mean, the last is 91%.
+
+But among 300 such peers, an independent test had living ones refuse for 1.3 s and then get one lane back, and some got `peer_failed`. That lane's turn might not come for 1.6 s, so all hung on one dial with 100 ms to succeed,
+among a thousand others. That is the likely cause; it was not traced. A false error is worse than a fifth of the rate, so the aim of a tenth is still missed.
+
 ## Tests renamed
 
 `APeerBoard.*` is `APeer.*`, with the same scenes and assertions. `RedialPace.AFewDialAtOnceAndTheRestTwoAMillisecond` is `TheDialBudget.LetsAFewSpareLanesDialAtOnceAndTheRestTwoAMillisecond`.
