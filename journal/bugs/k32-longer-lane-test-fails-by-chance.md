@@ -13,4 +13,4 @@
 The lane is never more than 40 ms longer, or 80 under a sanitizer: with no bound, a Stile that became slower would have eased its own test.
 Under a load at which 7 runs of 32 had failed, 88 of 88 passed.
 
-**Test.** `SlowLane.*/Longer20ms` in tests/pushback/slow_lane_test.cpp.
+**Test.** `SlowLaneRateTimed.*/Longer20ms` in tests/pushback/slow_lane_test.cpp.
