@@ -110,6 +110,29 @@ TEST_F(ReplyRate, IsBoundedByAnUnansweredFlightUnlessItsLaneHasShownPlenty) {
   EXPECT_FALSE(is_slow(extra));
 }
 
+/// A target that is busy replying may be slow to take the end of what a fast lane has written.
+struct RequestRate : ReplyRate {
+  bool is_shown_by_reports_that_lack(std::size_t missing_bytes) {
+    paths[first][Direction::out].observe_delivery(kPieceBytes, 10us, 0);
+    first.written_bytes = first.composed_bytes = 4 * kPieceBytes;
+    const wire::LaneReport entry{.arrived_bytes = first.written_bytes - missing_bytes,
+                                 .generation = first.generation};
+    for (int round = 0; round < 3; ++round) {
+      now += 10ms;
+      detector.handle_report({.clock = now.time_since_epoch(), .lanes = {&entry, 1}}, second, now);
+    }
+    return paths[first][Direction::out].is_measured();
+  }
+};
+
+TEST_F(RequestRate, IsNotShownByLessThanAPieceThatHasYetToArrive) {
+  EXPECT_FALSE(is_shown_by_reports_that_lack(kPieceBytes - 1));
+}
+
+TEST_F(RequestRate, IsShownByAWholePiece) {
+  EXPECT_TRUE(is_shown_by_reports_that_lack(kPieceBytes));
+}
+
 /// The lanes have proved fast, and from here on the test answers for the target.
 class WarmLanes : public testing::Test, public NetworkRig {
  protected:
