@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 Beacons::Beacons(const Job& job, const Ledger& ledger)
     : job_(job),
       ledger_(ledger),
-      least_silence_(std::max<Time>(3 * job.beacon_interval, 250ms)),
+      least_silence_(std::max<Time>(5 * job.beacon_interval / 2, 100ms)),
       socket_(Socket::datagrams(job.hosts[job.host])),
       heard_(job.host_count()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}

@@ -150,18 +150,31 @@ void judge_failures(std::span<const Record> records, const std::vector<Gaps>& ga
   verdict.failed_after_ms = Quantiles::of(std::move(waits));
 }
 
-Quantiles other_silences(std::span<const Record> records, const std::vector<Gaps>& gaps) {
+void note_other_silences(std::span<const Record> records, const std::vector<Gaps>& gaps,
+                         Verdict& verdict) {
+  std::map<std::pair<HostId, HostId>, std::vector<Interval>> by_pair;
   std::vector<double> lengths;
   for (const Record& record : records) {
     for (const Silence& silence : record.silences) {
       const auto covers = [&](const Gaps& each) {
-        return overlap_ms(each, record.host, silence.host, {silence.from_ms, silence.until_ms}) > 0;
+        return overlap_ms(each, record.host, silence.host, {silence.from_ms, silence.until_ms}) ==
+               silence.until_ms - silence.from_ms;
       };
       if (silence.until_ms == kNeverMs || std::ranges::any_of(gaps, covers)) continue;
       lengths.push_back(static_cast<double>(silence.until_ms - silence.from_ms));
+      by_pair[std::minmax(record.host, silence.host)].push_back(
+          {silence.from_ms, silence.until_ms});
     }
   }
-  return Quantiles::of(std::move(lengths));
+  verdict.other_silences_ms = Quantiles::of(std::move(lengths));
+  for (const Failure& failure : verdict.unexplained) {
+    const HostId from = failure.src / records.front().ranks;
+    const HostId to = failure.dst / records.front().ranks;
+    const auto met = [&](const Interval& silence) {
+      return silence.overlap_ms({failure.waiting_since_ms, failure.at_ms}) > 0;
+    };
+    if (std::ranges::any_of(by_pair[std::minmax(from, to)], met)) ++verdict.unexplained_in_silences;
+  }
 }
 
 std::uint64_t count_served_after(const Outage& loss, const Gaps& gaps,
@@ -209,7 +222,7 @@ Verdict judge(std::span<const Record> records, std::span<const Outage> outages,
     if (!finished && !lost.contains(host)) verdict.missing.push_back(host);
   }
   judge_failures(records, gaps, slack_ms, verdict);
-  verdict.other_silences_ms = other_silences(records, gaps);
+  note_other_silences(records, gaps, verdict);
   return verdict;
 }
 

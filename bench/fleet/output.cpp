@@ -59,6 +59,9 @@ std::string as_table(const Verdict& verdict, bool with_timeline) {
       verdict.failed_after_ms.n > 0,
       fmt::format("failed    {} trains, after {}; no outage explains {}", verdict.failed_after_ms.n,
                   median_and_most(verdict.failed_after_ms), verdict.unexplained.size()));
+  add_if(verdict.unexplained_in_silences > 0,
+         fmt::format("          {} of those waited through one of the other silences",
+                     verdict.unexplained_in_silences));
   for (const Failure& each :
        std::span(verdict.unexplained).first(std::min(verdict.unexplained.size(), kFailuresShown))) {
     table += fmt::format("          node {} to {}: {} at {} ms, waiting since {}\n", each.src,
@@ -85,6 +88,7 @@ nlohmann::ordered_json as_json(const Verdict& verdict) {
                {"served_by_lost_hosts", verdict.served_by_lost_hosts},
                {"left_out", verdict.left_out},
                {"other_silences_ms", verdict.other_silences_ms},
+               {"unexplained_in_silences", verdict.unexplained_in_silences},
                {"failed_after_ms", verdict.failed_after_ms},
                {"outages", Json::array()},
                {"seconds", Json::array()},

@@ -81,6 +81,9 @@ TEST_F(FleetJudge, ASilenceThatNobodyCausedExcusesNothing) {
   cut_off_host_0(10'000, 13'000);
   EXPECT_EQ(verdict().other_silences_ms.n, 4);
   EXPECT_FALSE(excuses(1, 11, 10'500, 12'500));
+  records[1].failures = {{7, 11, 1, 0, 10'500, 12'500, Errc::peer_failed},
+                         {8, 11, 21, 0, 10'500, 12'500, Errc::peer_failed}};
+  EXPECT_EQ(verdict().unexplained_in_silences, 1);
 }
 
 TEST_F(FleetJudge, AnOutageThatNeverHappenedFailsTheRun) {
