@@ -36,3 +36,31 @@ Each node's watchdog woke 40 times a second, for 5 trains in or out: 11% of the 
 |---|---|---|---|
 | Every 25 ms | 24.9, 23.9, 24.4 | 2.2, 2.0, 2.1 | 33, 26, 31 |
 | **Every 75 ms** | 20.0, 19.2, 19.6 | 1.7, 1.5, 1.6 | 20, 41, 17 |
+
+## On one machine
+
+4,096 nodes for 10 s, with blocks of 32 KiB and the port faults, on 32 cores that ran nothing else. Every run is here. Each letter is another virtual machine, and C's two rows ran in turn. A was offered 39,300 a second, and the others 40,960.
+
+| | | p50, ms | p99, ms | CPU, s | Connections a train | Living peers failed |
+|---|---|---|---|---|---|---|
+| A | The old watchdog, and the replay's sources | 1,839; 2.1; 2.0 | 7,487; 37; 30 | 374; 237; 224 | 2.8; 1.3; 1.2 | 0; 0; 0 |
+| B | Both mended | 1,249; 969; 370 | 6,439; 6,963; 1,249 | 359; 397; 322 | | 0; 1; 0 |
+| C | That, and later work on saturated nodes | 1,315; 1.8; 2.0 | 7,094; 26; 27 | 361; 189; 198 | 2.8; 1.4; 1.4 | 0; 0; 0 |
+| C | And fewer wakeups for a cold train | 1.8; 1.7; 1.9 | 37; 21; 25 | 183; 165; 180 | 1.2; 1.1; 1.1 | 0; 0; 0 |
+
+No block was wrong. The last row also had a rule for peers that refuse, which has since gone; it is the code of docs/scale.md's figures.
+
+There are two states. In one a train costs 1.7 to 2.4 ms and four control frames. In the other, late trains probe and widen, cost 3.1 to 3.9 ms and ten frames, and so keep the rest late.
+Each machine's first run fell into that. The guess is that its memory is touched for the first time, which a hypervisor makes slow; that was not traced, and the last row never went first.
+In B's second run, which failed a peer after 6.2 s, the cores waited 88 s for their host.
+
+## Outages, rehearsed
+
+| Hosts, and ranks on each | Splits as measured, ms | Failed trains that no outage explains |
+|---|---|---|
+| 8 namespaces of 8, on cores about 40% busy | 1,240 and 3,020 | 0 of 2,905 |
+| 8 namespaces of 16, on saturated cores | 1,297 and 2,775 | 5 of 5,334 |
+| 8 machines of 32, with a tunnelled network, 40% busy | 1,322 and 3,103 | 219 of 20,217 |
+
+Each also lost a host, and none had a wrong block. On the machines, just after each split had healed, some pairs' beacons were held up again for 0.26 to 0.74 s, though none was lost. 175 of the 219 were on those pairs, with all seven of the short split.
+The other 44 had waited 1.7 to 1.9 s of the split, and failed 0.1 to 0.4 s after its end. The likely cause of both is the burst of dials at the heal, so the judge counts such stalls but does not excuse them.
