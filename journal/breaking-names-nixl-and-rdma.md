@@ -3,7 +3,7 @@
 The [earlier](breaking-identity-and-transfers.md) [checks](breaking-the-handoff.md) had left these out. A model that wrote none of them used them as the manual says, on real processes with a cluster key, and judged by memory.
 Verdicts on tests are model-labelled. Most runs had three cores of a busy machine, so they say little about time.
 
-**No run lost data or gave a wrong answer.** One failed a living peer.
+**No run lost data or gave a wrong answer.** Two faults of the dialer failed living peers.
 
 ## What ran
 
@@ -16,6 +16,10 @@ Verdicts on tests are model-labelled. Most runs had three cores of a busy machin
 | Fenced trains over Soft-RoCE, one of two encrypted | Cables pulled; packets delayed, lost, corrupted, doubled or reordered at random; pauses; either end killed | No word is behind the counter or two ahead. Queue pairs go with their peer | 1,618 blocks, 19 faults, 3 deaths |
 | Fenced trains of scattered, unaligned pages, read back by gets | Lanes and single streams reset, cut and muted; pauses | The same, and each word's place | Signed, encrypted and lent, up to four streams a lane |
 | The table of neighbours, in the guest's own kernel | 80 neighbours, where 32 fit | The warning comes, with the right counts | Once |
+
+The soaks of trains, grants, NIXL and names, and the scenes of restarts and standbys, ran again once [the early wakeup](awake-at-the-fence.md), [the fewer turns of the lock](turns-of-the-lock.md) and the cheaper cold train were in.
+So did an outside history check, of a wide train and of gets, on eight cores: 99 GiB under 248 faults broke no rule. An earlier run of its mixed load had eight bystanders wait over its 0.75 s, as with 0.2.2. On three full cores it broke more rules of time, and none of data.
+The watcher of trains raised one false alarm, since an unaligned page may tear a word between two neighbouring blocks. It now compares single bytes.
 
 **Failover of a wide train.** One of three lanes is cut ten times, on eight cores. These are the ten longest waits between two blocks, as Python saw them.
 
@@ -32,6 +36,7 @@ Eighteen threads on eight cores make too much noise to show whether it is as qui
 | Finding | Now |
 |---|---|
 | Behind a relay, one of four endpoints got `peer_failed` 0.32 s after every lane was back | Fixed; see below |
+| A new rule dialled peers that refuse less often. Among 300 such, living ones that refused for 1.3 to 1.9 s were failed in 9 outages of 48, and in none of 24 before it | The rule was taken out, and none of 24 failed |
 | The simulator's seed 543412 failed | The checker was wrong; see below |
 | After a restart without the first port, the manual's steps (reset, `resolve`) both give `peer_failed`. A reset with a new handle works | The manual says what to do. Work that names no process is not given to whoever has some later ports |
 | `rdma link delete` of a Soft-RoCE device did not return in four minutes while a node had it open | Left. Whether the lane uses a device that returns was therefore not seen |
@@ -76,3 +81,4 @@ Every test name of 0.2.2 that is gone was listed, and set against [the earlier r
 | `SlowLaneRateTimed.*`, `SlowRepliesRateTimed.*` | The same bounds, less an excuse under TSan. They are now given four cores |
 | `Takeover`'s wait for a probe; a log that is read without truncating it | The same assertions |
 | Two known issues of a saturated node, which went | The test that took their place has 16 endpoints, where they had 2,000. So they were run once more, and both held |
+| The history's mode for RDMA; helpers that were renamed; planted bugs whose lines moved | Nothing changes for the tests that existed |
