@@ -187,7 +187,7 @@ class Attack {
   }
 
   wire::LaneReport draw_report(const OriginChannel& channel) {
-    return {.arrived_bytes = input_.near(channel.written_bytes * input_.below(5) / 4),
+    return {.arrived_bytes = input_.near(channel.progress.written_bytes() * input_.below(5) / 4),
             .quiet_us = input_.one_in(2) ? 0U : UINT32_MAX,
             .generation = static_cast<Generation>(input_.near(raw(channel.generation))),
             .lane = static_cast<LaneId>(input_.near(raw(channel.lane))),

@@ -238,7 +238,7 @@ class OriginNode::Outbound final : public Task {
   template <typename Call>
   void take_frames(bool any, Instant at, Call call) {
     const protocol::Sequence floor = origin_.floor();
-    const Instant probed_at = channel_.probe_composed_at;
+    const Instant probed_at = channel_.probe.composed_at();
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
@@ -253,7 +253,7 @@ class OriginNode::Outbound final : public Task {
           {.at = at,
            .written_at = node_.clock_.at(socket_->last_read_written_at()),
            .earlier_at = was_up ? earlier_burst_at_ : Instant(),
-           .probed_at = channel_.probe_composed_at == kNever ? probed_at : kNever,
+           .probed_at = channel_.probe.composed_at() == kNever ? probed_at : kNever,
            .answered_at = node_.clock_.at(socket_->answer_written_at()),
            .progress = progress});
     }

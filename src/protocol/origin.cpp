@@ -218,7 +218,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
     const Instant quiet_since =
-        std::min(clock_.since(), std::max(channel->probe_wanted_at, channel->heard_at));
+        std::min(clock_.since(), std::max(channel->probe.wanted_at(), channel->heard_at));
     if (now - quiet_since < kLapse || !has_unread_bytes(*channel)) continue;
     handle_activity(*channel, now);
     unread = true;
@@ -247,11 +247,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
 Duration Origin::take_time_in_a_buffer(Instant now) {
   Duration longest{};
   for (const auto& channel : paths_.channels()) {
-    if (!channel->is_up() || channel->in_use == Sequence::none) continue;
-    Instant& since = channel->found_in_use_at;
-    since = std::min(since, now);
-    if (now - since > kPeerDeadline / 2)
-      longest = std::max(longest, now - std::exchange(since, now));
+    if (!channel->is_up() || channel->in_use.oldest() == Sequence::none) continue;
+    longest = std::max(longest, channel->in_use.take_time(kPeerDeadline / 2, now));
   }
   return longest;
 }
@@ -343,7 +340,7 @@ void Origin::follow_up(OriginChannel* running) {
 
 Sequence Origin::in_use() const {
   Sequence oldest = Sequence::none;
-  for (const auto& each : paths_.channels()) oldest = std::min(oldest, each->in_use);
+  for (const auto& each : paths_.channels()) oldest = std::min(oldest, each->in_use.oldest());
   return oldest;
 }
 

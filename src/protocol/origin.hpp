@@ -337,7 +337,6 @@ class Origin {
   void compose_hello(OriginChannel& channel, Instant now);
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
-  [[nodiscard]] bool is_called_for(OriginChannel& channel) const;
   [[nodiscard]] bool is_in_mid_flight(const OriginChannel& channel, Range gets) const;
   void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);

@@ -34,7 +34,7 @@ bool Origin::handle_outcomes(OriginChannel& channel, Bytes body) {
     news = true;
   }
   // A new connection may be brought a whole window's outcomes for one probe.
-  if (news) ++channel.frames_due;
+  if (news) channel.allowance.add_one();
   return body.empty();
 }
 

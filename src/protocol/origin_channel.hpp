@@ -7,6 +7,12 @@
 #include <vector>
 
 #include "protocol/byte_queue.hpp"
+#include "protocol/channel/buffer_use.hpp"
+#include "protocol/channel/flights.hpp"
+#include "protocol/channel/frame_allowance.hpp"
+#include "protocol/channel/pending_probe.hpp"
+#include "protocol/channel/stream_progress.hpp"
+#include "protocol/channel/suspicion.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/dialer/dial.hpp"
 #include "protocol/ids.hpp"
@@ -17,25 +23,6 @@
 
 namespace stile::protocol {
 
-/// Of the payload: puts go out, and the replies to gets come in.
-enum class Direction : std::uint8_t { out, in };
-
-/// A bundle that a channel has taken and the target has not acknowledged.
-struct Flight {
-  Range range;
-  bool reissue = false;
-  std::size_t bytes = 0;
-  std::size_t reply_bytes = 0;    ///< Those of them that are for gets, unless they are few.
-  std::size_t backlog_bytes = 0;  ///< What the channel owed in its direction, with it.
-  std::uint64_t end_bytes = 0;    ///< Where it ends in the channel's stream.
-  Instant composed_at = kNever;
-  Instant sent_at = kNever;     ///< When the socket was first offered it.
-  Instant written_at = kNever;  ///< When the socket had taken it all.
-
-  [[nodiscard]] bool pulls() const { return reply_bytes > 0; }
-  [[nodiscard]] Direction direction() const { return pulls() ? Direction::in : Direction::out; }
-};
-
 /// Drivers read `lane`, `stream`, `generation`, `state`, `dial`, `welcomed` and `copies`, and own
 /// `proved`, `own_wait`, `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
@@ -44,16 +31,6 @@ struct OriginChannel {
     greeting,  ///< Waiting for the welcome.
     up,
     closed,  ///< The driver is to hang up, and call Origin::handle_closed().
-  };
-
-  /// The target may say that our bytes are not arriving while the fault is our own, or while
-  /// word to the contrary waits in our socket. So the channel gets to write, and then to read.
-  enum class Standing : std::uint8_t {
-    sound,
-    suspect,
-    rewritten,  ///< A write has begun since then.
-    reread,     ///< A read has begun since then. If it finds nothing, the work is hedged.
-    silent,     ///< It has lost its work, and gets none until it answers a probe.
   };
 
   /// A bulk put of the frame being written.
@@ -83,10 +60,8 @@ struct OriginChannel {
   Instant drained_at{};         ///< When its socket, having been full, last took more.
   Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
   Instant delivered_sent_at{};  ///< When the latest thing that it has delivered had left.
-  Instant probe_wanted_at = kNever;  ///< Set until the answer comes, and so are the next two.
-  Instant probe_composed_at = kNever;
-  Instant probe_sent_at = kNever;
-  Standing standing = Standing::sound;
+  PendingProbe probe;
+  Suspicion suspicion;
   bool replies_in_vain = false;  ///< Its last reply had been overtaken by a twin.
   bool answered = false;         ///< It has brought more than its welcome.
   bool slow = false;             ///< It has long had far less than its share.
@@ -96,17 +71,8 @@ struct OriginChannel {
   bool blocked = false;     ///< Its socket is full.
   bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
   bool wakeup_queued = false;
-  Ring<Flight> flights;
-  std::size_t flight_bytes = 0;
-  std::size_t reply_bytes = 0;  ///< Of its flights.
-
-  // Places in its stream, which begins after the hello.
-  std::uint64_t composed_bytes = 0;
-  std::uint64_t written_bytes = 0;
-  std::uint64_t arrived_bytes = 0;   ///< By reports and acknowledgements.
-  std::uint64_t reported_bytes = 0;  ///< By the last report.
-  std::uint64_t overdue_bytes = 0;   ///< How far that should have been, if it fell short.
-  Instant written_at{};
+  Flights flights;
+  StreamProgress progress;
 
   // Bytes.
   [[no_unique_address]] ByteQueue output;  ///< Goes before the payloads.
@@ -116,16 +82,12 @@ struct OriginChannel {
   std::uint8_t reports_read = 0;  ///< In the last read, and not asked for.
   Ring<Payload> payloads;         ///< Of the last frame in `output`.
   std::vector<Bytes> slices;
-  /// While a write or a copy is under way, the oldest operation whose buffer it uses.
-  Sequence in_use = Sequence::none;
-  Instant found_in_use_at = kNever;  ///< By the timer, during that same write or copy.
+  BufferUse in_use;
   [[no_unique_address]] ByteQueue input;
   std::uint32_t read_bytes = 0;   ///< How much the last read asked for.
   std::size_t replied_bytes = 0;  ///< Since the last report.
   std::vector<Copy> copies;       ///< Under way, from replies in `input`.
-  /// How many more the target may send. It starts with some for what was asked before the hello.
-  std::uint32_t frames_due = 256;
-  std::uint32_t questions_seen = 0;
+  FrameAllowance allowance;
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
@@ -141,7 +103,7 @@ struct OriginChannel {
   /// offered the probe, or is full, the delay is our own.
   [[nodiscard]] Instant mute_since() const {
     if (!is_up()) return dial.began_at();
-    return std::max({blocked ? probe_wanted_at : probe_sent_at, heard_at, advanced_at});
+    return std::max({blocked ? probe.wanted_at() : probe.sent_at(), heard_at, advanced_at});
   }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
   [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
@@ -152,29 +114,31 @@ struct OriginChannel {
   }
 
   [[nodiscard]] std::size_t owed_bytes(Direction way) const {
-    return way == Direction::in ? reply_bytes : composed_bytes - arrived_bytes;
+    return way == Direction::in ? flights.reply_bytes()
+                                : progress.composed_bytes() - progress.arrived_bytes();
   }
   /// All its work has arrived, though some may be unsettled behind what another lane has.
   [[nodiscard]] bool is_idle() const {
     return flights.empty() ||
-           (reply_bytes == 0 && flights[flights.tail() - 1].end_bytes <= arrived_bytes);
+           (flights.reply_bytes() == 0 && flights.back().end_bytes <= progress.arrived_bytes());
   }
   /// Its work waits behind bytes that a twin has overtaken.
   [[nodiscard]] bool sends_in_vain() const {
-    return !flights.empty() && arrived_bytes + flights.front().bytes < flights.front().end_bytes;
+    return !flights.empty() &&
+           progress.arrived_bytes() + flights.front().bytes < flights.front().end_bytes;
   }
   /// The latest of the flights that arrive if its stream does up to there, or null.
   [[nodiscard]] const Flight* last_to_arrive(std::uint64_t up_to_bytes) const {
     const Flight* last = nullptr;
     for (auto at = flights.head(); at != flights.tail() && flights[at].end_bytes <= up_to_bytes;
          ++at) {
-      if (flights[at].end_bytes > arrived_bytes) last = &flights[at];
+      if (flights[at].end_bytes > progress.arrived_bytes()) last = &flights[at];
     }
     return last;
   }
   /// How much of its stream the socket had taken by then, at least.
   [[nodiscard]] std::uint64_t written_by(Instant then) const {
-    if (written_at <= then) return written_bytes;
+    if (progress.written_at() <= then) return progress.written_bytes();
     std::uint64_t bytes = 0;
     for (auto at = flights.head(); at != flights.tail() && flights[at].written_at <= then; ++at) {
       bytes = flights[at].end_bytes;
@@ -183,14 +147,15 @@ struct OriginChannel {
   }
   /// When the socket was offered the oldest bytes that have not arrived, or never.
   [[nodiscard]] Instant unarrived_since() const {
-    if (arrived_bytes >= composed_bytes && !blocked) return kNever;
+    if (progress.arrived_bytes() >= progress.composed_bytes() && !blocked) return kNever;
     for (auto at = flights.head(); at != flights.tail(); ++at) {
-      if (flights[at].end_bytes > arrived_bytes) return flights[at].sent_at;
+      if (flights[at].end_bytes > progress.arrived_bytes()) return flights[at].sent_at;
     }
-    return blocked || written_bytes > arrived_bytes ? written_at : kNever;
+    return blocked || progress.written_bytes() > progress.arrived_bytes() ? progress.written_at()
+                                                                          : kNever;
   }
   [[nodiscard]] const Flight* oldest_pull() const {
-    for (auto at = flights.head(); at != flights.tail() && reply_bytes > 0; ++at) {
+    for (auto at = flights.head(); at != flights.tail() && flights.reply_bytes() > 0; ++at) {
       if (flights[at].pulls()) return &flights[at];
     }
     return nullptr;
@@ -202,18 +167,11 @@ struct OriginChannel {
   }
   /// The earlier, or when a probe left that is not answered: it may be only answers that are lost.
   [[nodiscard]] Instant owed_since() const {
-    return std::min({unarrived_since(), unreplied_since(), probe_sent_at});
+    return std::min({unarrived_since(), unreplied_since(), probe.sent_at()});
   }
-  [[nodiscard]] bool owes_probe() const {
-    return probe_wanted_at != kNever && probe_composed_at == kNever;
-  }
-  [[nodiscard]] bool is_behind() const { return overdue_bytes > 0; }
 
-  [[nodiscard]] bool is_silent() const { return standing == Standing::silent; }
-  [[nodiscard]] bool is_suspect() const { return standing != Standing::sound && !is_silent(); }
-  void clear_suspicion() {
-    if (is_suspect()) standing = Standing::sound;
-  }
+  [[nodiscard]] bool is_silent() const { return suspicion.is_silent(); }
+  [[nodiscard]] bool is_suspect() const { return suspicion.is_suspect(); }
 };
 
 }  // namespace stile::protocol

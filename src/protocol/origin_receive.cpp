@@ -10,8 +10,6 @@
 namespace stile::protocol {
 namespace {
 
-using Standing = OriginChannel::Standing;
-
 // Acknowledgements are small. The buffer grows only while reads fill it.
 constexpr std::uint32_t kSmallestRead = 256;
 constexpr std::uint32_t kLargeRead = 256 << 10;
@@ -19,24 +17,18 @@ constexpr std::uint32_t kLargeRead = 256 << 10;
 constexpr std::uint32_t kLargestRead = 1 << 20;
 /// A report is dear to judge by, and one that was not asked for can be done without.
 constexpr std::uint8_t kReportsPerRead = 8;
-/// An operation or a probe may be answered by a reply, results, outcomes and an acknowledgement.
-constexpr std::uint64_t kFramesPerQuestion = 4;
-constexpr std::uint64_t kMostFramesDue = kFramesPerQuestion * wire::kWindowOperations;
 
 }  // namespace
 
 MutableBytes Origin::begin_read(OriginChannel& channel) {
-  // A socket that was full may have had room for some time. Only a write can tell.
-  if (channel.standing == Standing::rewritten || (channel.is_suspect() && !channel.blocked)) {
-    channel.standing = Standing::reread;
-  }
+  channel.suspicion.begin_read(channel.blocked);
   channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
   return channel.input.room(channel.read_bytes);
 }
 
 void Origin::handle_activity(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_suspect(), "origin: a suspect is cleared");
-  channel.clear_suspicion();
+  channel.suspicion.clear();
   channel.heard_at = now;
   // A welcome is no answer: a path can pass handshakes and nothing else.
   if (channel.is_up()) clock_.handle_bytes(channel.arrivals, channel.own_wait, now);
@@ -49,7 +41,7 @@ void Origin::handle_activity(OriginChannel& channel, Instant now) {
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   if (channel.is_closed()) return;
   if (count == 0) {
-    if (channel.standing == Standing::reread) hedge(channel, now);
+    if (channel.suspicion.hangs_on_this_read()) hedge(channel, now);
     return;
   }
   const Duration gap = now - channel.heard_at;
@@ -62,10 +54,11 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
   channel.input.commit(count);
   channel.reports_read = 0;
   const bool replies =
-      channel.reply_bytes > 0 ||
+      channel.flights.reply_bytes() > 0 ||
       wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
   if (replies && !channel.replies_in_vain) channel.replied_bytes += count;
-  if (channel.reply_bytes > 0 && !cramped) detector_.handle_replies_read(channel, count, gap);
+  if (channel.flights.reply_bytes() > 0 && !cramped)
+    detector_.handle_replies_read(channel, count, gap);
   take_frames(channel, now);
 }
 
@@ -81,8 +74,7 @@ void Origin::hedge(OriginChannel& channel, Instant now) {
 // channel. But the endpoint may have failed meanwhile, and then there is nothing to settle.
 void Origin::end_copy(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_closed() && !failure_, "origin: closed in mid-copy");
-  channel.in_use = Sequence::none;
-  channel.found_in_use_at = kNever;
+  channel.in_use.end();
   Range run;
   for (const Copy& copy : channel.copies) {
     Operation* get = queue_.awaiting(copy.get);
@@ -112,17 +104,6 @@ bool Origin::is_in_mid_flight(const OriginChannel& channel, Range gets) const {
     return false;
   return queue_[gets.end].opcode == wire::Opcode::get && queue_[gets.end].awaits_result &&
          wire::peek_frame(channel.input.bytes()).state == wire::Frame::State::incomplete;
-}
-
-// A target speaks only of what it is sent, though by any lane. One that could go on regardless
-// would keep the node's threads from its other peers.
-bool Origin::is_called_for(OriginChannel& channel) const {
-  const std::uint32_t asked = questions_ - std::exchange(channel.questions_seen, questions_);
-  channel.frames_due = static_cast<std::uint32_t>(
-      std::min(channel.frames_due + kFramesPerQuestion * asked, kMostFramesDue));
-  if (channel.frames_due == 0) return false;
-  --channel.frames_due;
-  return true;
 }
 
 void Origin::take_frames(OriginChannel& channel, Instant now) {
@@ -158,7 +139,7 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
            frame.header.type == wire::FrameType::welcome &&
            handle_welcome(channel, frame.body, now);
   }
-  if (!is_called_for(channel)) return false;
+  if (!channel.allowance.take(questions_)) return false;
   switch (frame.header.type) {
     case wire::FrameType::ack:
       return handle_ack(channel, frame, now);
@@ -232,7 +213,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   }
   const std::size_t report_bytes =
       ack.lanes == 0 ? 0 : sizeof(Duration) + ack.lanes * sizeof(wire::LaneReport);
-  if ((ack.answers_probe != 0 && (ack.lanes == 0 || channel.probe_composed_at == kNever)) ||
+  if ((ack.answers_probe != 0 && (ack.lanes == 0 || channel.probe.composed_at() == kNever)) ||
       body.size() != frame.header.count * sizeof(Range) + report_bytes) {
     return false;
   }
@@ -270,7 +251,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
                       .answers_probe = ack.answers_probe != 0};
   if (!wire::take(body, report.clock) || report.clock < Duration::zero()) return false;
   std::memcpy(entries.data(), body.data(), body.size());
-  const Instant probed_at = report.answers_probe ? channel.probe_composed_at : kNever;
+  const Instant probed_at = report.answers_probe ? channel.probe.composed_at() : kNever;
   if (report.answers_probe) confirm_session(probed_at);
   clock_.handle_report(report.clock, ack.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
@@ -312,7 +293,7 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   into.for_each_slice(0, [&](MutableBytes slice, std::size_t position) {
     channel.copies.push_back({reply.sequence, body.subspan(position, slice.size()), slice.data()});
   });
-  channel.in_use = std::min(channel.in_use, reply.sequence);
+  channel.in_use.add(reply.sequence);
   get->landing = true;
   return true;
 }
@@ -345,12 +326,10 @@ void Origin::settle(Instant now) {
   std::size_t settled_bytes = 0;
   Instant sent_at = now;
   for (const auto& channel : paths_.channels()) {
-    Ring<Flight>& flights = channel->flights;
+    Flights& flights = channel->flights;
     std::optional<Flight> newest;
     for (; !flights.empty() && !is_awaited(flights.front()); flights.pop()) {
       const Flight& flight = flights.front();
-      channel->flight_bytes -= flight.bytes;
-      channel->reply_bytes -= flight.reply_bytes;
       if (flight.range.end > rejected_) continue;
       settled_bytes += flight.bytes;
       sent_at = std::min(sent_at, flight.composed_at);

@@ -119,13 +119,13 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
   const std::size_t frame_bytes = channel.output.size() - frame_at;
   const bool pulls = reply_bytes > channel.output.size() + bulk_bytes + wire::kMaxInlineBytes;
-  const std::uint64_t end_bytes = channel.written_bytes + channel.output.size() + bulk_bytes;
+  const auto end_bytes = channel.progress.written_bytes() + channel.output.size() + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
                       .reissue = reissue,
                       .bytes = frame_bytes + payload_bytes,
                       .reply_bytes = pulls ? reply_bytes : 0,
-                      .backlog_bytes = pulls ? channel.reply_bytes + reply_bytes
-                                             : end_bytes - channel.arrived_bytes,
+                      .backlog_bytes = pulls ? channel.flights.reply_bytes() + reply_bytes
+                                             : end_bytes - channel.progress.arrived_bytes(),
                       .end_bytes = end_bytes};
   if (!reissue) {
     unflushed_bytes_ += flight.bytes;
@@ -192,8 +192,6 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
 void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes) {
   channel.flights.push(flight);
   questions_ += static_cast<std::uint32_t>(flight.range.size());
-  channel.flight_bytes += flight.bytes;
-  channel.reply_bytes += flight.reply_bytes;
   paths_[channel.lane].sent_bytes += payload_bytes;
   if (!channel.payloads.empty())
     paths_[channel].pacer.handle_launched(payload_bytes, tuning_.piece_bytes);

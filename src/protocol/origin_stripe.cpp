@@ -112,10 +112,10 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
     std::size_t least_bytes = SIZE_MAX - tuning_.bundle_bytes;
     for (const Path& each : paths_.all()) {
       if (each.current == nullptr || !(takers & free)[paths_.place(*each.current)]) continue;
-      least_bytes = std::min(least_bytes, each.current->flight_bytes);
+      least_bytes = std::min(least_bytes, each.current->flights.bytes());
     }
     return takers & paths_.carriers_that([&](const Path& each) {
-      return each.current->flight_bytes < least_bytes + tuning_.bundle_bytes &&
+      return each.current->flights.bytes() < least_bytes + tuning_.bundle_bytes &&
              (next < unsent_ ? !striper().is_full(each) : striper().headroom(each) > 0);
     });
   }

@@ -48,7 +48,7 @@ std::size_t Origin::window_room() const {
 
 std::size_t Origin::flight_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& channel : paths_.channels()) bytes += channel->flight_bytes;
+  for (const auto& channel : paths_.channels()) bytes += channel->flights.bytes();
   return bytes;
 }
 
@@ -60,7 +60,7 @@ void Origin::pace_lanes(Instant now) {
   for (Path& path : paths_.all()) {
     path.pacer.update(path.is_sending(), path.works(), now);
     const bool rests = path.pacer.rests() || (path.works() && is_held());
-    unanswered |= rests && path.current->probe_wanted_at != kNever;
+    unanswered |= rests && path.current->probe.wanted_at() != kNever;
   }
   if (is_resting() && !unanswered) rested_at_ = now;
 }

@@ -14,21 +14,19 @@ const std::array<std::byte, wire::kMaxPieceBytes> kFiller{};
 }  // namespace
 
 bool Origin::has_more_to_write(const OriginChannel& channel) const {
-  return !channel.holds_back && (channel.invited || channel.owes_probe());
+  return !channel.holds_back && (channel.invited || channel.probe.is_owed());
 }
 
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.slices.clear();
-  if (channel.is_suspect()) channel.standing = OriginChannel::Standing::rewritten;
+  channel.suspicion.begin_write();
   if (channel.is_closed()) return {};
   if (channel.is_up() && queue_.waiting()) excuse_delay_in_asking(now);
   if (!channel.in_mid_frame()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
   channel.dial.note_write(now);
-  if (!channel.flights.empty()) {
-    channel.flights.back().composed_at = std::min(channel.flights.back().composed_at, now);
-  }
+  channel.flights.begin_write(now);
 
   if (channel.holds_back) {
     if (channel.lone_bytes > 0)
@@ -44,30 +42,27 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
       channel.slices.push_back(Bytes(kFiller).first(unsent.size()));
     } else {
       channel.slices.push_back(unsent);
-      channel.in_use = std::min(channel.in_use, sequence);
+      channel.in_use.add(sequence);
     }
   }
   return channel.slices;
 }
 
 void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
-  channel.in_use = Sequence::none;
-  channel.found_in_use_at = kNever;
+  channel.in_use.end();
   if (channel.blocked && count > 0) {
     // If the target has heard nothing, that is because we were slow to write more.
     channel.drained_at = now;
-    channel.clear_suspicion();
+    channel.suspicion.clear();
   }
   if (channel.is_up()) clock_.handle_asked();
-  if (channel.is_up() && count > 0) {
-    channel.written_bytes += count;
-    channel.written_at = now;
-  }
+  if (channel.is_up() && count > 0) channel.progress.note_write(count, now);
   const std::size_t of_output = std::min(count, channel.output.size());
   channel.output.consume(of_output);
   channel.lone_bytes -=
       static_cast<std::uint8_t>(std::min<std::size_t>(of_output, channel.lone_bytes));
-  const bool is_whole = channel.is_up() && channel.written_bytes == channel.composed_bytes;
+  const bool is_whole =
+      channel.is_up() && channel.progress.written_bytes() == channel.progress.composed_bytes();
   if (is_whole) channel.payloads.clear();
   for (count -= of_output; count > 0 && !is_whole;) {
     Bytes& unsent = channel.payloads.front().unsent;
@@ -80,13 +75,8 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
-  if (channel.probe_composed_at != kNever)
-    channel.probe_sent_at = std::min(channel.probe_sent_at, now);
-  if (!channel.flights.empty() && !channel.holds_back) {
-    Flight& flight = channel.flights.back();
-    flight.sent_at = std::min(flight.sent_at, now);
-    if (!channel.blocked) flight.written_at = std::min(flight.written_at, now);
-  }
+  channel.probe.note_write(now);
+  if (!channel.holds_back) channel.flights.end_write(!channel.blocked, now);
   follow_up(&channel);
 }
 
@@ -97,8 +87,8 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     STILE_RARE("origin: a connection predates a debt");
     return paths_.hang_up(channel);
   }
-  if (channel.owes_probe()) {
-    channel.probe_composed_at = now;
+  if (channel.probe.is_owed()) {
+    channel.probe.note_composed(now);
     channel.output.append_value(wire::Header{.type = wire::FrameType::probe,
                                              .credit = credit_.asks(),
                                              .body_bytes = sizeof(wire::Probe)});
@@ -112,7 +102,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   // The deadline may hang on this connection's first answer. A full queue lets small packets in and
   // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
   // replies. A lane's first connection is not held up, since on a busy node each wait is long.
-  if (channel.dial.is_rival() && !channel.answered && channel.probe_composed_at != kNever &&
+  if (channel.dial.is_rival() && !channel.answered && channel.probe.composed_at() != kNever &&
       channel.output.size() > probe_bytes && channel.flights.back().bytes > wire::kMaxInlineBytes &&
       now - clock_.since() >= kLongestDoubt) {
     STILE_RARE("origin: a first probe goes alone");
@@ -121,8 +111,8 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     channel.lending = false;
   }
   const bool has_bundle = channel.output.size() > probe_bytes;
-  channel.composed_bytes =
-      has_bundle ? channel.flights.back().end_bytes : channel.written_bytes + probe_bytes;
+  channel.progress.note_composed(has_bundle ? channel.flights.back().end_bytes
+                                            : channel.progress.written_bytes() + probe_bytes);
   // What is left may be for another lane to take. Gets are so soon written that it can wait.
   if (has_bundle && channel.flights.back().pulls() && channel.payloads.empty() &&
       !channel.holds_back)
@@ -152,7 +142,7 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
                                  .deadline = lease_.grant(now),
                                  .debts = owed.count,
                                  .cutoff = owed.cutoff});
-  channel.questions_seen = questions_++;
+  channel.allowance.begin_at(questions_++);
   channel.state = OriginChannel::State::greeting;
   ++counters_.control_frames;
 }

@@ -10,7 +10,6 @@ using testing::ElementsAre;
 
 class ASlowLane : public testing::Test {
  protected:
-  using Standing = protocol::OriginChannel::Standing;
   using State = protocol::OriginChannel::State;
 
   void SetUp() override {
@@ -47,14 +46,14 @@ TEST_F(ASlowLane, IsToldOnceAndThenThatItRecovered) {
 
 // It loses its work at most of its trials.
 TEST_F(ASlowLane, IsNoNewsWhenItFallsSilentOrBreaksItsSilence) {
-  channel_.standing = Standing::silent;
+  channel_.suspicion.confirm();
   EXPECT_THAT(read(), ElementsAre());
-  channel_.standing = Standing::sound;
+  channel_.suspicion.note_answer();
   EXPECT_THAT(read(), ElementsAre());
 }
 
 TEST_F(ASlowLane, HasNotRecoveredWhenItHasStoppedAltogether) {
-  channel_.standing = Standing::silent;
+  channel_.suspicion.confirm();
   channel_.slow = false;
   EXPECT_THAT(read(), ElementsAre(LaneEvent::silent));
 }

@@ -179,12 +179,12 @@ class Resting : public testing::Test, public OriginRig {
   void report(unsigned on_lane) {
     std::vector<wire::LaneReport> lanes;
     for (std::uint8_t index = 0; index < 3; ++index) {
-      lanes.push_back({.arrived_bytes = lane(index).channel->written_bytes,
+      lanes.push_back({.arrived_bytes = lane(index).channel->progress.written_bytes(),
                        .generation = lane(index).channel->generation,
                        .lane = LaneId{index},
                        .rest_ms = rest_ms});
     }
-    const bool probed = lane(on_lane).channel->probe_composed_at != kNever;
+    const bool probed = lane(on_lane).channel->probe.composed_at() != kNever;
     tell(on_lane, forge::ack_with(floor, {now.time_since_epoch(), lanes, probed}));
   }
 
@@ -193,7 +193,7 @@ class Resting : public testing::Test, public OriginRig {
     int probes = 0;
     for (const Instant until = now + time; now < until; advance(kStep)) {
       for (const unsigned index : {0, 1, 2}) {
-        if (lane(index).channel->probe_composed_at == kNever) continue;
+        if (lane(index).channel->probe.composed_at() == kNever) continue;
         report(index);
         ++probes;
       }
@@ -311,7 +311,7 @@ TEST_F(Resting, DoesNotKeepWorkFromTheFallbackWhenTheFabricDies) {
   welcome(3);
   const wire::LaneReport alone{.generation = fallback.channel->generation, .lane = LaneId{3}};
   for (const Instant until = now + kLongestTimeout; now < until; advance(kStep)) {
-    if (fallback.channel->probe_composed_at == kNever) continue;
+    if (fallback.channel->probe.composed_at() == kNever) continue;
     tell(fallback, forge::ack_with(floor, {now.time_since_epoch(), {&alone, 1}, true}));
   }
   EXPECT_THAT(take_sent(), testing::Contains(4));
@@ -322,7 +322,7 @@ TEST_F(Resting, AsksAgainAfterALapseThoughThatIsBetweenTicks) {
   advance(kLapse + kSlowestTick + kSlowestTick / 4);
   for (const unsigned index : {0, 1, 2}) report(index);
   advance(kLapse + kSlowestTick / 10);
-  EXPECT_NE(lane(0).channel->probe_composed_at, kNever);
+  EXPECT_NE(lane(0).channel->probe.composed_at(), kNever);
 }
 
 TEST_F(Resting, DoesNotPutOffTheDeadlineOfADeadPeer) {

@@ -23,7 +23,7 @@ class Distrust : public testing::Test, public OriginRig {
       for (OriginEnd& end : ends) {
         if (end.is_closed()) continue;
         if (!end.channel->is_up()) tell(end, forge::welcome());
-        if (end.channel->probe_composed_at != kNever) tell(end, forge::report(1_s, {0, 0, 0, 0}));
+        if (end.channel->probe.composed_at() != kNever) tell(end, forge::report(1_s, {0, 0, 0, 0}));
       }
     }
   }

@@ -89,10 +89,11 @@ TEST_F(Jam, SoDoesOneThatIsDraining) {
   for (int round = 0; round < 3; ++round) {
     advance(3ms);
     // All that it had taken arrived long ago, and we have been slow to write more.
-    const std::array lanes{wire::LaneReport{.arrived_bytes = lane(2).channel->written_bytes,
-                                            .quiet_us = kLongQuietUs,
-                                            .generation = Generation{1},
-                                            .lane = LaneId{2}}};
+    const std::array lanes{
+        wire::LaneReport{.arrived_bytes = lane(2).channel->progress.written_bytes(),
+                         .quiet_us = kLongQuietUs,
+                         .generation = Generation{1},
+                         .lane = LaneId{2}}};
     lane(2).room_bytes = 1;
     run(&lane(2));
     tell(kFallback, forge::ack_with(1_s, {.lanes = lanes, .answers_probe = true}));

@@ -207,7 +207,7 @@ TEST_F(Stuck, HavingAnsweredItHasItsWholeShareAgainAfterARest) {
     floor = floor + 3;
     tell(0, forge::ack(floor));
     // Its first answer was late, so it is asked whether its path has become longer.
-    if (suspect.channel->probe_composed_at != kNever)
+    if (suspect.channel->probe.composed_at() != kNever)
       tell(suspect, forge::report(floor, {0, 0, 0}));
     advance(kQueueTime);
   }

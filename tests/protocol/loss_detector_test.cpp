@@ -97,7 +97,7 @@ TEST_F(Witness, OneThatBringsReportsAndDeliversNothingIsNot) {
 }
 
 TEST_F(Witness, NorIsOneWhoseProbeLeftBeforeTheTimeoutHoweverLateItsAnswer) {
-  while (lane(0).channel->probe_composed_at == kNever) advance(kStep);
+  while (lane(0).channel->probe.composed_at() == kNever) advance(kStep);
   put_block(0, 'b');
   send();
   advance(kLapse / 2);
@@ -123,7 +123,8 @@ class TricklingLane : public testing::Test, public OriginRig {
     for (unsigned round = 1; round <= 50; ++round) {
       const bool busy = caught_being_read && round > 10 && round % 8 != 0;
       report([&](unsigned index) {
-        return index == 0 ? Entry{round * bytes, busy} : Entry{lane(index).channel->written_bytes};
+        return index == 0 ? Entry{round * bytes, busy}
+                          : Entry{lane(index).channel->progress.written_bytes()};
       });
       if (origin.counters().hedges > 0) return true;
     }
@@ -146,7 +147,7 @@ class TricklingLane : public testing::Test, public OriginRig {
                        .lane = LaneId{each},
                        .busy = entry_of(each).busy});
     }
-    const bool probed = lane(1).channel->probe_composed_at != kNever;
+    const bool probed = lane(1).channel->probe.composed_at() != kNever;
     tell(1, forge::ack_with(
                 1_s, {.clock = now.time_since_epoch(), .lanes = lanes, .answers_probe = probed}));
   }

@@ -305,7 +305,7 @@ TEST(TheWaitBeforeAProbe, IsOurOwnChoiceAndSoIsCounted) {
   // The first is applied and the second has arrived, so no lane owes anything.
   std::vector<wire::LaneReport> lanes;
   for (const OriginEnd& end : rig.ends) {
-    lanes.push_back({.arrived_bytes = end.channel->written_bytes,
+    lanes.push_back({.arrived_bytes = end.channel->progress.written_bytes(),
                      .generation = end.channel->generation,
                      .lane = end.channel->lane});
   }

@@ -21,7 +21,7 @@ class ReplyRate : public testing::Test {
     OriginChannel& channel = paths.add_channel(LaneId{lane}, Generation{1}, now);
     channel.stream = number;
     channel.state = OriginChannel::State::up;
-    channel.reply_bytes = 16 * kPieceBytes;
+    channel.flights.push({.range = {}, .reply_bytes = 16 * kPieceBytes});
     paths[channel].current = &channel;
     return channel;
   }
@@ -86,7 +86,8 @@ TEST_F(ReplyRate, IsShownAgainSoonAfterAFastLaneBeginsToTrickle) {
 
 TEST_F(ReplyRate, IsNotShownByReadsThatFindTheLittleThatWasAskedFor) {
   read(1, 2 * kPieceBytes);
-  first.reply_bytes = kPieceBytes;
+  first.flights.clear();
+  first.flights.push({.range = {}, .reply_bytes = kPieceBytes});
   read(100, kPieceBytes);
   EXPECT_FALSE(is_slow_after_a_late_flight());
 }
@@ -101,9 +102,11 @@ TEST_F(ReplyRate, IsForgottenByAllOfALanesStreamsOnceOneFindsPlenty) {
 }
 
 TEST_F(ReplyRate, IsBoundedByAnUnansweredFlightUnlessItsLaneHasShownPlenty) {
-  for (OriginChannel* each : {&second, &extra})
+  for (OriginChannel* each : {&second, &extra}) {
+    each->flights.clear();
     each->flights.push(
         {.range = {}, .reply_bytes = kPieceBytes, .backlog_bytes = kPieceBytes, .sent_at = now});
+  }
   read(1, 2 * kPieceBytes);
   settle_late(first);
   EXPECT_TRUE(is_slow(second));
@@ -114,8 +117,9 @@ TEST_F(ReplyRate, IsBoundedByAnUnansweredFlightUnlessItsLaneHasShownPlenty) {
 struct RequestRate : ReplyRate {
   bool is_shown_by_reports_that_lack(std::size_t missing_bytes) {
     paths[first][Direction::out].observe_delivery(kPieceBytes, 10us, 0);
-    first.written_bytes = first.composed_bytes = 4 * kPieceBytes;
-    const wire::LaneReport entry{.arrived_bytes = first.written_bytes - missing_bytes,
+    first.progress.note_composed(4 * kPieceBytes);
+    first.progress.note_write(4 * kPieceBytes, Instant{});
+    const wire::LaneReport entry{.arrived_bytes = 4 * kPieceBytes - missing_bytes,
                                  .generation = first.generation};
     for (int round = 0; round < 3; ++round) {
       now += 10ms;

@@ -163,7 +163,7 @@ void OriginRig::end_copy(OriginEnd& end) {
 bool OriginRig::answer_probes(OriginEnd& witness, const Buffer& report,
                               const std::function<bool()>& done) {
   for (const Instant until = now + 10ms; now < until; advance(kStep)) {
-    if (witness.channel->probe_composed_at != kNever) tell(witness, report);
+    if (witness.channel->probe.composed_at() != kNever) tell(witness, report);
     if (done()) return true;
   }
   return false;

@@ -32,10 +32,10 @@ class SlowPaths : public testing::Test {
   }
   void give(std::uint8_t index, std::size_t bytes) {
     OriginChannel& channel = *lane(index).current;
-    channel.written_bytes = channel.composed_bytes += bytes;
-    channel.written_at = start;
+    channel.progress.note_write(bytes, start);
+    channel.progress.note_composed(channel.progress.written_bytes());
     channel.flights.push({.bytes = bytes,
-                          .end_bytes = channel.composed_bytes,
+                          .end_bytes = channel.progress.composed_bytes(),
                           .composed_at = start,
                           .sent_at = start,
                           .written_at = start});
@@ -56,7 +56,7 @@ class SlowPaths : public testing::Test {
       };
       const std::array entries{entry(0, own_piece_time), entry(1, siblings_piece_time)};
       OriginChannel& bearer = *lane(1).current;
-      bearer.probe_composed_at = start + elapsed - 5ms;
+      bearer.probe.note_composed(start + elapsed - 5ms);
       detector.handle_report({.clock = elapsed, .lanes = entries, .answers_probe = true}, bearer,
                              start + elapsed);
       if (lane(0).current->is_suspect()) return true;
@@ -96,7 +96,7 @@ TEST_F(SlowPaths, AnUntriedOneBesideASlowOneTakesOnePieceUntilThatHasArrived) {
 TEST_F(SlowPaths, EvenIfThatWasAReissueWhichProvesNothing) {
   measure(1, 100ms);
   give(0, kPiece);
-  lane(0).current->arrived_bytes = kPiece;
+  lane(0).current->progress.note_arrived(kPiece);
   give(0, kPiece);
   EXPECT_FALSE(striper().is_full(lane(0)));
 }

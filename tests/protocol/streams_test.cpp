@@ -230,12 +230,12 @@ TEST_F(Streams, CarryNothingOnceTheBacklogIsGoneAndCloseWhenTheEndpointTrims) {
   widen();
   finish();
   const OriginChannel& stream = *extra_streams().at(0)->channel;
-  const std::uint64_t before_bytes = stream.written_bytes;
+  const std::uint64_t before_bytes = stream.progress.written_bytes();
   depth = 1;
   train(50ms);
   finish();
   ASSERT_THAT(extra_streams(), SizeIs(3));
-  EXPECT_LT(stream.written_bytes - before_bytes, kPieceBytes);
+  EXPECT_LT(stream.progress.written_bytes() - before_bytes, kPieceBytes);
 
   from.origin.trim();
   from.run();
@@ -312,7 +312,7 @@ TEST_F(SetStreams, OpenOnEachFabricLaneAndStayThoughTheyDoNotHelp) {
   EXPECT_EQ(counters().streams_opened, 6U);
   EXPECT_EQ(from.dials(3), 0U);
   for (const OriginEnd* stream : extra_streams()) {
-    EXPECT_GT(stream->channel->written_bytes, kBlockBytes);
+    EXPECT_GT(stream->channel->progress.written_bytes(), kBlockBytes);
   }
   finish();
 }

@@ -76,7 +76,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
 
 // While many are owed, a read follows each write, and is begun in the same turn of the lock.
 MutableBytes OutboundConnection::room_for_replies(const Outbound::Access& origin) {
-  if (channel_.reply_bytes < kLongCopyBytes || channel_.is_suspect()) return {};
+  if (channel_.flights.reply_bytes() < kLongCopyBytes || channel_.is_suspect()) return {};
   return origin->begin_read(channel_);
 }
 
@@ -87,7 +87,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
   if (!pulling) {
     const auto origin = access();
     into = origin->begin_read(channel_);
-    pulling = channel_.reply_bytes >= kLongCopyBytes;
+    pulling = channel_.flights.reply_bytes() >= kLongCopyBytes;
   }
   const std::size_t count = link_->read({&into, 1});
   turn.bytes += count;
@@ -155,7 +155,7 @@ void OutboundConnection::detach() {
   }
   const Instant now = clock_now();
   if (!moved_) origin.note_closing(channel_, now);
-  STILE_CHECK(channel_.in_use == protocol::Sequence::none || ran_out_of_memory());
+  STILE_CHECK(channel_.in_use.oldest() == protocol::Sequence::none || ran_out_of_memory());
   origin->handle_closed(channel_, now);
 }
 

@@ -31,7 +31,7 @@ Duration time_for_a_trip(const Path& lane, Duration least) {
 bool is_promising(const Path& lane, Instant now) {
   if (!lane.works()) return false;
   const OriginChannel& channel = *lane.current;
-  return std::max({channel.probe_wanted_at, channel.heard_at, channel.advanced_at}) >
+  return std::max({channel.probe.wanted_at(), channel.heard_at, channel.advanced_at}) >
          now - time_for_a_trip(lane, kLongestDoubt);
 }
 
@@ -215,7 +215,7 @@ Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times
   const Path& lane = paths_[channel];
   const Duration turn = time_for_a_trip(lane, kTurn);
   if (channel.answered) {
-    const Instant asked_at = std::min({channel.owed_since(), channel.probe_wanted_at, times.now});
+    const Instant asked_at = std::min({channel.owed_since(), channel.probe.wanted_at(), times.now});
     return std::max(channel.heard_at, asked_at) + turn;
   }
   if (channel.has_connected()) {

@@ -35,7 +35,7 @@ class ExtraStreams {
   }
   /// How many streams carry for each lane that does, rounded down, and at least 1.
   [[nodiscard]] std::size_t per_lane() const {
-    return carry() ? paths_.carriers() / paths_.carrying_lanes() : 1;
+    return carry() ? paths_.carriers() / std::max<std::size_t>(paths_.carrying_lanes(), 1) : 1;
   }
 
  private:

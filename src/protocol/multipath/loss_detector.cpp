@@ -7,8 +7,6 @@
 namespace stile::protocol {
 namespace {
 
-using Standing = OriginChannel::Standing;
-
 constexpr int kMostBackoff = kLongestTimeout / 1ms;
 
 const wire::LaneReport& entry_for(const OriginChannel& channel, const wire::Report& report) {
@@ -24,10 +22,9 @@ const wire::LaneReport& entry_for(const OriginChannel& channel, const wire::Repo
 /// bundle that it was offered by then, it has been full all along, and its last bytes only
 /// replace those that have arrived.
 std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
-  const Ring<Flight>& flights = channel.flights;
-  const bool kept_full =
-      channel.blocked && !flights.empty() && flights[flights.tail() - 1].sent_at <= then;
-  return kept_full ? channel.written_bytes : channel.written_by(then);
+  const Flights& flights = channel.flights;
+  const bool kept_full = channel.blocked && !flights.empty() && flights.back().sent_at <= then;
+  return kept_full ? channel.progress.written_bytes() : channel.written_by(then);
 }
 
 /// Takes so much off its lag. It cannot get ahead of `now`.
@@ -59,7 +56,8 @@ Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
     for (const Path& each : paths_.all()) best = std::max(best, each[way].proven());
     if (best > Rate(0)) copy += best.time_for(path.current->owed_bytes(way));
   }
-  const Direction its_way = path.current->reply_bytes > 0 ? Direction::in : Direction::out;
+  const Direction its_way =
+      path.current->flights.reply_bytes() > 0 ? Direction::in : Direction::out;
   const bool poor = std::max(path[its_way].proven(), path[its_way].rate()) * kLagFactor <
                     sibling[its_way].proven();
   // Nor does one that reports have shown to stand still, beside a sibling that has met no queue. On
@@ -77,12 +75,12 @@ Instant LossDetector::lagging_since(const OriginChannel& channel,
   const Instant owed_since = channel.owed_since();
   if (entry.busy || owed_since == kNever) return kNever;
   // A target that is receiving says so. This path loses its answers, whatever else it delivers.
-  const Instant mute_since = std::max(channel.probe_sent_at, channel.heard_at);
+  const Instant mute_since = std::max(channel.probe.sent_at(), channel.heard_at);
   if (mute_since <= reported_at_ - kTcpRecovery) return mute_since;
 
   Instant since = std::max(owed_since, channel.kept_pace_at);
   // It owes only answers, which the target may have been slow to send.
-  if (!channel.is_behind()) since = std::max(since, reported_at_ - 1us * entry.quiet_us);
+  if (!channel.progress.is_behind()) since = std::max(since, reported_at_ - 1us * entry.quiet_us);
   return since;
 }
 
@@ -117,7 +115,7 @@ void LossDetector::hedge(OriginChannel& channel, Instant now) {
     backoff_ = std::min(2 * backoff_, kMostBackoff);
     path.rtt.forget_minimum();  // A path that has become longer looks just like this.
   }
-  channel.standing = Standing::silent;
+  channel.suspicion.confirm();
   channel.invited = false;
   paths_.orphan_flights(channel);
   paths_.probe(channel, now);
@@ -175,7 +173,7 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
     if (!path.works() || !is_late(path, entry_for(*path.current, report))) continue;
     for (Path& each : paths_.all()) {
       if (&each != &path && !shares_the_fault(each, *path.current, report)) continue;
-      each.current->standing = std::max(each.current->standing, Standing::suspect);
+      each.current->suspicion.raise();
       paths_.wake(*each.current);
     }
   }
@@ -203,12 +201,11 @@ bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
 
 void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
   Path& path = paths_[channel];
-  const Instant asked_at = std::min(now, std::exchange(channel.probe_composed_at, kNever));
-  channel.probe_wanted_at = channel.probe_sent_at = kNever;
+  const Instant asked_at = std::min(now, channel.probe.note_answer());
   channel.delivered_sent_at = std::max(channel.delivered_sent_at, asked_at);
-  observe_rtt(path, now - asked_at, channel.reply_bytes == 0);
+  observe_rtt(path, now - asked_at, channel.flights.reply_bytes() == 0);
   STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
-  channel.standing = Standing::sound;
+  channel.suspicion.note_answer();
   if (path.rival != nullptr) paths_.hang_up(*path.rival);
   // Whatever the target's clock says, it had the question before it answered.
   reported_at_ = std::max(reported_at_, asked_at);
@@ -217,9 +214,9 @@ void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
 // One acknowledgement is one sample, however many flights it settles. Otherwise a single pause
 // would pass for a long path.
 void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, Instant now) {
-  if (newest.pulls() || newest.end_bytes > channel.arrived_bytes)
+  if (newest.pulls() || newest.end_bytes > channel.progress.arrived_bytes())
     observe_delivery(channel, newest, now);
-  channel.arrived_bytes = std::max(channel.arrived_bytes, newest.end_bytes);
+  channel.progress.note_arrived(newest.end_bytes);
   if (!newest.pulls()) return;
   for (Path& path : paths_.all()) bound_reply_rate(path, now);
 }
@@ -235,7 +232,7 @@ void LossDetector::handle_replies_read(const OriginChannel& channel, std::size_t
   if (pieces >= 2 ||
       (2 * bytes >= tuning_.piece_bytes && Rate::of(bytes, gap) >= kFastestLane / 4)) {
     lane.observe_plenty(pieces);
-  } else if (bytes < channel.reply_bytes) {
+  } else if (bytes < channel.flights.reply_bytes()) {
     lane.observe_trickle();
   }
   if (!outruns_threads(channel)) return;
@@ -296,22 +293,21 @@ void LossDetector::observe_rtt(Path& path, Duration sample, bool behind_puts) {
 void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration elapsed,
                            Instant now) {
   OriginChannel& channel = *path.current;
-  const std::uint64_t arrived =
-      std::clamp(entry.arrived_bytes, channel.reported_bytes, channel.composed_bytes);
-  const std::size_t delivered = arrived - std::exchange(channel.reported_bytes, arrived);
+  const std::size_t delivered = channel.progress.note_report(entry.arrived_bytes);
+  const std::uint64_t arrived = channel.progress.reported_bytes();
   const Instant advanced_at = reported_at_ - 1us * entry.quiet_us;
   channel.advanced_at = std::max(channel.advanced_at, advanced_at);
   if (const Flight* flight = channel.last_to_arrive(arrived); flight && !flight->pulls()) {
     observe_delivery(channel, *flight, now);
   }
-  channel.arrived_bytes = std::max(channel.arrived_bytes, arrived);
+  channel.progress.note_arrived(arrived);
   if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
   // A path that goes far faster than the crowd is not behind the same queue.
   const bool apart = path[Direction::out].proven().time_for(tuning_.piece_bytes) < kTrickleTime / 4;
   path.pacer.set_rest(apart ? 0ms : 1ms * entry.rest_ms);
   // A busy target holds a lane back only by leaving its socket full. One that was behind, and has
   // gone on trickling, has room there: the report has merely caught it being read.
-  const bool trickles = channel.is_behind() && delivered < tuning_.piece_bytes &&
+  const bool trickles = channel.progress.is_behind() && delivered < tuning_.piece_bytes &&
                         path[Direction::out].rate().time_for(tuning_.piece_bytes) > kTrickleTime;
   const bool held_back = entry.busy && !trickles;
   if (held_back) make_up(channel, elapsed, reported_at_);
@@ -319,7 +315,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   RateEstimator& estimator = path[Direction::out];
   const std::uint64_t due = queued_by(channel, reported_at_ - path.rtt.minimum());
   const bool behind = due > arrived && !held_back;
-  const std::uint64_t was_due = std::exchange(channel.overdue_bytes, behind ? due : 0);
+  const std::uint64_t was_due = channel.progress.note_overdue(behind ? due : 0);
   // Its socket has run dry, so we may have been slow to fill it.
   if (was_due <= arrived) channel.kept_pace_at = std::max(channel.kept_pace_at, channel.drained_at);
   if (due <= arrived && delivered >= tuning_.piece_bytes) {

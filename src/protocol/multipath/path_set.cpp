@@ -55,7 +55,6 @@ void PathSet::orphan_flights(OriginChannel& channel) {
   for (; !channel.flights.empty(); channel.flights.pop()) {
     orphans_.insert(channel.flights.front().range);
   }
-  channel.flight_bytes = channel.reply_bytes = 0;
 }
 
 std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
@@ -89,8 +88,8 @@ OriginChannel* PathSet::poll_wakeup() {
 }
 
 void PathSet::probe(OriginChannel& channel, Instant now) {
-  if (channel.probe_wanted_at != kNever) return;
-  channel.probe_wanted_at = now;
+  if (channel.probe.wanted_at() != kNever) return;
+  channel.probe.want(now);
   wake(channel);
 }
 

@@ -61,7 +61,7 @@ Striper::Striper(const PathSet& paths, const Tuning& tuning, Direction way)
 // and small puts may prove nothing however many arrive, and must not keep it to that.
 bool Striper::is_untried(const Path& path) const {
   return puts_queue_ && path[way_].proven() == Rate(0) &&
-         path.current->arrived_bytes < tuning_.piece_bytes;
+         path.current->progress.arrived_bytes() < tuning_.piece_bytes;
 }
 
 // Less than the time that it takes to notice a stall is noise. So is what is small beside the wait
@@ -170,7 +170,7 @@ std::size_t Striper::headroom(const Path& path) const {
   if (is_untried(path)) return tuning_.piece_bytes;
   const std::size_t bytes = std::max(
       tuning_.bundle_bytes, path[way_].proven().bytes_in(kLongestQueueTime + path.rtt.minimum()));
-  if (way_ == Direction::in) return bytes - std::min(bytes, path.current->reply_bytes);
+  if (way_ == Direction::in) return bytes - std::min(bytes, path.current->flights.reply_bytes());
   const auto fabric = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   return std::max(bytes, tuning_.opening_bytes / std::max<std::size_t>(fabric, 1));
 }
@@ -188,8 +188,8 @@ bool Striper::is_full(const Path& path, std::size_t more_bytes) const {
 // the order were strict, each would wait for the thread before it to wake.
 PathSet::Mask Striper::next_in_turn(const PathSet::Mask& free) const {
   const auto latest = [](const Path& path) {
-    const Ring<Flight>& flights = path.current->flights;
-    return flights.empty() ? Sequence{} : flights[flights.tail() - 1].range.end;
+    const Flights& flights = path.current->flights;
+    return flights.empty() ? Sequence{} : flights.back().range.end;
   };
   std::array<Sequence, kMaxLanes + kMaxStreams> storage{};
   std::size_t count = 0;
