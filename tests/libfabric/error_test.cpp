@@ -56,9 +56,11 @@ TEST_F(Errors, AFailedFetchLeavesItsResultAlone) {
 }
 
 TEST_F(Errors, AFailedInjectStopsTheSignalBehindItUntilItIsReadAndTheEndpointIsEnabledAgain) {
+  target.process().stop();
   ok(fi_inject_write(port.ep(), few.data(), 8, peer, 8, target.key + 1));
   ok(fi_enable(port.ep()));  // Too early to clear anything.
   ok(add_one(0, FI_FENCE, context(1)));
+  target.process().signal(SIGCONT);
   await("both have failed", [&] { return fi_cntr_readerr(port.writes.get()) == 2; });
   EXPECT_EQ(fi_enable(port.ep()), -FI_EAVAIL);
 
