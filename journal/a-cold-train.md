@@ -7,7 +7,7 @@ A cold train woke the origin's threads eight times and the target's four, where 
 
 | Waste | Change |
 |---|---|
-| The endpoint woke on the first thread, and then woke its lane's | An endpoint with no connection waits on the thread of the lane that it will dial |
+| The endpoint woke on the first thread, and then woke its lane's | An endpoint with no connection waits on the thread of the lane that it will dial, if that has started |
 | Opening and share, response and hello, and verdict and welcome were two segments each | `MSG_MORE`, and a push if nothing follows in that turn |
 | On loopback, a wakeup to learn that TCP had connected | It is asked at once |
 | The endpoint's 1 ms timer and the listener's 100 ms one fired with nothing to do | A thread that has lately slept for 3 ms asks its first timers whether they are still needed |
@@ -23,6 +23,9 @@ Those counts are from before the timers' change worked: it first went by the thr
 |---|---|---|
 | CPU time | 1.52, 1.77, 1.73 | 1.63, 1.59, 1.57 |
 | p99 | 2.01, 2.95, 2.99 | 2.67, 2.50, 2.77 |
+
+These were measured while an idle endpoint also *started* its lane's thread. Tests showed that this broke the rule that threads start when needed, and it was taken out. The benchmark opens its endpoints before
+its threads have started, so up to 0.3 wakeups a train have come back there, and it has not been measured since.
 
 **Both aims are missed.** The guess that wakeups were most of the cost was wrong. The profile is flat: a quarter is our own code on cold caches, with no function over 2%, and a seventh is `sendmsg`.
 The p99 is a cold train's, whose data leaves two round trips later than plain sockets' does. Sending it with the hello would save one, but a write's deadline is in the target's clock, which comes with the welcome.

@@ -37,7 +37,7 @@ So in commit 3618e4d0 such a peer kept strictly to its gap, ticked every 80 ms, 
 That left 1,600 to 1,800 dials a second. The living peer kept 109, 99, 104 and 108%, and 97% while each dead one was reset as it failed. Those are against the lower of its rates before and after, on a machine with other
 loads, which flatters them: against the mean, the last is 91%.
 
-But among 300 such peers, an independent test had living ones refuse for 1.3 s and then get one lane back, and some got `peer_failed`. That lane's turn might not come for 1.6 s, so all hung on one dial with 100 ms to succeed,
+But among 300 such peers, an independent test had living ones refuse for 1.3 s and then get one lane back, and some got `peer_failed`: in 9 outages of 48, against none of 24 before. That lane's turn might not come for 1.6 s, so all hung on one dial with 100 ms to succeed,
 among a thousand others. That is the likely cause; it was not traced. A false error is worse than a fifth of the rate, so the aim of a tenth is still missed.
 
 ## Tests renamed

@@ -49,14 +49,15 @@ class Scheduler {
              Signals* signals = nullptr);
   void wake_all();
 
-  /// Only on an I/O thread, since it may start the lane's. Null if it cannot.
-  [[nodiscard]] IoThread* home(unsigned lane);
-
   /// For a caller's thread that has done a task's work, and caught what its run would have thrown.
   void count_allocation_failure() { allocation_failures_.fetch_add(1, std::memory_order_relaxed); }
   [[nodiscard]] std::uint64_t allocation_failures() const { return allocation_failures_; }
   [[nodiscard]] unsigned most_threads() const { return most_threads_; }
   [[nodiscard]] unsigned started_threads() const;
+  /// The lane's first thread, or null if nothing has needed it yet.
+  [[nodiscard]] IoThread* started_home(unsigned lane) const {
+    return homes_[lane]->has_started() ? homes_[lane] : nullptr;
+  }
 
  private:
   friend class IoThread;
@@ -64,6 +65,8 @@ class Scheduler {
 
   // For the I/O threads. Only they start others, which so inherit the node's namespaces, priority
   // and cores, and not those of whoever happened to call.
+  /// Null if it cannot be started.
+  [[nodiscard]] IoThread* home(unsigned lane);
   /// A thread for the lane that would have less than `load` with one more task, or null.
   [[nodiscard]] IoThread* find_room(unsigned lane, Line line, float load, Instant now);
   [[nodiscard]] Survey survey(Instant now) const;
