@@ -81,4 +81,5 @@ Every test name of 0.2.2 that is gone was listed, and set against [the earlier r
 | `SlowLaneRateTimed.*`, `SlowRepliesRateTimed.*` | The same bounds, less an excuse under TSan. They are now given four cores |
 | `Takeover`'s wait for a probe; a log that is read without truncating it | The same assertions |
 | Two known issues of a saturated node, which went | The test that took their place has 16 endpoints, where they had 2,000. So they were run once more, and both held |
-| The history's mode for RDMA; helpers that were renamed; planted bugs whose lines moved | Nothing changes for the tests that existed |
+| `AFailedInjectStops…`, whose target is now paused at first | The same assertions. The pause makes certain the order that it assumed |
+| The history's mode for RDMA; helpers and fields that were renamed; planted bugs whose lines moved | Nothing changes for the tests that existed |
