@@ -21,9 +21,24 @@ Cold bytes are now signed as fast as they can be read. Nettle is the portable pa
 **A wrong guess:** that GMAC could replace UMAC everywhere. An earlier measurement had put UMAC at 0.5 ms. At 0.2, a processor without 512-bit carry-less multiplication would have signed two to four times slower than before.
 So UMAC stays as a third cipher, and a node offers GMAC only where it is the faster.
 
+## What it gains by itself
+
+One build of the code, and a second whose handshake withholds GMAC, so that it signs by UMAC as the last release did. Nothing else differs.
+`stile-bench pair --depth 16 --seconds 2`, four alternate runs on eight cores that nothing else used. The machine's other 24 were busy and share its memory, so every rate is low. No block was wrong.
+
+| | Fenced: GB/s | CPU for a block, ms | With `--release`: GB/s | CPU, ms |
+|---|---|---|---|---|
+| No key | 4.2-5.4 | 1.84-2.06 | 6.7-7.6 | 1.44-1.65 |
+| UMAC, as before | 3.3-4.3 | 2.42-2.83 | 5.2-5.8 | 1.89-2.23 |
+| **GMAC** | 3.7-4.9 | 2.01-2.15 | 6.1-7.5 | 1.49-1.65 |
+| Encrypted | 3.4-4.2 | 2.38-2.49 | 5.5-5.9 | 1.92-2.03 |
+
+By the medians, GMAC saves 0.5 ms of CPU a block, a fifth of all, and moves 18% more fenced and 26% more released. A key now costs under a tenth more CPU than none, where it cost a third more.
+Encrypting costs what signing used to. It keeps the signed rate when fenced, and 80% of it when released; the worst single round kept 73%.
+
 ## What it costs in all
 
-`stile-bench pair --depth 16 --streams 1`, three alternate runs on four cores of a machine with a load of over 60. Rates there mean little, so whether encrypted lanes keep three quarters of the signed rate is still to be shown on a quiet one.
+`stile-bench pair --depth 16 --streams 1`, three alternate runs on four cores of a machine with a load of over 60. Rates there mean little.
 
 | | CPU for a block, both ends, ms | GB/s |
 |---|---|---|
