@@ -60,14 +60,14 @@ Result<Milliseconds> round_trip(Node& node, Endpoint& endpoint) {
 
 /// The lane that a node with this configuration would dial the peer's from, with the address
 /// that it has now. For a fallback that has no partner, the kernel picks the way.
-Result<LaneConfig> way_out(const Snapshot& ours, const LaneSnapshot& theirs) {
+Result<LaneConfig> way_out(const Config& config, const Snapshot& ours, const LaneSnapshot& theirs) {
   if (!theirs.own_lane) return fail(Errc::peer_failed, "this node is not on its network");
   if (*theirs.own_lane >= ours.ports.size()) return Config().lanes.front();
   const PortSnapshot& port = ours.ports[*theirs.own_lane];
   if (!port.up || !port.address) return fail(Errc::peer_failed, port.fault);
   if (port.address->is_wildcard()) return Config().lanes.front();
   return LaneConfig{.listen = SocketAddress{port.address->ip}.to_string(),
-                    .rdma = port.rdma ? port.rdma->device : ""};
+                    .rdma = config.lanes.at(*theirs.own_lane).rdma};
 }
 
 /// Whoever has a port answers to an address of that port alone. So this seeks the peer there by its
@@ -178,14 +178,14 @@ std::string routed_source(const SocketAddress& to) {
 }
 
 /// Lanes that all answer may yet be one card's.
-void warn_of_shared_cards(const Snapshot& ours, const Address& peer) {
+void warn_of_shared_cards(const Config& config, const Snapshot& ours, const Address& peer) {
   for (std::size_t lane = 0; lane < ours.ports.size(); ++lane) {
     const std::string& why = ours.ports[lane].sharing;
     if (!why.empty()) fmt::print("warning: our lane {} may share a card: {}\n", lane, why);
   }
   std::map<std::string, std::vector<std::size_t>> routed;  // By the address that they left from.
   for (std::size_t at = 0; at < peer.lanes.size(); ++at) {
-    const auto from = way_out(ours, ours.endpoints.at(0).lanes[at]);
+    const auto from = way_out(config, ours, ours.endpoints.at(0).lanes[at]);
     const SocketAddress& to = peer.lanes[at].socket;
     if (from && SocketAddress::parse(from->listen)->is_loopback() && !to.is_loopback()) {
       routed[routed_source(to)].push_back(at);
@@ -216,7 +216,7 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
   std::vector<std::future<Result<std::string>>> pings;
   std::size_t width = 0;
   for (const LaneAddress& lane : address->lanes) {
-    const auto from = way_out(ours, ours.endpoints.at(0).lanes[pings.size()]);
+    const auto from = way_out(config, ours, ours.endpoints.at(0).lanes[pings.size()]);
     pings.push_back(
         std::async(std::launch::async, ping_lane, config, from, *address, lane.socket, count));
     width = std::max(width, lane.socket.to_string().size());
@@ -234,7 +234,7 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
                lane.fallback ? "fallback" : "fabric", result ? "ok" : "failed",
                result ? *result : result.error().message());
   }
-  warn_of_shared_cards(ours, *address);
+  warn_of_shared_cards(config, ours, *address);
   if (address->lanes.size() == 1 && working == 0) {
     return fail(Errc::peer_failed,
                 fmt::format("{} does not work, so any other lanes are unknown; give the peer's "

@@ -27,7 +27,8 @@ static_assert(same(STILE_EVENT_CONNECTED, LaneEvent::connected) &&
               same(STILE_EVENT_PORT_SHARED, LaneEvent::port_shared) &&
               same(STILE_EVENT_SLOW, LaneEvent::slow) &&
               same(STILE_EVENT_NEIGHBOURS_FULL, LaneEvent::neighbours_full) &&
-              kLaneEvents == STILE_EVENT_NEIGHBOURS_FULL + 1);
+              same(STILE_EVENT_RDMA_FAILED, LaneEvent::rdma_failed) &&
+              kLaneEvents == STILE_EVENT_RDMA_FAILED + 1);
 
 namespace {
 
@@ -84,6 +85,15 @@ class OwnedSnapshot : public stile_snapshot {
             .streams = lane.streams};
   }
 
+  static stile_rdma_snapshot view(const RdmaSnapshot& rdma) {
+    return {.device = rdma.device.c_str(),
+            .fault = rdma.fault.c_str(),
+            .connections = rdma.connections,
+            .failed_setups = rdma.failed_setups,
+            .sent_bytes = rdma.sent_bytes,
+            .received_bytes = rdma.received_bytes};
+  }
+
   stile_port_snapshot view(const PortSnapshot& port) {
     return {.up = port.up,
             .fallback = port.fallback,
@@ -91,7 +101,8 @@ class OwnedSnapshot : public stile_snapshot {
             .address = port.address ? keep(port.address->to_string()) : "",
             .interface_name = port.interface.c_str(),
             .fault = port.fault.c_str(),
-            .sharing = port.sharing.c_str()};
+            .sharing = port.sharing.c_str(),
+            .rdma = port.rdma ? view_each(std::span(&*port.rdma, 1)) : nullptr};
   }
 
   static stile_inbound_lane_snapshot view(const InboundLaneSnapshot& lane) {
@@ -146,8 +157,8 @@ const char* stile_lane_state_name(stile_lane_state state) {
 }
 
 const char* stile_lane_event_name(stile_lane_event event) {
-  return is_up_to(LaneEvent::neighbours_full, event) ? name(static_cast<LaneEvent>(event)).data()
-                                                     : "unknown";
+  return is_up_to(LaneEvent::rdma_failed, event) ? name(static_cast<LaneEvent>(event)).data()
+                                                 : "unknown";
 }
 
 const char* stile_held_name(stile_held held) {

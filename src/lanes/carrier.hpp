@@ -21,10 +21,11 @@ namespace stile::lanes {
 class Carrier {
  public:
   enum class Stage : std::uint8_t {
-    busy,    ///< Being set up.
-    open,    ///< It has its parameters, and has yet to be joined.
-    joined,  ///< It can move bytes.
-    failed,
+    busy,      ///< Being set up.
+    open,      ///< It has its parameters, and has yet to be joined.
+    joined,    ///< It can move bytes.
+    declined,  ///< It cannot be had for this connection, which is to go on by TCP.
+    failed,    ///< And the connection with it.
   };
 
   Carrier() = default;
@@ -36,14 +37,15 @@ class Carrier {
   /// Never all zeros.
   [[nodiscard]] virtual LinkParameters parameters() const = 0;
   virtual void join(const LinkParameters& peer) = 0;
-  /// Why its stage is `failed`, or a transfer has given kFailed.
+  /// Why it was declined or has failed, or a transfer has given kFailed.
   [[nodiscard]] virtual std::string failure() const = 0;
   static constexpr int kFailed = ENOLINK;
 
   // As the Socket's, once it has joined. Bytes are always copied.
   [[nodiscard]] virtual Transfer read(std::span<const MutableBytes> into, std::size_t limit) = 0;
   [[nodiscard]] virtual Transfer write(std::span<const Bytes> from, std::size_t limit) = 0;
-  [[nodiscard]] virtual std::size_t unread_bytes() = 0;  ///< From any thread.
+  /// From any thread. A failure counts as a byte, since nothing else would make its user read.
+  [[nodiscard]] virtual std::size_t unread_bytes() = 0;
   [[nodiscard]] virtual std::chrono::milliseconds quiet_for() = 0;
 
   /// Its user is woken once either is so, which may be at once.

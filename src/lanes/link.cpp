@@ -84,9 +84,13 @@ void Link::set_up_carrier() {
     if (checked(stream_.read({&into, 1})) > 0) checked({.error = EPROTO});
     return;
   }
+  if (stage == Carrier::Stage::failed) {
+    failure_ = std::make_unique<Error>(Errc::system, setup.carrier->failure());
+    return;
+  }
   if (setup.awaits_link()) {
-    setup.set_link(stage == Carrier::Stage::failed ? LinkParameters()
-                                                   : setup.carrier->parameters());
+    setup.set_link(stage == Carrier::Stage::declined ? LinkParameters()
+                                                     : setup.carrier->parameters());
     note_progress({});
     write_handshake();
   }
@@ -95,8 +99,6 @@ void Link::set_up_carrier() {
   if (!setup.admitted()) return;
   if (stage == Carrier::Stage::open) {
     setup.carrier->join(setup.peer_link());
-  } else if (stage == Carrier::Stage::failed) {
-    failure_ = std::make_unique<Error>(Errc::system, setup.carrier->failure());
   } else if (setup.output().empty() && !stream_.holds_bytes()) {
     stream_.carry_by(std::move(setup.carrier));
   }

@@ -141,7 +141,8 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   auto keeper = PortKeeper::start(context, *agent->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   agent->keeper_ = std::move(*keeper);
-  if (auto started = context.rdma.start(config, context.ports.states()->ports); !started)
+  if (auto started = context.rdma.start(config, context.ports.states()->ports, context.news);
+      !started)
     return tl::unexpected(started.error());
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);

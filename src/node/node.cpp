@@ -218,8 +218,8 @@ Snapshot Node::snapshot() const {
   snapshot.io_threads_started = context.scheduler.started_threads();
   snapshot.keys = keys();
   context.ports.describe(snapshot);
-  context.rdma.describe(snapshot);
   context.roster.describe(snapshot);
+  context.rdma.describe(snapshot);  // After the lanes' bytes, so that it has counted them all.
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);
   agent_->tally->describe(snapshot);

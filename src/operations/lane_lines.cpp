@@ -12,7 +12,7 @@ LogLevel level_of(LaneEvent event) {
   const bool bad = event == LaneEvent::down || event == LaneEvent::refused ||
                    event == LaneEvent::damaged || event == LaneEvent::port_down ||
                    event == LaneEvent::port_shared || event == LaneEvent::slow ||
-                   event == LaneEvent::neighbours_full;
+                   event == LaneEvent::neighbours_full || event == LaneEvent::rdma_failed;
   return bad ? LogLevel::warning : LogLevel::info;
 }
 

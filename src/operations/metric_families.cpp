@@ -308,6 +308,7 @@ void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTo
                          "Changes in a lane, to or from any peer, whether logged or not.");
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     for (std::size_t event = 0; event < kLaneEvents; ++event) {
+      if (LaneEvent(event) == LaneEvent::rdma_failed) continue;  // It has rdma_failed_setups.
       add(changes, lanes[lane].changes[event],
           lane_labels(ports, lane, {{"event", std::string(name(static_cast<LaneEvent>(event)))}}));
     }

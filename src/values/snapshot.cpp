@@ -46,6 +46,8 @@ std::string_view name(LaneEvent event) {
       return "port_up";
     case LaneEvent::neighbours_full:
       return "neighbours_full";
+    case LaneEvent::rdma_failed:
+      return "rdma_failed";
     case LaneEvent::port_shared:
       return "port_shared";
     case LaneEvent::slow:

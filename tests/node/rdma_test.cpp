@@ -21,5 +21,12 @@ TEST(Rdma, AMalformedDeviceIsRefusedWithAnExample) {
     EXPECT_THAT(start(device), FailsWith(Errc::invalid_argument, "\"mlx5_0:1\"")) << device;
 }
 
+TEST(Rdma, AMalformedOptionIsRefusedWithThoseThatThereAre) {
+  for (const char* device :
+       {"auto,", "auto,7", "auto,tc=256", "auto,tc=1,sl=16", "mlx5_0:1,pkey=1"})
+    EXPECT_THAT(start(device), FailsWith(Errc::invalid_argument, "sl=0 to 15")) << device;
+  EXPECT_THAT(start("auto,tc=106,sl=3"), FailsWith(Errc::not_found, "no RDMA device"));
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -18,21 +18,23 @@ SocketAddress address_of(int side) {
 }
 
 LinkSides on_the_first_rail() {
-  return {{{address_of(0), must(rdma::Port::start("auto", 8))},
-           {address_of(1), must(rdma::Port::start("rxe_b0:1", 8))}}};
+  return {{{address_of(0), must(rdma::Port::start("auto", {8}))},
+           {address_of(1), must(rdma::Port::start("rxe_b0:1", {8}))}}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Rdma, AnyLink, testing::Values(on_the_first_rail));
 
 TEST(RdmaPort, MakesNoMoreQueuePairsThanItMayAndHasRoomAgainOnceOneHasGone) {
-  const auto port = must(rdma::Port::start("auto", 1));
+  const auto port = must(rdma::Port::start("auto", {1}));
   const auto open = [&] {
     auto carrier = port->open(address_of(0), std::nullopt, [] {});
     await("its setup", [&] { return carrier->stage() != Carrier::Stage::busy; });
     return carrier;
   };
   auto first = open();
-  EXPECT_THAT(open()->failure(), HasSubstr("all that it may"));
+  const auto second = open();
+  EXPECT_EQ(second->stage(), Carrier::Stage::declined);
+  EXPECT_THAT(second->failure(), HasSubstr("all that it may"));
   first.reset();
   EXPECT_EQ(open()->stage(), Carrier::Stage::open);
 }
@@ -45,10 +47,9 @@ class RdmaStream : public testing::Test, private rdma::CompletionListener {
     must(member->connect(stream.pair().parameters()));
   }
 
-  void expect_to_fail() {
+  void expect_to_fail(const char* why = "RDMA: bad response error") {
     await("the stream to fail", [&] {
-      std::ignore = stream.unread_bytes();
-      return stream.failure() == "RDMA: bad response error";
+      return stream.unread_bytes() > 0 && testing::Value(stream.failure(), HasSubstr(why));
     });
   }
 
@@ -75,6 +76,19 @@ TEST_F(RdmaStream, FailsIfItsPeerSendsBeyondItsCredit) {
 TEST_F(RdmaStream, FailsIfItsPeerClaimsToHaveReadWhatWasNeverSent) {
   ASSERT_EQ(member->post_send(0, 0, 5), 0);
   expect_to_fail();
+}
+
+TEST_F(RdmaStream, SaysThatItsCardWasDeniedAccessToMemoryAndAsksToBeRead) {
+  ibv_sge unregistered{.addr = 4096, .length = 1};
+  ibv_send_wr request{.sg_list = &unregistered, .num_sge = 1, .opcode = IBV_WR_SEND};
+  ASSERT_EQ(stream.pair().post(request), 0);
+  expect_to_fail("denied access to our memory");
+}
+
+TEST_F(RdmaStream, CannotWriteToItsPeersMemoryAndSaysThatItWasRefused) {
+  ibv_send_wr request{.opcode = IBV_WR_RDMA_WRITE};
+  ASSERT_EQ(stream.pair().post(request), 0);
+  expect_to_fail("the peer's card refused");
 }
 
 }  // namespace

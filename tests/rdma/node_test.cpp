@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "lanes/rdma/port.hpp"
+#include "stile/stile.h"
 #include "stile/stile.hpp"
 #include "support/blocks.hpp"
 #include "support/checks.hpp"
@@ -124,6 +126,115 @@ TEST(RdmaLanes, CarryPutsAtomicsAndGetsAndGiveBackTheirQueuePairs) {
       return rdma_of(nodes.origin, rail).connections + rdma_of(nodes.target, rail).connections == 0;
     });
   }
+}
+
+TEST(RdmaLanes, CarryTransfersNotificationsAndBlocksWhileEncryptedAndLosingACable) {
+  Config encrypting = config_of(2);
+  encrypting.encrypt = true;
+  Nodes nodes(config_of(1), encrypting);
+  const Address peer = nodes.target.address();
+  Transfers transfers(nodes.origin);
+  const Inbox inbox = must(Inbox::open(nodes.target, {.slots = 2, .block_bytes = kBytes}));
+  Outbox outbox = must(Outbox::open(nodes.origin, peer));
+  const Pages there(nodes.region.handle().at(8), kBytes);
+  std::vector<std::byte> back(kBytes);
+  for (unsigned round = 0; round < 12; ++round) {
+    fill_pattern(nodes.block, round);
+    const ConstBytes note = ConstBytes(nodes.block).first(100);
+    const Transfer push = must(transfers.push(peer, Pages(nodes.block), there, {.notify = note}));
+    const Delivery delivery = must(outbox.send(nodes.block, round));
+    const Change fault = round == 6 ? pull_cable(0) : Change("true", "true");
+    EXPECT_TRUE(same(must(nodes.target.notifications().receive(kPatience)).data, note));
+    EXPECT_TRUE(same(ConstBytes(nodes.memory).subspan(8), nodes.block));
+    const Block block = must(inbox.receive(kPatience));
+    EXPECT_EQ(block.id(), round);
+    EXPECT_TRUE(same(must(block.data()), nodes.block));
+    must(push.wait(kPatience));
+    must(delivery.wait(kPatience));
+    must(must(transfers.pull(peer, there, Pages(back))).wait(kPatience));
+    EXPECT_TRUE(same(back, nodes.block));
+  }
+  for (const Node* node : {&nodes.origin, &nodes.target})
+    EXPECT_GT(rdma_of(*node, 1).received_bytes + rdma_of(*node, 2).received_bytes, kBytes);
+}
+
+TEST(RdmaLanes, GoOnAfterAForkWhoseChildDestroysItsCopiesOfTheNodes) {
+  auto nodes = std::make_unique<Nodes>();
+  nodes->hand_off_until_rdma_carries_payload();
+  const pid_t child = ::fork();
+  if (child == 0) {
+    nodes.reset();
+    std::_Exit(0);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  nodes->hand_off_until_rdma_carries_payload();
+}
+
+TEST(RdmaLanes, ALaneWhoseRdmaComesBackAfterItsTcpIsDownUntilThenAndSaysWhy) {
+  for (const char side : {'a', 'b'}) {
+    std::optional<Change> no_device(
+        std::in_place, fmt::format("rdma link delete rxe_{}1", side),
+        fmt::format("rdma link add rxe_{0}1 type rxe netdev {0}1 && chmod a+rw /dev/infiniband/*",
+                    side));
+    std::optional<Change> no_cable(std::in_place, fmt::format("ip link set to_{}1 down", side),
+                                   fmt::format("ip link set to_{}1 up", side));
+    Nodes nodes;
+    const LaneWatch watch = (side == 'a' ? nodes.origin : nodes.target).watch_lanes();
+    no_cable.reset();
+    nodes.hand_off_until("news of the missing device", [&] {
+      return std::ranges::any_of(watch.wait(0s).changes, [](const LaneChange& change) {
+        return change.event == LaneEvent::rdma_failed && change.lane == 1 &&
+               change.reason.starts_with("no RDMA device");
+      });
+    });
+    nodes.hand_off(3);
+    EXPECT_EQ(nodes.target.snapshot().lanes[1].received_bytes, 0U);
+    no_device.reset();
+    nodes.hand_off_until_rdma_carries_payload();
+  }
+}
+
+TEST(RdmaLanes, APortThatIsDownIsNamed) {
+  const Change pulled = pull_cable(0);
+  const auto port = must(lanes::rdma::Port::start("auto", {1}));
+  await("the port to be down", [&] {
+    must(port->try_out(must(SocketAddress::parse("198.18.0.1:0"))));
+    return port->snapshot().fault == "the RDMA port rxe_a0:1 is down";
+  });
+}
+
+TEST(RdmaLanes, WhereOnlyTcpPassesAndThereIsNoFallbackWorkFails) {
+  std::array configs = {config_of(1), config_of(2)};
+  for (Config& config : configs) config.lanes.pop_back();
+  Nodes nodes(configs[0], configs[1]);
+  nodes.hand_off_until_rdma_carries_payload();
+  const Change blocked(
+      "nft 'table ip roce { chain in { type filter hook input priority 0; udp dport 4791 drop; }; "
+      "}'",
+      "nft delete table ip roce");
+  nodes.begin_handoff();
+  EXPECT_FALSE(nodes.origin.completions().wait(10s).value().ok());
+  EXPECT_EQ(nodes.endpoint.error().value().code(), Errc::peer_failed);
+}
+
+TEST(RdmaLanes, AreInTheSnapshotsOfTheCApi) {
+  stile_config* config = nullptr;
+  ASSERT_EQ(stile_config_parse("insecure = true\n[[lane]]\nlisten = '%a0:0'\nrdma = "
+                               "'auto'\n[[lane]]\nlisten = '127.0.0.1:0'",
+                               nullptr, &config),
+            STILE_OK);
+  stile_node* node = nullptr;
+  ASSERT_EQ(stile_node_start(config, &node), STILE_OK);
+  stile_snapshot* snapshot = nullptr;
+  ASSERT_EQ(stile_node_snapshot(node, &snapshot), STILE_OK);
+  EXPECT_STREQ(snapshot->ports[0].rdma->device, "rxe_a0:1");
+  EXPECT_STREQ(snapshot->ports[0].rdma->fault, "");
+  EXPECT_EQ(snapshot->ports[1].rdma, nullptr);
+  stile_snapshot_free(snapshot);
+  stile_node_free(node);
+  stile_config_free(config);
 }
 
 TEST(RdmaLanes, APeerWithoutThemGetsTcp) {

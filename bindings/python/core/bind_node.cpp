@@ -35,11 +35,18 @@ py::dict describe(const OriginSnapshot& origin) {
                   "kept_results"_a = origin.kept_results, "held"_a = origin.held);
 }
 
+py::object describe(const std::optional<RdmaSnapshot>& rdma) {
+  if (!rdma) return py::none();
+  return py::dict("device"_a = to_text(rdma->device), "fault"_a = to_text(rdma->fault),
+                  "connections"_a = rdma->connections, "failed_setups"_a = rdma->failed_setups,
+                  "sent_bytes"_a = rdma->sent_bytes, "received_bytes"_a = rdma->received_bytes);
+}
+
 py::dict describe(const PortSnapshot& port) {
   return py::dict("up"_a = port.up, "fallback"_a = port.fallback, "bound"_a = port.bound,
                   "address"_a = port.address ? port.address->to_string() : "",
                   "interface"_a = to_text(port.interface), "fault"_a = to_text(port.fault),
-                  "sharing"_a = to_text(port.sharing));
+                  "sharing"_a = to_text(port.sharing), "rdma"_a = describe(port.rdma));
 }
 
 py::dict describe(const Snapshot& snapshot) {

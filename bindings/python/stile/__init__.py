@@ -53,6 +53,7 @@ from ._snapshot import (
     LaneSnapshot,
     OriginSnapshot,
     PortSnapshot,
+    RdmaSnapshot,
     Snapshot,
 )
 from ._transfer import Transfer, TransferState
@@ -70,6 +71,7 @@ __all__ = [
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",
+    "RdmaSnapshot",
     "Registry", "NameClaim",
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",

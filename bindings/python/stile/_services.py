@@ -79,7 +79,7 @@ class LaneChange:
 
     event: Literal[
         "connected", "closed", "silent", "down", "recovered", "replaced", "refused",
-        "damaged", "port_down", "port_up", "port_shared", "slow", "neighbours_full",
+        "damaged", "port_down", "port_up", "port_shared", "slow", "neighbours_full", "rdma_failed",
     ]  # fmt: skip
     lane: int
     inbound: bool

@@ -57,6 +57,18 @@ class OriginSnapshot:
 
 
 @dataclass(frozen=True, slots=True)
+class RdmaSnapshot:
+    """A lane's RDMA port. `fault` is why its last connection could not be set up."""
+
+    device: str
+    fault: str
+    connections: int
+    failed_setups: int
+    sent_bytes: int
+    received_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
 class PortSnapshot:
     """This machine's end of a lane: why it is not `up`, and why it may be `sharing` a card."""
 
@@ -67,6 +79,7 @@ class PortSnapshot:
     interface: str
     fault: str
     sharing: str
+    rdma: RdmaSnapshot | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,6 +122,8 @@ def from_core(fields: dict[str, Any]) -> Snapshot:
         endpoint["lanes"] = tuple(LaneSnapshot(**lane) for lane in endpoint["lanes"])
     fields["endpoints"] = tuple(EndpointSnapshot(**endpoint) for endpoint in fields["endpoints"])
     fields["origins"] = tuple(OriginSnapshot(**origin) for origin in fields["origins"])
+    for port in fields["ports"]:
+        port["rdma"] = port["rdma"] and RdmaSnapshot(**port["rdma"])
     fields["ports"] = tuple(PortSnapshot(**port) for port in fields["ports"])
     fields["inbox"] = InboxStatus(**fields["inbox"])
     return Snapshot(**fields)

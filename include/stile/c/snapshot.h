@@ -41,6 +41,7 @@ enum {
   STILE_EVENT_SLOW,         ///< It works so much worse than its siblings that it gets little work.
 
   STILE_EVENT_NEIGHBOURS_FULL,  ///< The machine's table of neighbours is full, or nearly.
+  STILE_EVENT_RDMA_FAILED,      ///< This end could not give a connection RDMA.
 };
 
 /// Such as "recovered". The text is static.
@@ -117,6 +118,15 @@ typedef struct stile_lane_totals {
   const uint64_t* changes;  ///< By stile_lane_event.
 } stile_lane_totals;
 
+typedef struct stile_rdma_snapshot {
+  const char* device;    ///< With its port. Empty until that has been found.
+  const char* fault;     ///< Why its last connection could not be set up, or empty.
+  uint64_t connections;  ///< Its queue pairs.
+  uint64_t failed_setups;
+  uint64_t sent_bytes;
+  uint64_t received_bytes;
+} stile_rdma_snapshot;
+
 /// This machine's end of one lane. A text that does not apply is empty.
 typedef struct stile_port_snapshot {
   bool up;
@@ -124,8 +134,9 @@ typedef struct stile_port_snapshot {
   bool bound;  ///< Its sockets are bound to the interface.
   const char* address;
   const char* interface_name;
-  const char* fault;    ///< Why it is not up.
-  const char* sharing;  ///< Why its bytes may take another lane's card.
+  const char* fault;                ///< Why it is not up.
+  const char* sharing;              ///< Why its bytes may take another lane's card.
+  const stile_rdma_snapshot* rdma;  ///< NULL unless the lane has it.
 } stile_port_snapshot;
 
 /// From stile_node_snapshot(). It owns all that it points to, and may outlive the node.

@@ -4,18 +4,21 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <tuple>
 #include <vector>
 
 #include "lanes/socket.hpp"
+#include "values/errno_text.hpp"
 #include "values/text.hpp"
 #include "values/thread.hpp"
 
 namespace stile::lanes::rdma {
+namespace {
 
-Result<DeviceName> DeviceName::parse(std::string_view text) {
+Result<DeviceName> parse_port(std::string_view text) {
   if (text == "auto") return DeviceName();
   const std::size_t colon = text.find(':');
   if (colon == std::string_view::npos) return DeviceName{std::string(text)};
@@ -25,6 +28,39 @@ Result<DeviceName> DeviceName::parse(std::string_view text) {
       Errc::invalid_argument,
       fmt::format(R"(rdma must be "auto", or a device as in "mlx5_0" or "mlx5_0:1", and not {})",
                   values::quote(text)));
+}
+
+/// Those that are in use, on all its ports. The call fails unless there is room for them all.
+std::vector<ibv_gid_entry> gids_of(ibv_context* context) {
+  for (const std::size_t room : {32, 1024}) {
+    std::vector<ibv_gid_entry> gids(room);
+    const ssize_t count = verbs().query_gid_table(context, gids.data(), room, 0, sizeof gids[0]);
+    if (count >= 0) return {gids.begin(), gids.begin() + count};
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<DeviceName> DeviceName::parse(std::string_view text) {
+  ServiceClass service;
+  for (std::size_t comma = 0; (comma = text.rfind(',')) != std::string_view::npos;) {
+    const std::string_view option = text.substr(comma + 1);
+    text = text.substr(0, comma);
+    const auto value = values::parse_digits<std::uint8_t>(option.substr(option.find('=') + 1));
+    if (value && option.starts_with("tc=")) {
+      service.traffic_class = *value;
+    } else if (value && option.starts_with("sl=") && *value < 16) {
+      service.level = *value;
+    } else {
+      return fail(Errc::invalid_argument,
+                  fmt::format("rdma's options are tc=0 to 255 and sl=0 to 15, and not {}",
+                              values::quote(option)));
+    }
+  }
+  auto name = parse_port(text);
+  if (name) name->service = service;
+  return name;
 }
 
 Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const SocketAddress& local) {
@@ -38,7 +74,7 @@ Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const Socke
     if (!name.device.empty() && name.device != each->name) continue;
     Owned<ibv_context> context(verbs().open_device(each));
     if (!context) {
-      others.back() += " (which cannot be opened)";
+      others.back() += fmt::format(" (which cannot be opened: {})", values::errno_text(errno));
       continue;
     }
     auto device = std::make_shared<Device>(std::move(context));
@@ -53,26 +89,42 @@ Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const Socke
 }
 
 std::optional<Attachment> Device::find(const DeviceName& name, const SocketAddress& local) const {
-  ibv_device_attr device{};
-  if (verbs().query_device(context(), &device) != 0) return std::nullopt;
-  for (unsigned port = 1; port <= device.phys_port_cnt; ++port) {
-    Attachment at{.port = static_cast<std::uint8_t>(port)};
-    if ((name.port != 0 && name.port != port) ||
-        verbs().query_port(context(), at.port,
-                           reinterpret_cast<_compat_ibv_port_attr*>(&at.state)) != 0) {
-      continue;
-    }
-    // Its GIDs say nothing of IP addresses, so it has to be named.
-    const bool infiniband = at.state.link_layer != IBV_LINK_LAYER_ETHERNET;
-    if (infiniband && name.device.empty()) continue;
-    for (int index = 0; index < at.state.gid_tbl_len; ++index) {
-      if (verbs().query_gid_ex(context(), port, index, &at.gid, 0, sizeof at.gid) != 0) continue;
-      if (infiniband ||
-          (at.gid.gid_type == IBV_GID_TYPE_ROCE_V2 && std::ranges::equal(at.gid.gid.raw, local.ip)))
-        return at;
-    }
+  for (const ibv_gid_entry& gid : gids_of(context())) {
+    // InfiniBand's GIDs say nothing of IP addresses, so it has to be named.
+    const bool infiniband = gid.gid_type == IBV_GID_TYPE_IB;
+    const bool fits = infiniband ? !name.device.empty()
+                                 : gid.gid_type == IBV_GID_TYPE_ROCE_V2 &&
+                                       std::ranges::equal(gid.gid.raw, local.ip);
+    if (!fits || (name.port != 0 && name.port != gid.port_num)) continue;
+    Attachment at{
+        .port = static_cast<std::uint8_t>(gid.port_num), .gid = gid, .service = name.service};
+    if (verbs().query_port(context(), at.port,
+                           reinterpret_cast<_compat_ibv_port_attr*>(&at.state)) == 0 &&
+        infiniband == (at.state.link_layer != IBV_LINK_LAYER_ETHERNET))
+      return at;
   }
   return std::nullopt;
+}
+
+Result<std::unique_ptr<LockedPages>> Device::lock_pages(std::size_t bytes) {
+  for (auto& spare : spares_) {
+    if (spare && spare->pages.bytes().size() == bytes) return std::move(spare);
+  }
+  auto locked = std::make_unique<LockedPages>(bytes);
+  const MutableBytes all = locked->pages.bytes();
+  if (all.empty()) return fail(Errc::system, "out of memory");
+  ::madvise(all.data(), all.size(), MADV_DONTFORK);  // A fork() would have to copy them.
+  locked->memory.reset(verbs().reg_mr(domain(), all.data(), all.size(), IBV_ACCESS_LOCAL_WRITE));
+  if (locked->memory) return locked;
+  return fail(
+      Errc::system,
+      fmt::format("cannot lock another {} KiB for a connection on {}: {}; raise `ulimit -l`",
+                  bytes >> 10U, name(), values::errno_text(errno)));
+}
+
+void Device::give_back(std::unique_ptr<LockedPages> pages) noexcept {
+  auto* const place = std::find(spares_.begin(), spares_.end(), nullptr);
+  if (place != spares_.end()) *place = std::move(pages);
 }
 
 Status Device::start() {
@@ -117,7 +169,8 @@ void Device::pass_on_events() const {
     // A device that has been removed stays readable. Its lanes fall silent, and are replaced.
     if (errno != EAGAIN) return;
     if (waits[2].revents == 0) continue;
-    // They would pile up in the kernel. Whatever matters also fails a work request.
+    // They would pile up in the kernel. Whatever matters also fails a work request, or silences a
+    // lane.
     for (ibv_async_event event; verbs().get_async_event(context(), &event) == 0;)
       verbs().ack_async_event(&event);
     if (errno != EAGAIN) return;

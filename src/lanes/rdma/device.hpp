@@ -11,13 +11,21 @@
 #include "lanes/rdma/verbs.hpp"
 #include "stile/address.hpp"
 #include "values/file.hpp"
+#include "values/pages.hpp"
 
 namespace stile::lanes::rdma {
 
-/// As LaneConfig::rdma says it: "auto", "mlx5_0" or "mlx5_0:2".
+/// Which of the fabric's queues packets take. Usually only one of them is lossless.
+struct ServiceClass {
+  std::uint8_t traffic_class = 0;  ///< On RoCE, the IP header's DSCP and ECN bits.
+  std::uint8_t level = 0;
+};
+
+/// As LaneConfig::rdma says it: "auto", "mlx5_0" or "mlx5_0:2", and then perhaps ",tc=106,sl=3".
 struct DeviceName {
   std::string device{};   ///< If empty, whichever has the lane's address for a GID.
   std::uint8_t port = 0;  ///< Zero for any.
+  ServiceClass service{};
 
   [[nodiscard]] static Result<DeviceName> parse(std::string_view text);
 };
@@ -27,6 +35,7 @@ struct Attachment {
   std::uint8_t port = 0;
   ibv_port_attr state{};
   ibv_gid_entry gid{};
+  ServiceClass service{};
 };
 
 /// A completion queue's context.
@@ -37,6 +46,14 @@ class CompletionListener {
 
  protected:
   ~CompletionListener() = default;
+};
+
+/// Memory that a card may read and write, for this process alone.
+struct LockedPages {
+  explicit LockedPages(std::size_t bytes) : pages(bytes, false) {}
+
+  const MappedPages pages;
+  Owned<ibv_mr> memory;
 };
 
 class Device {
@@ -59,6 +76,10 @@ class Device {
   /// Null, with errno set, if it cannot.
   [[nodiscard]] Owned<ibv_cq> make_queue(int depth, CompletionListener& listener);
 
+  // For one thread. Locking is most of what a connection costs, so a few lots are kept for reuse.
+  [[nodiscard]] Result<std::unique_ptr<LockedPages>> lock_pages(std::size_t bytes);
+  void give_back(std::unique_ptr<LockedPages> pages) noexcept;
+
  private:
   [[nodiscard]] ibv_context* context() const { return context_.get(); }
   [[nodiscard]] Status start();
@@ -67,6 +88,7 @@ class Device {
   Owned<ibv_context> context_;
   Owned<ibv_pd> domain_;
   Owned<ibv_comp_channel> channel_;
+  std::array<std::unique_ptr<LockedPages>, 16> spares_;
   /// It publishes each queue and its listener to the thread, which gets them by way of the kernel.
   std::atomic<std::uint64_t> queues_made_{0};
   values::File stop_signal_;

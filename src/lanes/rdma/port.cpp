@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <list>
@@ -28,9 +29,9 @@ bool aborts_on_close(const Socket& socket) {
 
 class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPort> {
  public:
-  VerbsPort(DeviceName name, std::size_t most_connections)
+  VerbsPort(DeviceName name, PortSettings settings)
       : name_(std::move(name)),
-        most_connections_(most_connections),
+        settings_(std::move(settings)),
         thread_(values::start_thread([this] { work(); })) {}
   ~VerbsPort() override;
 
@@ -56,6 +57,7 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
     std::optional<LinkParameters> peer;
     std::atomic<Stage> stage{Stage::busy};
     Status outcome;  // Of setting it up.
+    Stage upon_failure = Stage::failed;
     Instant drain_until{};
     Socket socket;
     std::optional<Stream> stream;  // Last: until it has gone, the device may call us.
@@ -73,8 +75,9 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   void destroy_drained(Connections& draining);
 
   const DeviceName name_;
-  const std::size_t most_connections_;
-  std::shared_ptr<Device> device_;  // The thread's.
+  const PortSettings settings_;
+  // The thread's. The one that was last attached to is first. Only a wildcard keeps several in use.
+  std::list<std::shared_ptr<Device>> devices_;
   std::atomic<std::uint64_t> connections_{0};
   std::atomic<std::uint64_t> sent_bytes_{0};
   std::atomic<std::uint64_t> received_bytes_{0};
@@ -82,6 +85,7 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   mutable std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   Connections waiting_;
+  Connections joining_;  // Those whose other end has made its queue pair.
   Connections in_use_;
   Connections closing_;
   std::string device_text_;
@@ -111,7 +115,7 @@ class VerbsPort::Handle final : public Carrier {
     const std::lock_guard lock(port_->mutex_);
     connection_->peer = peer;
     connection_->stage = Stage::busy;
-    port_->move(connection_, port_->waiting_);
+    port_->move(connection_, port_->joining_);
   }
 
   std::string failure() const override {
@@ -177,7 +181,7 @@ std::unique_ptr<Carrier> VerbsPort::open(const SocketAddress& local,
   connection.peer = peer;
   auto handle = std::make_unique<Handle>(shared_from_this(), fresh.begin());
   const std::lock_guard lock(mutex_);
-  move(fresh.begin(), waiting_);
+  move(fresh.begin(), peer ? joining_ : waiting_);
   return handle;
 }
 
@@ -206,10 +210,11 @@ RdmaSnapshot VerbsPort::snapshot() const {
 }
 
 // Closing comes first: it stops what a lane that was given up is still sending, and makes room.
+// Setups that are half done come next. Behind a crowd of new ones, each would be given up.
 void VerbsPort::work() {
   Connections draining;
   std::unique_lock lock(mutex_);
-  const auto has_work = [&] { return !closing_.empty() || !waiting_.empty(); };
+  const auto has_work = [&] { return !closing_.empty() || !joining_.empty() || !waiting_.empty(); };
   while (!stopping_ || has_work() || !draining.empty()) {
     if (draining.empty()) {
       changed_.wait(lock, [&] { return stopping_ || has_work(); });
@@ -217,8 +222,9 @@ void VerbsPort::work() {
       changed_.wait_for(lock, kBetweenLooks, has_work);
     }
     draining.splice(draining.end(), closing_);
-    Connection* const next = waiting_.empty() ? nullptr : &waiting_.front();
-    if (next != nullptr) move(waiting_.begin(), in_use_);
+    Connections& line = joining_.empty() ? waiting_ : joining_;
+    Connection* const next = line.empty() ? nullptr : &line.front();
+    if (next != nullptr) move(line.begin(), in_use_);
     lock.unlock();
     destroy_drained(draining);
     if (next != nullptr) advance(*next);
@@ -242,55 +248,78 @@ void VerbsPort::advance(Connection& connection) {
   try {
     connection.outcome = set_up(connection);
     const std::lock_guard lock(mutex_);
+    if (waking_ && !connection.outcome &&
+        (last_outcome_ || last_outcome_.error().message() != connection.outcome.error().message()))
+      settings_.report(connection.outcome.error().message());
     failures_ += connection.outcome ? 0 : 1;
     last_outcome_ = connection.outcome;
   } catch (const std::bad_alloc&) {
     connection.outcome = fail(Errc::system, "out of memory");  // Short enough to need none.
   }
   const Stage reached = connection.peer ? Stage::joined : Stage::open;
-  connection.stage = connection.outcome ? reached : Stage::failed;
+  connection.stage = connection.outcome ? reached : connection.upon_failure;
   connection.handle_completion();
 }
 
+// A connection that goes on by TCP stays so. That suits a shortage, which failing would turn into
+// an outage. But a port that is down comes back, so its lane must fail and be dialled again.
 Status VerbsPort::set_up(Connection& connection) {
-  if (!connection.stream) {
-    if (connections_ >= most_connections_)
-      return fail(
-          Errc::try_again,
-          fmt::format(
-              "the lane has {} queue pairs, which is all that it may; raise max_queue_pairs",
-              most_connections_));
-    auto pair = attach(connection.local).and_then([&](const Attachment& at) {
-      return QueuePair::make(device_, at, connection);
-    });
-    if (!pair) return tl::unexpected(pair.error());
-    connection.stream.emplace(std::move(*pair));
-    ++connections_;
+  const auto decline = [&](const Error& error) {
+    connection.upon_failure = Stage::declined;
+    return tl::unexpected(error);
+  };
+  if (connection.stream) return connection.stream->pair().connect(*connection.peer);
+
+  const auto at = attach(connection.local);
+  if (!at && at.error().code() == Errc::not_found && settings_.on_wildcard)
+    return decline(at.error());
+  if (!at) return tl::unexpected(at.error());
+  if (connections_ >= settings_.most_connections) {
+    return decline(
+        {Errc::try_again,
+         fmt::format("the lane has {} queue pairs, which is all that it may; raise max_queue_pairs",
+                     settings_.most_connections)});
   }
-  return connection.peer ? connection.stream->pair().connect(*connection.peer) : Status();
+  auto pair = QueuePair::make(devices_.front(), *at, connection);
+  if (!pair) return decline(pair.error());
+  connection.stream.emplace(std::move(*pair));
+  ++connections_;
+  if (!connection.peer) return {};
+  const Status joined = connection.stream->pair().connect(*connection.peer);
+  return joined || joined.error().code() != Errc::invalid_argument ? joined
+                                                                   : decline(joined.error());
 }
 
 Result<Attachment> VerbsPort::attach(const SocketAddress& local) {
   std::optional<Attachment> at;
-  while (!device_ || !(at = device_->find(name_, local))) {
+  const auto has_it = [&](const auto& device) {
+    return (at = device->find(name_, local)).has_value();
+  };
+  auto found = devices_.end();
+  while ((found = std::ranges::find_if(devices_, has_it)) == devices_.end()) {
+    // A driver may be waiting to remove one.
+    devices_.remove_if([](const auto& device) { return device.use_count() == 1; });
     auto device = Device::open(name_, local);
     if (!device) return tl::unexpected(device.error());
-    device_ = std::move(*device);
+    devices_.push_front(std::move(*device));
   }
+  devices_.splice(devices_.begin(), devices_, found);
   const std::lock_guard lock(mutex_);
-  device_text_ = fmt::format("{}:{}", device_->name(), at->port);
+  device_text_ = fmt::format("{}:{}", devices_.front()->name(), at->port);
   if (at->state.state == IBV_PORT_ACTIVE) return *at;
-  return fail(Errc::try_again, fmt::format("the RDMA port {} is down", device_text_));
+  const bool has_a_cable = at->state.state == IBV_PORT_INIT || at->state.state == IBV_PORT_ARMED;
+  return fail(Errc::try_again, fmt::format("the RDMA port {} is down{}", device_text_,
+                                           has_a_cable ? ": no subnet manager has set it up" : ""));
 }
 
 }  // namespace
 
-Result<std::shared_ptr<Port>> Port::start(std::string_view device, std::size_t most_connections) {
+Result<std::shared_ptr<Port>> Port::start(std::string_view device, PortSettings settings) {
   auto name = DeviceName::parse(device);
   if (!name) return tl::unexpected(name.error());
   if (auto loaded = load_verbs(); !loaded) return tl::unexpected(loaded.error());
   try {
-    return std::make_shared<VerbsPort>(std::move(*name), most_connections);
+    return std::make_shared<VerbsPort>(std::move(*name), std::move(settings));
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start a thread for RDMA: {}", error.what()));
   }

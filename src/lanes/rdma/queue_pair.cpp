@@ -3,13 +3,11 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 #include <sodium.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
 
 #include "lanes/socket.hpp"
-#include "values/errno_text.hpp"
 
 namespace stile::lanes::rdma {
 namespace {
@@ -26,14 +24,25 @@ struct Parameters {
   std::uint16_t lid = 0;
   std::uint8_t mtu = 0;
   std::uint8_t link_layer = 0;
-  std::array<std::uint8_t, 36> unused{};
+  std::uint8_t needs_gid = 0;
+  std::array<std::uint8_t, 35> unused{};
 };
+
+/// Whether packets to it and from it must have a global header. Virtual functions share a LID.
+bool needs_gid(const ibv_port_attr& port) {
+  return port.link_layer == IBV_LINK_LAYER_ETHERNET || (port.flags & IBV_QPF_GRH_REQUIRED) != 0;
+}
 
 }  // namespace
 
 // A number that is used again starts elsewhere in the sequence, so old packets do not fit in.
 QueuePair::QueuePair(std::shared_ptr<Device> device, const Attachment& at)
     : device_(std::move(device)), at_(at), first_packet_(randombytes_uniform(1U << 24U)) {}
+
+QueuePair::~QueuePair() {
+  // Only then has the card let go of the buffers.
+  if (pair_ && verbs().destroy_qp(pair_.release()) == 0) device_->give_back(std::move(buffers_));
+}
 
 Result<std::unique_ptr<QueuePair>> QueuePair::make(std::shared_ptr<Device> device,
                                                    const Attachment& at,
@@ -44,17 +53,9 @@ Result<std::unique_ptr<QueuePair>> QueuePair::make(std::shared_ptr<Device> devic
 }
 
 Status QueuePair::create(CompletionListener& listener) {
-  const MutableBytes all = pages_.bytes();
-  if (all.empty()) return fail(Errc::system, "out of memory");
-  // Older kernels would leave the card with the child's copy of them.
-  ::madvise(all.data(), all.size(), MADV_DONTFORK);
-  memory_.reset(verbs().reg_mr(device_->domain(), all.data(), all.size(), IBV_ACCESS_LOCAL_WRITE));
-  if (!memory_) {
-    return fail(
-        Errc::system,
-        fmt::format("cannot lock another {} KiB for a connection on {}: {}; raise `ulimit -l`",
-                    all.size() >> 10U, device_->name(), values::errno_text(errno)));
-  }
+  auto locked = device_->lock_pages(2 * kMessageBytes * kSlots);
+  if (!locked) return tl::unexpected(locked.error());
+  buffers_ = std::move(*locked);
 
   const std::string attempt = fmt::format("make a queue pair on {}", device_->name());
   queue_ = device_->make_queue(2 * kSlots, listener);
@@ -82,14 +83,14 @@ LinkParameters QueuePair::parameters() const {
                  .first_packet = first_packet_,
                  .lid = at_.state.lid,
                  .mtu = static_cast<std::uint8_t>(at_.state.active_mtu),
-                 .link_layer = at_.state.link_layer});
+                 .link_layer = at_.state.link_layer,
+                 .needs_gid = needs_gid(at_.state)});
 }
 
 Status QueuePair::connect(const LinkParameters& parameters) {
   const auto peer = std::bit_cast<Parameters>(parameters);
   if (peer.link_layer != at_.state.link_layer)
     return fail(Errc::invalid_argument, "one end is on InfiniBand, and the other on RoCE");
-  const bool roce = at_.state.link_layer == IBV_LINK_LAYER_ETHERNET;
   ibv_qp_attr state{.qp_state = IBV_QPS_RTR,
                     .path_mtu = static_cast<ibv_mtu>(
                         std::clamp<int>(peer.mtu, IBV_MTU_256, at_.state.active_mtu)),
@@ -98,9 +99,11 @@ Status QueuePair::connect(const LinkParameters& parameters) {
                     .dest_qp_num = peer.queue_pair,
                     .ah_attr = {.grh = {.dgid = std::bit_cast<ibv_gid>(peer.gid),
                                         .sgid_index = static_cast<std::uint8_t>(at_.gid.gid_index),
-                                        .hop_limit = 64},
+                                        .hop_limit = 64,
+                                        .traffic_class = at_.service.traffic_class},
                                 .dlid = peer.lid,
-                                .is_global = roce || (at_.state.flags & IBV_QPF_GRH_REQUIRED) != 0,
+                                .sl = at_.service.level,
+                                .is_global = needs_gid(at_.state) || peer.needs_gid != 0,
                                 .port_num = at_.port},
                     .min_rnr_timer = 12,
                     .timeout = kTimeout,
@@ -121,7 +124,7 @@ Status QueuePair::connect(const LinkParameters& parameters) {
 
 ibv_sge QueuePair::element(Bytes bytes) const {
   return {reinterpret_cast<std::uintptr_t>(bytes.data()), static_cast<std::uint32_t>(bytes.size()),
-          memory_->lkey};
+          buffers_->memory->lkey};
 }
 
 int QueuePair::post_send(std::size_t slot, std::size_t bytes, std::uint32_t immediate) {
@@ -132,6 +135,10 @@ int QueuePair::post_send(std::size_t slot, std::size_t bytes, std::uint32_t imme
                       .opcode = IBV_WR_SEND_WITH_IMM,
                       .send_flags = IBV_SEND_SOLICITED};
   request.imm_data = htonl(immediate);
+  return post(request);
+}
+
+int QueuePair::post(ibv_send_wr& request) {
   ibv_send_wr* refused = nullptr;
   return ibv_post_send(pair_.get(), &request, &refused);
 }

@@ -9,7 +9,6 @@
 
 #include "lanes/rdma/device.hpp"
 #include "lanes/terms.hpp"
-#include "values/pages.hpp"
 
 namespace stile::lanes::rdma {
 
@@ -30,6 +29,9 @@ class QueuePair {
                                                                CompletionListener& listener);
 
   QueuePair(std::shared_ptr<Device> device, const Attachment& at);
+  QueuePair(const QueuePair&) = delete;
+  QueuePair& operator=(const QueuePair&) = delete;
+  ~QueuePair();
 
   [[nodiscard]] LinkParameters parameters() const;
   [[nodiscard]] Status connect(const LinkParameters& parameters);
@@ -38,6 +40,7 @@ class QueuePair {
   [[nodiscard]] Bytes incoming(std::size_t slot) const { return buffer(kSlots + slot); }
   // Each gives an errno, or zero. A work request's id is its slot.
   [[nodiscard]] int post_send(std::size_t slot, std::size_t bytes, std::uint32_t immediate);
+  [[nodiscard]] int post(ibv_send_wr& request);
   [[nodiscard]] int post_receive(std::size_t slot);
   /// The listener is told of the next arrival or error, or of `any` completion.
   [[nodiscard]] int request_notice(bool any) {
@@ -51,16 +54,14 @@ class QueuePair {
  private:
   [[nodiscard]] Status create(CompletionListener& listener);
   [[nodiscard]] MutableBytes buffer(std::size_t index) const {
-    return pages_.bytes().subspan(index * kMessageBytes, kMessageBytes);
+    return buffers_->pages.bytes().subspan(index * kMessageBytes, kMessageBytes);
   }
   [[nodiscard]] ibv_sge element(Bytes bytes) const;
 
   const std::shared_ptr<Device> device_;
   const Attachment at_;
   const std::uint32_t first_packet_;
-  // Destroyed in reverse, so the card has let go of the pages before they are unmapped.
-  const MappedPages pages_{2 * kMessageBytes * kSlots, false};
-  Owned<ibv_mr> memory_;
+  std::unique_ptr<LockedPages> buffers_;
   Owned<ibv_cq> queue_;
   Owned<ibv_qp> pair_;
 };

@@ -11,6 +11,27 @@
 #include "lanes/slices.hpp"
 
 namespace stile::lanes::rdma {
+namespace {
+
+const char* meaning_of(ibv_wc_status status) {
+  switch (status) {
+    case IBV_WC_RETRY_EXC_ERR:
+      return " (the peer's card does not answer)";
+    case IBV_WC_LOC_PROT_ERR:
+    case IBV_WC_LOC_ACCESS_ERR:
+      return " (the card was denied access to our memory; see dmesg, and the IOMMU's settings)";
+    case IBV_WC_REM_ACCESS_ERR:
+    case IBV_WC_REM_INV_REQ_ERR:
+    case IBV_WC_REM_OP_ERR:
+      return " (the peer's card refused the request, or was denied access to its memory)";
+    case IBV_WC_WR_FLUSH_ERR:
+      return " (the card closed the connection: it refused a request of the peer's, or was reset)";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
 
 static_assert(std::has_single_bit(kWindow), "a count that wraps must keep its place in the ring");
 
@@ -76,8 +97,10 @@ void Stream::reap() {
   const int count = pair_->poll(completions);
   if (count < 0) return check(EIO);
   for (const ibv_wc& completion : std::span(completions).first(count)) {
-    if (!failed()) status_ = completion.status;
-    if (failed()) return;
+    // Receives may be flushed ahead of the send whose failure is the cause.
+    if (completion.status != IBV_WC_SUCCESS && (!failed() || status_ == IBV_WC_WR_FLUSH_ERR))
+      status_ = completion.status;
+    if (failed()) continue;
     if (completion.opcode == IBV_WC_SEND) {
       ++completed_;
     } else {
@@ -125,7 +148,7 @@ bool Stream::watch(bool readable, bool writable) {
 std::size_t Stream::unread_bytes() {
   const std::lock_guard lock(mutex_);
   reap();
-  return unread_bytes_;
+  return std::max<std::size_t>(unread_bytes_, failed() ? 1 : 0);
 }
 
 bool Stream::has_drained() {
@@ -142,8 +165,7 @@ std::chrono::milliseconds Stream::quiet_for() {
 
 std::string Stream::failure() {
   const std::lock_guard lock(mutex_);
-  return fmt::format("RDMA: {}{}", verbs().wc_status_str(status_),
-                     status_ == IBV_WC_RETRY_EXC_ERR ? " (the peer's card does not answer)" : "");
+  return fmt::format("RDMA: {}{}", verbs().wc_status_str(status_), meaning_of(status_));
 }
 
 }  // namespace stile::lanes::rdma

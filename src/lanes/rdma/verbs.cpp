@@ -21,9 +21,12 @@ Result<Verbs> load() {
 #define STILE_FIND(name) find(found.name, "ibv_" #name);
   STILE_VERBS(STILE_FIND)
 #undef STILE_FIND
-  find(found.query_gid_ex, "_ibv_query_gid_ex");
-  if (missing == nullptr) return found;
-  return fail(Errc::system, fmt::format("libibverbs is too old: it lacks {}", missing));
+  find(found.query_gid_table, "_ibv_query_gid_table");
+  if (missing != nullptr)
+    return fail(Errc::system, fmt::format("libibverbs is too old: it lacks {}", missing));
+  // Before Linux 5.12, a fork() would leave the card with the child's copy of the driver's queues.
+  if (found.is_fork_initialized() == IBV_FORK_DISABLED) found.fork_init();
+  return found;
 }
 
 // Never destroyed, since a node's threads may outlive main().

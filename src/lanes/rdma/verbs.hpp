@@ -13,17 +13,18 @@ namespace stile::lanes::rdma {
 // NOLINTBEGIN(bugprone-macro-parentheses): the argument is a name.
 // clang-format off
 #define STILE_VERBS(X) \
-  X(get_device_list) X(free_device_list) X(open_device) X(close_device) X(query_device) \
+  X(get_device_list) X(free_device_list) X(open_device) X(close_device) \
   X(query_port) X(alloc_pd) X(dealloc_pd) X(reg_mr) X(dereg_mr) X(create_comp_channel) \
   X(destroy_comp_channel) X(create_cq) X(destroy_cq) X(get_cq_event) X(ack_cq_events) \
-  X(get_async_event) X(ack_async_event) X(create_qp) X(modify_qp) X(destroy_qp) X(wc_status_str)
+  X(get_async_event) X(ack_async_event) X(create_qp) X(modify_qp) X(destroy_qp) X(wc_status_str) \
+  X(fork_init) X(is_fork_initialized)
 // clang-format on
 
 struct Verbs {
 #define STILE_DECLARE(name) decltype(&ibv_##name) name = nullptr;
   STILE_VERBS(STILE_DECLARE)
 #undef STILE_DECLARE
-  decltype(&_ibv_query_gid_ex) query_gid_ex = nullptr;
+  decltype(&_ibv_query_gid_table) query_gid_table = nullptr;
 };
 // NOLINTEND(bugprone-macro-parentheses)
 

@@ -6,7 +6,7 @@
 
 namespace stile::node {
 
-Status RdmaPorts::start(const Config& config, std::span<const ports::Port> ports) {
+Status RdmaPorts::start(const Config& config, std::span<const ports::Port> ports, LaneNews& news) {
   const std::size_t count = std::ranges::count_if(
       config.lanes, [](const LaneConfig& lane) { return !lane.rdma.empty(); });
   if (count == 0) return {};
@@ -14,13 +14,18 @@ Status RdmaPorts::start(const Config& config, std::span<const ports::Port> ports
     return fail(Errc::invalid_argument, "max_queue_pairs must allow one for each lane with rdma");
   for (unsigned lane = 0; lane < config.lanes.size(); ++lane) {
     if (config.lanes[lane].rdma.empty()) continue;
+    const ports::Port& own = ports[lane];
+    const bool on_wildcard = own.address && own.address->is_wildcard();
+    const auto report = [&news, lane](std::string_view why) {
+      news.tell({.event = LaneEvent::rdma_failed, .lane = lane}, why);
+    };
     const Status started =
-        lanes::rdma::Port::start(config.lanes[lane].rdma, config.max_queue_pairs / count)
+        lanes::rdma::Port::start(config.lanes[lane].rdma,
+                                 {config.max_queue_pairs / count, on_wildcard, report})
             .and_then([&](const auto& port) {
               ports_.resize(lane);
               ports_.push_back(port);
-              const ports::Port& own = ports[lane];
-              const bool is_there = own.is_up() && own.address && !own.address->is_wildcard();
+              const bool is_there = own.is_up() && own.address && !on_wildcard;
               return is_there ? port->try_out(*own.address) : Status();
             });
     if (!started)

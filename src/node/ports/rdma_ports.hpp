@@ -7,6 +7,7 @@
 
 #include "lanes/ports/survey.hpp"
 #include "lanes/rdma/port.hpp"
+#include "node/lane_news.hpp"
 #include "stile/config.hpp"
 
 namespace stile::node {
@@ -14,7 +15,8 @@ namespace stile::node {
 class RdmaPorts {
  public:
   /// Before the node's threads start. It fails if a lane that has an address cannot have RDMA.
-  [[nodiscard]] Status start(const Config& config, std::span<const ports::Port> ports);
+  [[nodiscard]] Status start(const Config& config, std::span<const ports::Port> ports,
+                             LaneNews& news);
   /// Before they stop,
   void stop_waking();
   /// and after.
