@@ -86,6 +86,8 @@ Workload workload_from(const Arguments& arguments) {
           "--zero-copy needs --via stile");
   require(!workload.settings.encrypt || arguments.via == "stile" || arguments.via == "provider",
           "--encrypt needs --via stile or --via provider");
+  require(!workload.fabric.rdma || arguments.via == "stile" || arguments.via == "inbox",
+          "--fabric rdma needs --via stile or --via inbox");
   require(!peer || arguments.rtt_us == 0, "--rtt-us needs --via stile or --via sockets");
   require(!peer || arguments.via == "provider" ||
               workload.threads <= (workload.op == Op::handoff ? kMostRails : 1),
@@ -180,6 +182,7 @@ void add_options(CLI::App& command, Arguments& arguments) {
   command.add_flag("--release", workload.release,
                    "Order each add with its release flag, in place of a fence");
   add_node_flags(command, workload.settings);
+  workload.fabric.add_flags(command)->excludes("--rtt-us");
   command.add_flag("--cold", workload.cold,
                    "Also time the first operation ever, and the first after idling");
   command.add_option("--idle-seconds", arguments.idle_s, "How long --cold idles")->check(time_s);

@@ -96,7 +96,7 @@ Driver driver_of() {
 [[nodiscard]] Driver inbox_driver();
 [[nodiscard]] Driver transfers_driver();
 // What those three share.
-[[nodiscard]] Config config_for(const Workload& workload);
+[[nodiscard]] Config config_for(const Workload& workload, End end);
 [[nodiscard]] std::map<std::string, std::uint64_t> totals_of(const Node& node);
 /// Plain sockets, for Op::handoff and for the other two.
 [[nodiscard]] Driver striped_sockets_driver();

@@ -13,7 +13,7 @@ class OutboxSender final : public Sender {
  public:
   explicit OutboxSender(const Side& side)
       : ring_(side.ring),
-        node_(or_throw(Node::start(config_for(side.workload)))),
+        node_(or_throw(Node::start(config_for(side.workload, End::sender)))),
         peer_(or_throw(Address::parse(side.other.receive_string()))),
         outbox_(or_throw(Outbox::open(node_, peer_))) {
     if (side.relay != nullptr) side.relay->serve(peer_);
@@ -54,7 +54,7 @@ class InboxReceiver final : public Receiver {
       : ring_(side.ring),
         memory_(2 * ring_.slots() * kBlockBytes),
         twin_(side.workload.on_device ? std::make_unique<DeviceTwin>(memory_.bytes()) : nullptr),
-        node_(or_throw(Node::start(config_for(side.workload)))),
+        node_(or_throw(Node::start(config_for(side.workload, End::receiver)))),
         inbox_(or_throw(Inbox::open(node_, {2 * ring_.slots(), kBlockBytes, slots()}))) {
     side.other.send_string(node_.address().to_string());
   }

@@ -37,7 +37,7 @@ class StileSender final : public Sender {
   explicit StileSender(const Side& side)
       : workload_(side.workload),
         ring_(side.ring),
-        node_(or_throw(Node::start(config_for(workload_)))),
+        node_(or_throw(Node::start(config_for(workload_, End::sender)))),
         peer_(node_.connect(or_throw(Address::parse(side.other.receive_string())))),
         region_(side.other.receive_value<RegionHandle>()),
         blocks_(side.other.receive_value<RegionHandle>()),
@@ -171,7 +171,7 @@ class StileReceiver final : public Receiver {
   explicit StileReceiver(const Side& side)
       : workload_(side.workload),
         counter_(side.ring.counter()),
-        node_(or_throw(Node::start(config_for(workload_)))),
+        node_(or_throw(Node::start(config_for(workload_, End::receiver)))),
         region_(or_throw(node_.register_region(side.ring.memory(), Rights::all,
                                                workload_.busy_poll ? nullptr : &doorbell_))) {
     side.other.send_string(node_.address().to_string());
@@ -203,16 +203,36 @@ class StileReceiver final : public Receiver {
 
 }  // namespace
 
-Config config_for(const Workload& workload) {
+Config config_for(const Workload& workload, End end) {
   Config config = workload.settings;
   config.io_threads = workload.threads;
   if (workload.busy_poll) config.busy_poll = kBusyPoll;
   if (workload.round_trip.count() > 0) relay::advertise_relay(config);
+  if (!workload.fabric.rdma) return config;
+  Address usual;
+  for (const LaneConfig& lane : config.lanes)
+    usual.lanes.push_back({or_throw(SocketAddress::parse(lane.listen)), lane.fallback});
+  std::vector<Address> ends(2, usual);
+  workload.fabric.place(ends);
+  for (std::size_t at = 0; at < config.lanes.size(); ++at) {
+    const LaneAddress& lane = ends[end == End::sender ? 0 : 1].lanes[at];
+    config.lanes[at].listen = SocketAddress{lane.socket.ip}.to_string();
+    config.lanes[at].rdma = workload.fabric.device_of(at, lane.fallback);
+  }
   return config;
 }
 
 std::map<std::string, std::uint64_t> totals_of(const Node& node) {
-  const Counters counters = node.snapshot().counters;
+  const Snapshot snapshot = node.snapshot();
+  const Counters& counters = snapshot.counters;
+  std::optional<std::uint64_t> by_rdma;
+  for (const PortSnapshot& port : snapshot.ports) {
+    if (port.rdma)
+      by_rdma = by_rdma.value_or(0) + port.rdma->sent_bytes + port.rdma->received_bytes;
+  }
+  if (by_rdma && *by_rdma < counters.payload_bytes / 2)
+    throw std::runtime_error("under half of the payload went by RDMA");
+  check_rdma(snapshot);
   return {{"payload_bytes", counters.payload_bytes},
           {"reissued_bytes", counters.reissued_bytes},
           {"streams_opened", counters.streams_opened},

@@ -13,7 +13,7 @@ class TransferSender final : public Sender {
   explicit TransferSender(const Side& side)
       : workload_(side.workload),
         ring_(side.ring),
-        node_(or_throw(Node::start(config_for(workload_)))),
+        node_(or_throw(Node::start(config_for(workload_, End::sender)))),
         peer_(node_.connect(or_throw(Address::parse(side.other.receive_string())))),
         region_(side.other.receive_value<RegionHandle>()),
         blocks_(side.other.receive_value<RegionHandle>()),

@@ -10,6 +10,7 @@
 
 #include "bench/buffer.hpp"
 #include "bench/device_twin.hpp"
+#include "bench/fabric.hpp"
 #include "bench/pattern.hpp"
 #include "stile/config.hpp"
 
@@ -54,6 +55,7 @@ struct Workload {
   bool blocking_flush = false;  ///< The caller waits at each fence for all that it has issued.
   bool release = false;         ///< The add is a release, in place of the fence before it.
   Config settings{};            ///< Of Stile's nodes, but for their threads and `busy_poll`.
+  Fabric fabric{};
   std::chrono::microseconds round_trip{0};  ///< Added by the relay.
 
   Check check = Check::stamps;

@@ -13,7 +13,6 @@
 #include "bench/or_throw.hpp"
 #include "bench/replay/files.hpp"
 #include "bench/replay/output.hpp"
-#include "bench/replay/rdma_rails.hpp"
 #include "bench/replay/share.hpp"
 #include "bench/replay/station.hpp"
 #include "bench/replay/supervisor.hpp"
@@ -123,6 +122,9 @@ class Outputs {
     if (json_.is_open()) json_ << json.dump(2) << std::endl;
     if (trains_.is_open()) write_trains(trains_, report);
     if (!report.passed()) throw CLI::RuntimeError(1);
+    if (report.idle_rdma_lane)
+      throw std::runtime_error(
+          fmt::format("lane {} carried next to nothing by RDMA", *report.idle_rdma_lane));
   }
 
  private:
@@ -177,8 +179,8 @@ Placement find_places(const Machines& machines, const Config& settings, NodeId n
 Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
   Placement placement = find_places(machines, settings, nodes);
   placement.plain_sockets = machines.plain_sockets;
-  placement.rdma = machines.rdma;
-  if (machines.rdma && !machines.are_many()) move_to_rdma_rails(placement.addresses);
+  placement.fabric = machines.fabric;
+  if (!machines.are_many()) machines.fabric.place(placement.addresses);
   return placement;
 }
 
@@ -288,12 +290,7 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) 
           ->check(CLI::Range(0, 1'000'000))
           ->excludes(peers, etcd, plain, beside);
   CLI::Option* links = add_link_flags(command, machines)->excludes(peers, etcd, rtt);
-  command
-      .add_option_function<std::string>(
-          "--fabric", [&machines](const std::string& kind) { machines.rdma = kind == "rdma"; },
-          "What carries the three fabric lanes")
-      ->check(CLI::IsMember({"tcp", "rdma"}))
-      ->excludes(plain, rtt, links);
+  machines.fabric.add_flags(command)->excludes(plain, rtt, links);
 }
 
 std::vector<Link> Machines::links() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/fabric.hpp"
 #include "bench/replay/placement.hpp"
 #include "bench/replay/plan.hpp"
 #include "bench/replay/rendezvous.hpp"
@@ -33,7 +34,7 @@ struct Machines {
   bool share_a_key = false;  ///< It is from a file. Otherwise many machines have none.
   bool plain_sockets = false;
   bool beside_sockets = false;
-  bool rdma = false;
+  Fabric fabric{};
   unsigned rtt_us = 0;
   std::vector<double> link_mbit;  ///< Empty unless the links are shaped.
   bool link_per_lane = false;

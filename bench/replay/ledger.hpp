@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "bench/quantiles.hpp"
@@ -70,6 +71,11 @@ struct ProcessEntry {
   std::array<char, 512> error;  ///< Why it gave up.
   Histogram call_ns;
   std::array<std::uint64_t, kTimelineSeconds> delivered_bytes;  ///< By second_of().
+  std::array<std::uint64_t, kMaxLanes> rdma_bytes;  ///< Received on each lane that has RDMA.
+  std::size_t rdma_lanes;
+  std::optional<std::size_t> idle_rdma_lane;
+
+  void add_rdma_lane(std::uint64_t bytes) { rdma_bytes.at(rdma_lanes++) = bytes; }
 
   void count_delivered(Time now, std::uint64_t bytes) {
     if (second_of(now) < kTimelineSeconds) delivered_bytes[second_of(now)] += bytes;

@@ -172,20 +172,13 @@ class NodeProcess {
     });
   }
 
-  // A connection that cannot have RDMA uses TCP, and the run would then qualify nothing.
-  static void check_rdma(const Snapshot& snapshot) {
-    for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
-      const auto& rdma = snapshot.ports[lane].rdma;
-      const std::uint64_t bytes = snapshot.lanes[lane].received_bytes;
-      if (!rdma || rdma->received_bytes >= bytes) continue;
-      throw std::runtime_error(fmt::format("lane {} got {} bytes, and only {} by RDMA. {}", lane,
-                                           bytes, rdma->received_bytes, rdma->fault));
-    }
-  }
-
   void account() {
     const Snapshot snapshot = station_.node.snapshot();
     check_rdma(snapshot);
+    station_.entry().idle_rdma_lane = idle_rdma_lane(snapshot);
+    for (const PortSnapshot& port : snapshot.ports) {
+      if (port.rdma) station_.entry().add_rdma_lane(port.rdma->received_bytes);
+    }
     const Counters& counters = snapshot.counters;
     for (const CounterField& field : kCounterFields) {
       station_.entry().counters.*field.member =

@@ -57,6 +57,8 @@ std::string as_table(const Report& report) {
       "frames\n",
       to_mib(counters.payload_bytes), to_mib(counters.reissued_bytes), counters.duplicates_dropped,
       counters.fences, counters.control_frames);
+  for (std::size_t at = 0; at < report.rdma_bytes.size(); ++at)
+    table += fmt::format("rdma      {:.1f} MiB on lane {}\n", to_mib(report.rdma_bytes[at]), at);
   table += fmt::format("cost      {:.0f} handoffs/s for {:.2f} s of CPU and {:.0f} MiB of memory\n",
                        report.per_s, report.cpu_s, report.peak_rss_mib);
   table += fmt::format("wrong     {} blocks, {} late writes, {} counters, {} fetches\n",
@@ -127,6 +129,7 @@ nlohmann::ordered_json as_json(const Report& report) {
       {"faults_applied", report.faults_applied},
       {"peer_failures", counters.peer_failures},
       {"lanes_replaced", counters.lanes_replaced},
+      {"rdma_bytes", report.rdma_bytes},
       {"per_s", report.per_s},
       {"cpu_s", report.cpu_s},
       {"peak_rss_mib", report.peak_rss_mib},

@@ -32,7 +32,7 @@ Config Placement::config_of(NodeId node) const {
   config.lanes.clear();
   for (const LaneAddress& lane : addresses[node].lanes) {
     LaneConfig own{.listen = lane.socket.to_string(), .fallback = lane.fallback};
-    if (rdma && !lane.fallback) own.rdma = "auto";
+    own.rdma = fabric.device_of(config.lanes.size(), lane.fallback);
     if (relayed())
       own.advertise = std::exchange(own.listen, relay::behind(lane.socket).to_string());
     if (moved_lane && moved_lane->first == lane.socket) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bench/fabric.hpp"
 #include "bench/network.hpp"
 #include "bench/replay/workload.hpp"
 #include "stile/address.hpp"
@@ -29,7 +30,7 @@ struct Placement {
   /// A lane that is dialled at the first, where a relay of its own is, and listens at the second.
   std::optional<std::pair<SocketAddress, SocketAddress>> moved_lane{};
   bool plain_sockets = false;  ///< For comparison: the nodes do without Stile.
-  bool rdma = false;           ///< The fabric lanes have it.
+  Fabric fabric{};
 
   [[nodiscard]] bool relayed() const { return round_trip.count() > 0; }
   [[nodiscard]] bool spans_machines() const { return only_node.has_value(); }

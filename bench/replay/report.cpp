@@ -138,6 +138,10 @@ void add_processes(const Plan& plan, const Ledger& ledger, Report& report) {
       if (entry.stage == Stage::absent) continue;
       report.wrong += entry.wrong;
       report.counters += entry.counters;
+      if (entry.idle_rdma_lane) report.idle_rdma_lane = entry.idle_rdma_lane;
+      report.rdma_bytes.resize(std::max(report.rdma_bytes.size(), entry.rdma_lanes));
+      for (std::size_t at = 0; at < entry.rdma_lanes; ++at)
+        report.rdma_bytes[at] += entry.rdma_bytes[at];
       report.cpu_s += to_seconds(entry.cpu);
       call_ns += entry.call_ns;
       rss_mib = std::max(rss_mib, static_cast<double>(entry.peak_rss_kib) / 1024);
@@ -165,6 +169,9 @@ Report summarise(const Plan& plan, const Ledger& ledger, const View& view) {
   }
   add_percentiles(report);
   report.timeline = timeline_of(plan, ledger, report.trains);
+  for (std::size_t at = 0; at < report.rdma_bytes.size() && !view.only_sender; ++at) {
+    if (report.rdma_bytes[at] < report.counters.payload_bytes / 100) report.idle_rdma_lane = at;
+  }
   if (plan.options.shared_counter) check_shared_counters(plan, ledger, doubtful_adds, report.wrong);
   add_processes(plan, ledger, report);
 
