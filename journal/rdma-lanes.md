@@ -22,6 +22,24 @@ With that pointer added, `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` failed. A cou
 | Setup | A thread for each lane; the handshake pauses | Moving a queue pair to RTR can block for a second on ARP |
 | Wakeups | A thread for each device wakes the connection's task | A task watches one descriptor, and an epoll set for each connection would triple them. The extra hop is the first thing to measure on a real card |
 | No queue pair to be had | That connection uses TCP | Failing it would turn a limit on locked memory into an outage |
+| The port is down, or has no GID | The connection fails | It first used TCP here too, and kept it for ever. On InfiniBand TCP takes another card, and on RoCE it may be back a moment sooner. So one flap could end RDMA for good |
+
+## What Soft-RoCE forgives
+
+The code was read again with real cards in mind. Only the rows marked * could be tried here.
+
+| | Finding |
+|---|---|
+| LIDs | A port that needs no global header must still send one to a virtual function that does. The ends now tell each other |
+| Lossless queues * | Every packet went in traffic class 0, which switches seldom keep lossless. There are now `tc=` and `sl=` |
+| MTU * | The ends agree on the smaller. A switch that passes less lets handshakes through and drops payload, and **the qualifying command passed**, since the other lanes did the work. A first remedy looked at each lane's total, and passed too: processes on one card had moved 6.2 MiB of 75 on the broken rail. It now looks at each peer |
+| `fork()` | Our buffers were safe, but before Linux 5.12 the driver's own queues are not. `ibv_fork_init` is now called there |
+| Errors * | Receives can be flushed ahead of the send that failed, so an error of access read "Work Request Flushed". And an idle origin does not read a link that has no unread bytes, so a failed one would have woken it without end |
+| RNR * | Credit bounds messages at 36, the receives posted. No change |
+| Overrun | The completion queue has room for every request that can be outstanding, flushed ones too. No change |
+| Arming | A ConnectX ignores a request for notice that is made before its last event has been fetched. Each event wakes the task, which then asks again. No change |
+| Asynchronous events | A fatal one flushes the receives or silences the lane, and the device is looked up again for each connection. No change |
+| Inline sends | Not used, so no card's limit matters. They would save a small message one read over PCIe, which only a card can measure |
 
 ## Evidence
 

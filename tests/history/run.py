@@ -17,6 +17,7 @@ from driver.cluster import Cluster
 from driver.episodes import Episodes, sleep_ms
 from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
+from driver.rails import Rails
 from driver.wide import Wide
 
 FULL_LOAD_CORES = 8
@@ -26,6 +27,9 @@ CONGESTED_SLOWDOWN = 12
 WIDE_SLOWDOWN = 8
 # And beside a crowd. The saturated thread must have a core to itself, or its delays are excused.
 SATURATED_SLOWDOWN = 8
+# Half of what an emulated guest of four cores carries with no faults (journal/rdma-lanes.md).
+RDMA_SLOWDOWN = 100
+RDMA_WARM_UP_S = 15  # The emulator translates code as it first runs.
 
 
 def parse_arguments():
@@ -50,6 +54,10 @@ def parse_arguments():
     )
     mode.add_argument(
         "--saturated", action="store_true", help="leave one node's only I/O thread no time to spare"
+    )
+    mode.add_argument("--rdma", action="store_true", help="in ./dev rdma: the fabric is Soft-RoCE")
+    parser.add_argument(
+        "--no-faults", action="store_true", help="with --rdma: to see what load the guest carries"
     )
     parser.add_argument(
         "--whole-crowd", action="store_true", help="with --saturated: whatever the slowdown"
@@ -110,6 +118,16 @@ def play_wide(options, network, cluster):
         episode()
 
 
+def play_rdma(options: argparse.Namespace, network: Network, cluster: Cluster) -> None:
+    """The mishaps and the damage are left out, since most pick their packets by TCP's header."""
+    episodes = Episodes(network, cluster, options.seed)
+    time.sleep(RDMA_WARM_UP_S)
+    if options.no_faults:
+        time.sleep(options.seconds)
+    else:
+        deal(episodes, cluster, episodes.deck(), options.seconds)
+
+
 def crowd_of(options):
     return saturation.crowd(1 if options.whole_crowd else options.slowdown)
 
@@ -134,10 +152,12 @@ def record(options, network, scratch):
         slowdown = max(slowdown, WIDE_SLOWDOWN)
     if options.saturated:
         slowdown = max(slowdown, SATURATED_SLOWDOWN)
+    if options.rdma:
+        slowdown = max(slowdown, RDMA_SLOWDOWN)
     print(f"On {cores} cores, with a slowdown of {slowdown:g}", flush=True)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
-    command += ["--wide"] * options.wide
+    command += ["--wide"] * options.wide + ["--rdma"] * options.rdma
     if options.saturated:
         command += ["--crowd", str(crowd_of(options))]
     cluster = Cluster(command, scratch)
@@ -151,6 +171,8 @@ def record(options, network, scratch):
         elif options.saturated:
             cluster.record("saturation")
             cluster.announce("batch", options.batch or saturation.FIRST_BATCH)
+        elif options.rdma:
+            cluster.record("rdma")
         else:
             counted, received = damage.rehearse(random.Random(options.seed))
             cluster.record("rehearsal", counted=counted, received=received)
@@ -159,7 +181,7 @@ def record(options, network, scratch):
         for node in NODES:
             cluster.await_work(node)
         mode = play_wide if options.wide else play_congested if options.congested else play
-        mode = play_saturated if options.saturated else mode
+        mode = play_saturated if options.saturated else play_rdma if options.rdma else mode
         mode(options, network, cluster)
     finally:
         cluster.finish()
@@ -176,7 +198,8 @@ def main():
         for file in options.directory.glob(pattern):
             file.unlink()
     try:
-        network = Network(scratch, congestion.shape) if options.congested else Network(scratch)
+        plain = Rails if options.rdma else Network
+        network = Network(scratch, congestion.shape) if options.congested else plain(scratch)
     except Unavailable as why:
         print(f"Skipped: {why}. This test needs root, iproute2 and nftables.")
         return SKIPPED

@@ -7,10 +7,12 @@ from .history import SECOND
 from .parallel import parallel_map
 from .timeline import Spans, Timeline
 
-FAULTS = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
+EPISODES = """blip drop drop_in drop_out loss refusal reset link_down total_blip fabric_outage
     short_outage long_outage short_stop long_stop instant_restart unseen_restart long_death
-    short_refusal rolling_outage stranger lost_answers silent_fabric neighbour
-    unequal_lanes pulled_cable hoard deaf_target""".split()
+    short_refusal rolling_outage stranger""".split()
+MISHAPS = """lost_answers silent_fabric neighbour unequal_lanes pulled_cable hoard
+    deaf_target""".split()
+FAULTS = EPISODES + MISHAPS
 DAMAGE = """damaged_small_requests damaged_small_answers damaged_large_requests
     damaged_large_answers damage_while_flapping damage_on_the_fallback""".split()
 CAUSES = """peer_failed peer_restarted cancelled bad_key out_of_bounds misaligned

@@ -120,6 +120,10 @@ class History:
         return bool(self.records.get("widening"))
 
     @property
+    def rdma(self) -> bool:
+        return bool(self.records.get("rdma"))
+
+    @property
     def untimed(self):
         return bool(self.records.get("untimed"))
 

@@ -95,7 +95,8 @@ std::unique_ptr<Workload> make_churn(Stream& stream, Dice& dice, Client& client)
 void run_stirrer(const std::stop_token& stop, Client& client) {
   std::vector<std::unique_ptr<Offer>> offers;
   for (unsigned peer = 0; peer < client.options.addresses.size(); ++peer) {
-    if (peer == client.options.node) continue;
+    if (peer == client.options.node || !client.options.works_on(peer, client.options.node))
+      continue;
     offers.push_back(std::make_unique<Offer>(client, peer, Kind::churn));
     allow_races(offers.back()->window().data());
   }
@@ -103,7 +104,7 @@ void run_stirrer(const std::stop_token& stop, Client& client) {
   while (!stop.stop_requested()) {
     std::uint64_t in_flags = 0;
     std::uint64_t in_pile = 0;
-    for (std::size_t look = 0; look < 200; ++look) {
+    for (std::size_t look = 0; look < 200 && !stop.stop_requested(); ++look) {
       for (const auto& offer : offers) {
         const auto data = offer->window().data();
         paint_evenly(data.subspan(kFlagsBytes, kStirredBytes), dice.bits(), 1024);
@@ -112,7 +113,7 @@ void run_stirrer(const std::stop_token& stop, Client& client) {
         const auto stripe = pile.subspan(look * kStripeBytes % pile.size(), kStripeBytes);
         in_pile = std::max(in_pile, odd_bytes(stripe));
       }
-      std::this_thread::sleep_for(400us);
+      std::this_thread::sleep_for(client.options.between_looks(400us));
     }
     client.recorder.write(
         Record("polls").with("flipped_in_flags", in_flags).with("flipped_in_pile", in_pile));

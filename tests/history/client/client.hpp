@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
@@ -29,10 +30,19 @@ struct Options {
   bool neighbour = false;    ///< Another node on this one's host, which only listens.
   bool congested = false;    ///< The links are shaped, and trains are to overload them.
   bool wide = false;         ///< There are extra streams, and long trains when the driver says so.
+  bool rdma = false;  ///< On the fabric lanes, in an emulated guest that has little time to spare.
 
   /// On every other node it is small enough to fill.
   [[nodiscard]] std::size_t queue_depth() const {
     return node % 2 == 1 ? 2048 : stile::Config().queue_depth;
+  }
+  /// Between two looks at something that is polled.
+  [[nodiscard]] std::chrono::microseconds between_looks(std::chrono::microseconds usually) const {
+    return rdma ? 50 * usually : usually;
+  }
+  /// In a guest, each node has its kinds() only for the next, and contention for all.
+  [[nodiscard]] bool works_on(unsigned origin, unsigned target) const {
+    return !rdma || target == (origin + 1) % addresses.size();
   }
   [[nodiscard]] unsigned io_threads() const;
   [[nodiscard]] unsigned streams() const;

@@ -13,10 +13,11 @@ constexpr std::size_t kPieceBytes = std::size_t{64} * 1024;
 
 class Handoffs final : public Workload {
  public:
-  Handoffs(Stream& stream, Dice& dice, Kind kind)
+  Handoffs(Stream& stream, Dice& dice, Kind kind, std::size_t longest_burst)
       : stream_(stream),
         dice_(dice),
         kind_(kind),
+        longest_burst_(longest_burst),
         sources_(data_bytes(kind)),
         decoy_(is_wide(kind) ? sources_.size() / kSlots : 0) {
     paint(decoy_, kDecoy);
@@ -42,7 +43,7 @@ class Handoffs final : public Workload {
       stream_.drain();
       return std::chrono::microseconds(dice_.between(0, 200'000));
     }
-    const std::uint64_t length = dice_.between(1, kSlots);
+    const std::uint64_t length = dice_.between(1, longest_burst_);
     hand_off_next(window, length);
     return length * std::chrono::microseconds(dice_.between(0, 40'000));
   }
@@ -120,6 +121,7 @@ class Handoffs final : public Workload {
   Stream& stream_;
   Dice& dice_;
   Kind kind_;
+  std::size_t longest_burst_;
   std::vector<std::byte> sources_;  ///< Laid out like the slots.
   std::vector<std::byte> decoy_;
   std::uint64_t next_ = 1;
@@ -128,8 +130,9 @@ class Handoffs final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind) {
-  return std::make_unique<Handoffs>(stream, dice, kind);
+std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind,
+                                        const Options& options) {
+  return std::make_unique<Handoffs>(stream, dice, kind, options.rdma ? 3 : kSlots);
 }
 
 }  // namespace history

@@ -14,12 +14,12 @@ namespace {
 
 class Layers final : public Workload {
  public:
-  Layers(Stream& stream, Dice& dice, Kind kind, std::size_t queue_depth)
+  Layers(Stream& stream, Dice& dice, Kind kind, const Options& options)
       : stream_(stream),
         dice_(dice),
         in_batches_(kind == Kind::batches),
-        queue_depth_(queue_depth),
-        buffers_(in_batches_ ? 3 : 6),
+        queue_depth_(options.queue_depth()),
+        buffers_(in_batches_ || options.rdma ? 3 : 6),
         spare_(is_wide(kind) ? data_bytes(kind) : 0) {
     for (auto& [source, copy] : buffers_) {
       source.resize(data_bytes(kind));
@@ -155,7 +155,7 @@ class Layers final : public Workload {
 
 std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice, Kind kind,
                                       const Options& options) {
-  return std::make_unique<Layers>(stream, dice, kind, options.queue_depth());
+  return std::make_unique<Layers>(stream, dice, kind, options);
 }
 
 }  // namespace history

@@ -17,7 +17,9 @@ stile::Node start_node(const Options& options) {
   stile::Config config;
   config.lanes.clear();
   for (const auto& lane : options.addresses.at(options.node).lanes) {
-    config.lanes.push_back({.listen = lane.socket.to_string(), .fallback = lane.fallback});
+    config.lanes.push_back({.listen = lane.socket.to_string(),
+                            .fallback = lane.fallback,
+                            .rdma = options.rdma && !lane.fallback ? "auto" : ""});
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = options.io_threads();
@@ -44,6 +46,20 @@ unsigned lanes_that(bool (*are_so)(stile::LaneState), const Peers& peers) {
   return lanes;
 }
 
+void add_bytes_received(Record& record, const stile::Snapshot& snapshot) {
+  std::uint64_t by_rdma = 0;
+  std::uint64_t fabric = 0;
+  std::uint64_t fallback = 0;
+  for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
+    const auto& rdma = snapshot.ports[lane].rdma;
+    (rdma ? fabric : fallback) += snapshot.lanes[lane].received_bytes;
+    by_rdma += rdma ? rdma->received_bytes : 0;
+  }
+  record.with("bytes_by_rdma", by_rdma)
+      .with("bytes_on_the_fabric", fabric)
+      .with("bytes_on_the_fallback", fallback);
+}
+
 Record counters_of(const stile::Node& node) {
   const std::int64_t since_ns = now_ns();
   const stile::Snapshot snapshot = node.snapshot();
@@ -52,6 +68,7 @@ Record counters_of(const stile::Node& node) {
     record.with(name, snapshot.counters.*member);
   }
   record.with("since_ns", since_ns);
+  if (snapshot.ports.front().rdma) add_bytes_received(record, snapshot);
   const auto slow = [](stile::LaneState state) { return state == stile::LaneState::slow; };
   record.with("lanes_slow", lanes_that(slow, snapshot.endpoints));
   return record.with("lanes_up", lanes_that(stile::works, snapshot.endpoints) |
@@ -93,8 +110,11 @@ void run(const Options& options) {
   recorder.write(Record("listening"));
   Client client{options, recorder, node};
 
-  const std::jthread watchdog(run_watchdog, std::ref(client));
-  const std::jthread traffic_watch(run_traffic_watch, std::ref(client));
+  // They only record excuses, and would take all of a guest's time.
+  std::vector<std::jthread> watches;
+  for (const auto watch : {run_watchdog, run_traffic_watch}) {
+    if (!options.rdma) watches.emplace_back(watch, std::ref(client));
+  }
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
   servers.emplace_back(run_arena, std::ref(client));
@@ -111,12 +131,14 @@ void run(const Options& options) {
   }
   for (unsigned peer = 0; peer < options.addresses.size(); ++peer) {
     if (peer == options.node) continue;
-    servers.emplace_back(run_target, std::ref(client), peer);
+    if (options.works_on(peer, options.node))
+      servers.emplace_back(run_target, std::ref(client), peer);
     if (options.crowd > 0 && options.node == kSaturatedNode) {
       origins.emplace_back(run_crowd, std::ref(client), peer);
     }
     for (const Kind kind : options.kinds()) {
-      origins.emplace_back(run_origin, std::ref(client), peer, kind);
+      if (kind == Kind::contention || options.works_on(options.node, peer))
+        origins.emplace_back(run_origin, std::ref(client), peer, kind);
     }
   }
 
@@ -145,6 +167,7 @@ int main(int argc, char** argv) {
   app.add_flag("--omit-fences", options.omit_fences);
   app.add_flag("--congested", options.congested);
   app.add_flag("--wide", options.wide);
+  app.add_flag("--rdma", options.rdma);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);

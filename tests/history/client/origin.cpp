@@ -39,16 +39,16 @@ class Origin {
  private:
   std::unique_ptr<Workload> make_workload() {
     if (has_versions(kind_)) return make_layers(stream_, dice_, kind_, client_.options);
-    if (kind_ == Kind::tally) return make_tally(stream_, dice_);
+    if (kind_ == Kind::tally) return make_tally(stream_, dice_, client_.options);
     if (kind_ == Kind::probes) return make_probes(stream_, dice_);
     if (kind_ == Kind::contention) return make_contention(stream_, dice_, client_);
     if (kind_ == Kind::churn) return make_churn(stream_, dice_, client_);
-    return make_handoffs(stream_, dice_, kind_);
+    return make_handoffs(stream_, dice_, kind_, client_.options);
   }
 
   std::unique_ptr<Window> await_offer() {
     const Options& options = client_.options;
-    for (; !stop_.stop_requested(); stream_.pause(5ms)) {
+    for (; !stop_.stop_requested(); stream_.pause(options.between_looks(5ms))) {
       if (is_wide(kind_) && client_.errand(target_, kind_).number == 0) continue;
       auto window = Window::open(client_.offer(target_, options.node, kind_), kind_);
       if (!window || !window->still_open()) continue;
@@ -63,10 +63,11 @@ class Origin {
     while (!stream_.failed() && !stop_.stop_requested()) {
       const auto pause = workload_->burst(window);
       if (dice_.one_in(is_train(kind_) ? 8 : 150)) return interrupt(window);
-      // Probes cost nothing, and contention keeps to a tick of its own.
+      // Probes cost little, and contention keeps to a tick of its own.
       const bool heavy = kind_ != Kind::probes && kind_ != Kind::contention;
+      const double light = kind_ == Kind::probes && client_.options.rdma ? 10 : 1;
       stream_.pause(std::chrono::duration_cast<std::chrono::nanoseconds>(
-          pause * (heavy ? client_.options.slowdown : 1.0)));
+          pause * (heavy ? client_.options.slowdown : light)));
     }
   }
 

@@ -17,12 +17,14 @@ void summarise(std::vector<std::uint64_t> values, Record& done) {
 
 class Tally final : public Workload {
  public:
-  Tally(Stream& stream, Dice& dice) : stream_(stream), dice_(dice) {}
+  Tally(Stream& stream, Dice& dice, unsigned shortening)
+      : stream_(stream), dice_(dice), shortening_(shortening) {}
 
   std::chrono::microseconds burst(const Window& window) override {
     stream_.drain();
     if (stream_.failed()) return {};
-    const std::uint64_t count = dice_.one_in(60) ? 60'000 : dice_.between(1, 4000);
+    const std::uint64_t count =
+        dice_.one_in(60) ? 60'000 / shortening_ : dice_.between(1, 4000 / shortening_);
     const bool fetch = dice_.one_in(2);
     const bool fenced = count < 1000 && dice_.one_in(2);
 
@@ -45,12 +47,13 @@ class Tally final : public Workload {
  private:
   Stream& stream_;
   Dice& dice_;
+  unsigned shortening_;
 };
 
 }  // namespace
 
-std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice) {
-  return std::make_unique<Tally>(stream, dice);
+std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice, const Options& options) {
+  return std::make_unique<Tally>(stream, dice, options.rdma ? 50 : 1);
 }
 
 }  // namespace history

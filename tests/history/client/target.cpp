@@ -44,7 +44,7 @@ class Target {
           renew(watch);
         }
       }
-      doorbell_.wait(rings, 2ms);
+      doorbell_.wait(rings, client_.options.between_looks(2ms));
     }
     for (Watch& watch : watches_) retire(watch);
     for (const auto& [kind, offer] : retired_) offer->audit();
@@ -55,8 +55,9 @@ class Target {
     watch = {.kind = watch.kind,
              .offer = std::make_unique<Offer>(client_, origin_, watch.kind,
                                               has_slots(watch.kind) ? &doorbell_ : nullptr)};
-    // On congested links it takes longer to come round to a slot again.
-    const std::uint64_t life_ms = dice_.between(1000, client_.options.congested ? 48'000 : 12'000);
+    // On congested links and in a guest, it takes longer to come round to a slot again.
+    const bool slow = client_.options.congested || client_.options.rdma;
+    const std::uint64_t life_ms = dice_.between(1000, slow ? 48'000 : 12'000);
     watch.revoke_at_ns = now_ns() + static_cast<std::int64_t>(life_ms) * kMillisecond;
   }
 
@@ -72,7 +73,7 @@ class Target {
   }
 
   // Gives the origin a moment to be in the middle of something.
-  static void await_fire(const Window& window) {
+  void await_fire(const Window& window) const {
     const auto state = [&] {
       const auto data =
           has_versions(window.kind()) ? window.data() : window.slot(window.notice().consumed + 1);
@@ -81,7 +82,7 @@ class Target {
     const std::uint64_t before = state();
     const std::int64_t until_ns = now_ns() + 40 * kMillisecond;
     while (window.kind() != Kind::probes && state() == before && now_ns() < until_ns) {
-      std::this_thread::sleep_for(50us);
+      std::this_thread::sleep_for(client_.options.between_looks(50us));
     }
   }
 

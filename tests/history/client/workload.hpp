@@ -32,12 +32,13 @@ class Workload {
 };
 
 /// Blocks in pieces, each with a signal behind it.
-std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind);
+std::unique_ptr<Workload> make_handoffs(Stream& stream, Dice& dice, Kind kind,
+                                        const Options& options);
 /// Puts and gets of the same bytes, with only fences between them; singly or in batches.
 std::unique_ptr<Workload> make_layers(Stream& stream, Dice& dice, Kind kind,
                                       const Options& options);
 /// Floods of adds to one word.
-std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice);
+std::unique_ptr<Workload> make_tally(Stream& stream, Dice& dice, const Options& options);
 /// Lone operations on an idle endpoint, some of them poisoned.
 std::unique_ptr<Workload> make_probes(Stream& stream, Dice& dice);
 /// Every atomic, on words that all nodes use at once.
