@@ -25,7 +25,8 @@ const char* meaning_of(ibv_wc_status status) {
     case IBV_WC_REM_OP_ERR:
       return " (the peer's card refused the request, or was denied access to its memory)";
     case IBV_WC_WR_FLUSH_ERR:
-      return " (the card closed the connection: it refused a request of the peer's, or was reset)";
+      return " (the card closed the connection: it was denied access to our memory, refused a "
+             "request of the peer's, or was reset)";
     default:
       return "";
   }
