@@ -52,7 +52,7 @@ void Origin::reset(OptionalTag tag) {
   failure_.reset();
   incarnation_ = owner_ = Incarnation::unknown;
   first_call_ = Sequence::none;
-  has_work_ = false;
+  has_work_ = successor_answered_ = false;
   make_room_for_completion(tag.has_value());
   queue_.reset(tag);
   completions_owed_ += tag ? 1 : 0;

@@ -67,6 +67,16 @@ TEST_F(OriginWelcome, ItAcknowledgesAResetWhoseHelloBeginsANewEra) {
   EXPECT_THAT(succeeded(), ElementsAre(2));
 }
 
+TEST_F(OriginWelcome, AResetThatGetsNoneDoesNotReportAnEarlierRestartAgain) {
+  origin.set_successor_answered(true);
+  advance(2s);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted));
+  origin.reset(Tag{2});
+  send();
+  advance(2s);
+  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted, Errc::peer_failed));
+}
+
 TEST_F(OriginWelcome, ItIsNotAnAnswerThatPutsOffTheDeadline) {
   advance(1s);
   tell(0, forge::welcome());
