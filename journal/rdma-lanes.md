@@ -46,6 +46,24 @@ The code was read again with real cards in mind. Only the rows marked * could be
 The suite of link tests wakes an end only for what it asked for, so a lost wakeup fails it. It passes over TCP and Soft-RoCE.
 `stile-bench replay --fabric rdma` on `tests/rdma/trace.csv`, a load chosen before the first run with faults: 151 of 151 handoffs and no wrong block, both with no faults and with 12, which replaced 18 lanes.
 
+With cables pulled, one at a time and then all three, it also did 151 of 151, and 52 MiB of 75.5 went by RDMA. So it did with packets held for 1.2 s and rings of two slots, where 92 duplicates were dropped.
+
+## The history check
+
+It wants a namespace for each node, and Soft-RoCE works only in the first. So each card has a twin there with the same address. The driver's faults go by address, and strike both.
+
+The load was chosen with no faults. At a fiftieth of the usual pace, and again with each node working on only one other, steps took 30 to 70 s. Without the 2 MiB blocks and with shorter bursts they took about 0.1 s, with the guest 78% busy. Half of that pace was taken, and neither it nor a rule has changed since. Every run has seed 1.
+
+| Run | What had changed | The guest's cores waited for the host's | Result |
+|---|---|---|---|
+| 1 | | Not measured | Promise 6: 53 steps took over 20 s, and 11 failed with no outage. Handshakes kept timing out, and half the bytes took the fallback |
+| 2 | Locked buffers are reused, GIDs are read in one call, and setups that are half done go first. Making and destroying a queue pair went from 15-19 ms to 3-6 | 44% of the time | 2 and 6 |
+| 3 | The fix for a saturated node's dials | 50% | 13 and 4, all at the node that has one thread |
+| 4 | Cores kept free of builds | 14% | Promise 6 kept: the longest step took 3.2 s, and 97% of the bytes came by RDMA. Promise 7 broken three times, by a bug that is not RDMA's: a reset that met a total outage reported an earlier restart again |
+| 5 | A reset forgets that a successor has answered | 21% | **Passed**, with every case exercised: 1,400 lanes replaced, and 331 MB by RDMA beside 7 on the fallback |
+
+No run had a wrong byte. The rules that measure time are not applied, since they would measure the emulator.
+
 ## Wrong guesses
 
 - The first test of held packets delayed one rail, and waited for a put to be reissued. In a minute of handoffs none was, presumably because the origin kept off that rail. It now holds all three, and checks that packets are still queued once the slot has been reused.

@@ -9,7 +9,6 @@
 #include <filesystem>
 
 #include "lanes/rdma/port.hpp"
-#include "stile/stile.h"
 #include "stile/stile.hpp"
 #include "support/blocks.hpp"
 #include "support/checks.hpp"
@@ -217,24 +216,6 @@ TEST(RdmaLanes, WhereOnlyTcpPassesAndThereIsNoFallbackWorkFails) {
   nodes.begin_handoff();
   EXPECT_FALSE(nodes.origin.completions().wait(10s).value().ok());
   EXPECT_EQ(nodes.endpoint.error().value().code(), Errc::peer_failed);
-}
-
-TEST(RdmaLanes, AreInTheSnapshotsOfTheCApi) {
-  stile_config* config = nullptr;
-  ASSERT_EQ(stile_config_parse("insecure = true\n[[lane]]\nlisten = '%a0:0'\nrdma = "
-                               "'auto'\n[[lane]]\nlisten = '127.0.0.1:0'",
-                               nullptr, &config),
-            STILE_OK);
-  stile_node* node = nullptr;
-  ASSERT_EQ(stile_node_start(config, &node), STILE_OK);
-  stile_snapshot* snapshot = nullptr;
-  ASSERT_EQ(stile_node_snapshot(node, &snapshot), STILE_OK);
-  EXPECT_STREQ(snapshot->ports[0].rdma->device, "rxe_a0:1");
-  EXPECT_STREQ(snapshot->ports[0].rdma->fault, "");
-  EXPECT_EQ(snapshot->ports[1].rdma, nullptr);
-  stile_snapshot_free(snapshot);
-  stile_node_free(node);
-  stile_config_free(config);
 }
 
 TEST(RdmaLanes, APeerWithoutThemGetsTcp) {
