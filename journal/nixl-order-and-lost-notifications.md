@@ -44,6 +44,8 @@ Outages of 90 and 420 s were tried, with connections reset and with only the ans
 Seed 2 broke `every_transfer_ends_in_time` four times, by 10 to 72 ms beyond its 500. The first guess was the messenger's queue. The record showed otherwise.
 The client has one thread, which was issuing a flood of 5,000 for half a second, and looked at no transfer meanwhile. In the next 5 ms it recorded eighteen ends, aged 4.09 to 4.51 s, where the ten before had taken at most 4.09.
 Taking a flood is as slow. The client now looks after every 250 of either. No limit changed.
+Seed 2 then ran three times, on two cores of a busy machine. Two runs could not be judged for time: 21 and 5 transfers ended late, each while its client waited for a core. The first of those looked only while sending.
+The third, with less load, kept all 14 rules and caught every forgery.
 
 Two rules became stricter, and were read by someone who had not written them.
 
