@@ -26,6 +26,9 @@ Those four lanes had been asked for twelve pieces in all, and were unlucky with 
 **What it costs.** A longer lane is named sixteen round trips later. Under gets alone, a lane that is five to sixteen times slower than siblings which their threads limit is not named at all.
 And the striper still gives a sound lane little work for a while on such a host, where one lane is as good as three.
 
+**Another false alarm.** One of those 144 runs logged the fallback as `down`, reset by its peer in generation 1, and then `recovered` in generation 2. By reading, a slow dial had got a rival,
+and the target heard the rival's hello first and so hung up on the older one. That is no longer reported while the rival lives. We have not made it happen again.
+
 ## The tests of lanes that really are slow
 
 Four of them had failed by chance. Each test uses 1.2 to 3.8 cores, and the gate gave it one. With less, the sound lanes slow down, and a lane of 100 Mbit/s beside them is no longer slow.

@@ -249,6 +249,12 @@ class Origin {
   static void trim(OriginChannel& channel);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  /// A later dial on its lane has said hello too. A target that hears that first hangs up on it.
+  [[nodiscard]] bool may_be_overtaken(const OriginChannel& channel) const {
+    const OriginChannel* const other = paths_.other(channel);
+    return channel.state == OriginChannel::State::greeting && other != nullptr &&
+           other->state != OriginChannel::State::dialling && other->generation > channel.generation;
+  }
   [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
     return paths_.lanes()[raw(lane)].sent_bytes;
   }

@@ -45,6 +45,23 @@ TEST(ABusyHost, NorForRepliesThatWaitForItsThread) {
   }
 }
 
+TEST(ABusyHost, MayHangUpOnAHelloOnlyOnceALaterOneHasLeft) {
+  NetworkRig network(NetworkRig::Unmet{}, 500ms);
+  const auto& ends = network.from.ends;
+  network.hand_off();
+  const OriginEnd& first = ends.front();
+  EXPECT_FALSE(network.from.origin.may_be_overtaken(*first.channel));
+
+  const auto is_rival = [&](const OriginEnd& end) {
+    return &end != &first && end.lane == first.lane;
+  };
+  for (int step = 0; std::ranges::none_of(ends, is_rival); network.advance(kStep))
+    ASSERT_LT(++step, 1s / kStep);
+  EXPECT_TRUE(network.from.origin.may_be_overtaken(*first.channel));
+  EXPECT_FALSE(
+      network.from.origin.may_be_overtaken(*std::ranges::find_if(ends, is_rival)->channel));
+}
+
 TEST(AnIdleHost, NamesALaneThatStaysLonger) {
   for (const Duration longer : {80ms, 250ms}) {
     NetworkRig network(NetworkRig::Unmet{}, 0ms);

@@ -78,6 +78,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
       if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard_at);
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
+      if (outbound_.origin_.may_be_overtaken(channel)) return;  // The later dial will tell.
       outbound_.health_.note_closing(channel, outbound_.lane_error(raw(channel.lane)), now);
     }
 
