@@ -64,6 +64,11 @@ The load was chosen with no faults. At a fiftieth of the usual pace, and again w
 
 No run had a wrong byte. The rules that measure time are not applied, since they would measure the emulator.
 
+## A crash of the guest
+
+Once in 16 boots, with two guests of four processors on three busy cores, Linux 6.12 panicked in `rxe_sched_task`. By the trace, a packet was being received for a queue pair that another processor had just freed.
+The tests of links destroy queue pairs under fire on purpose. So CI gives their guest one processor, where the two cannot overlap. `./dev rdma` has four, and can still meet it.
+
 ## Wrong guesses
 
 - The first test of held packets delayed one rail, and waited for a put to be reissued. In a minute of handoffs none was, presumably because the origin kept off that rail. It now holds all three, and checks that packets are still queued once the slot has been reused.
