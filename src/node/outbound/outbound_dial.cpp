@@ -34,8 +34,8 @@ OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Tur
     turn.move = channel_.is_extra() ? Move::out : Move::home;
   }
   // Within one machine, connect() has as a rule done it all.
-  const bool at_once = turn.move == Move::home && dialled_.is_loopback() &&
-                       link_->stream().socket().remote_address() == dialled_;
+  const bool at_once =
+      turn.move == Move::home && link_->stream().socket().remote_address() == dialled_;
   if (connecting_ && (events != 0 || link_->may_write() || at_once)) {
     connecting_ = false;
     if ((events & (EPOLLERR | EPOLLHUP)) == 0 && !link_->failure()) note_connected();
