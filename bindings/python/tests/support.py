@@ -50,7 +50,9 @@ def run_program(source, stderr=""):
         timeout=2 * PATIENCE_S,
         check=False,
     )
-    assert result.returncode == 0 and re.fullmatch(stderr, result.stderr), result.stderr
+    # In this mode asyncio remarks on any step of 100 ms, which a wait for a core can make.
+    errors = re.sub(r"(?m)^Executing <.*> took [\d.]+ seconds\n", "", result.stderr)
+    assert result.returncode == 0 and re.fullmatch(stderr, errors), result.stderr
     return result.stdout
 
 
