@@ -129,11 +129,12 @@ void Outbound::keep_time(Instant now) {
   }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
-    flooded_ &= !origin_.idle();
     origin_.trim();
     submissions_.trim();
     if (origin_.idle()) issue_times_.clear();
     commands_.shrink_to_fit();
+    if (flooded_ && origin_.idle()) context_->queues->handle_freed();
+    flooded_ &= !origin_.idle();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
 }

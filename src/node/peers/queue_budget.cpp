@@ -7,8 +7,10 @@ namespace {
 
 /// Some 30 MiB.
 constexpr std::size_t kWorthTrimming = (std::size_t{1} << 18U) / QueueBudget::kShare;
-/// By then the endpoints have freed their buffers.
+/// By then most endpoints have freed their buffers.
 constexpr Duration kTrimAfter = std::chrono::milliseconds(1500);
+/// The rest have taken no longer than this, with a reset and a busy thread.
+constexpr Duration kLongestRecovery = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -27,6 +29,15 @@ void QueueBudget::repay(std::size_t shares) {
   const bool is_due = trim_at_.load() != kNever;
   if (is_due ? lent >= least_ : lent + kWorthTrimming > peak_) return;
   peak_ = least_ = lent;
+  recovering_until_ = clock_now() + kLongestRecovery;
+  call_for_trim();
+}
+
+void QueueBudget::handle_freed() {
+  if (clock_now() < recovering_until_.load()) call_for_trim();
+}
+
+void QueueBudget::call_for_trim() {
   const Instant at = clock_now() + kTrimAfter;
   if (trim_at_.exchange(at) == kNever) set_timer(at);
 }

@@ -27,15 +27,20 @@ class QueueBudget final : public Task {
   /// `regardless` is for an endpoint that must not be refused.
   [[nodiscard]] bool borrow(std::size_t shares, bool regardless);
   void repay(std::size_t shares);
+  /// An endpoint that had borrowed has freed its buffers, perhaps too late for the first trim.
+  void handle_freed();
 
   Next run(std::uint32_t events) override;
 
  private:
+  void call_for_trim();
+
   const std::size_t most_;
   std::atomic<std::size_t> lent_{0};
   std::atomic<std::size_t> peak_{0};   // Since a trim was last called for.
   std::atomic<std::size_t> least_{0};  // What was lent then.
   std::atomic<Instant> trim_at_{kNever};
+  std::atomic<Instant> recovering_until_{};
 };
 
 }  // namespace stile::node
