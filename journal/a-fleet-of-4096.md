@@ -64,3 +64,34 @@ In B's second run, which failed a peer after 6.2 s, the cores waited 88 s for th
 
 Each also lost a host, and none had a wrong block. On the machines, just after each split had healed, some pairs' beacons were held up again for 0.26 to 0.74 s, though none was lost. 175 of the 219 were on those pairs, with all seven of the short split.
 The other 44 had waited 1.7 to 1.9 s of the split, and failed 0.1 to 0.4 s after its end. The likely cause of both is the burst of dials at the heal, so the judge counts such stalls but does not excuse them.
+
+## On separate machines
+
+128 virtual machines of 8 cores, whose traffic goes through tunnels in user space, with a least round trip of 3 ms. Commit b60887cb, 4,096 nodes, blocks of 4 KiB, one run of each.
+
+| Machines | Offered a second | Faults | Handoffs done | p50; p99, ms | Cores busy |
+|---|---|---|---|---|---|
+| 128 | 320,000 | Ports | 18% of those of the 118 hosts that began | | 60 to 90% on the four looked at |
+| 128 | 40,960 | Ports | All but 176 of 327,680 | 13; 1,806 | 17%, and 70% on the busiest |
+| 128 | 20,480 | Ports | All 163,840 | 12; 476 | 12%, and 60% |
+| 64 | 40,000 | Ports, a machine and two splits | 1,734,288 of 1,802,240 | 16; about 65, before the first outage | 26%, and 64% |
+
+No block was wrong in any of them, and no write was late.
+
+**320,000 a second was not held.** At that rate the hosts' own beacons went missing for seconds, so Stile rightly failed its peers, and then dialled them, which the tunnels had to carry too.
+These runs cannot tell how much of the collapse is the tunnels' and how much is ours. Eight machines had carried the same load each at 40%, but with 256 nodes most of their trains found a warm peer.
+Ten hosts never began, because the others had ended before they had fetched every handle.
+
+Some twenty machines needed three or four times the CPU of the rest, and had silences of seconds even at a sixteenth of the rate. So the faults were tried on the 64 that had been quietest.
+
+| Outage | As the beacons measured it | Trains failed, with cause |
+|---|---|---|
+| A machine loses power | | 5,019 |
+| The split of 1.2 s | 1.87 s at the median, and up to 2.24 | 96 |
+| The split of 3 s | 3.31 s, and up to 3.57 | 6,251 |
+
+**394 more failed, which the judge does not excuse.** 256 of those met a second silence, as in the rehearsal. The ten that it lists had all begun to wait as the short split began.
+So "only those that were really gone" was not shown. Nor was a split of 1.2 s, since telling so many machines took longer than that. Half of all failures came within 2,001 ms, and the last after 2,919.
+The backlog of each split was gone two seconds after it.
+
+Runs at 80,000 and 160,000 on those 64 never began: the machine that had lost power had also lost its arguments.
