@@ -100,3 +100,24 @@ Under TSan and this load, the tests of running out of memory took up to 142 s of
 
 It failed once in a gate, under ASan: one lane got none of the put. On the same busy machine it then failed once in 195 runs at 87889c4, and at 8d57680 in none of 197, and once in 119 under ASan.
 So it is older than the changes to identity. Its cause is not known, and it is unchanged.
+
+## Running them crowded
+
+One gate of seven had passed, each time for other tests. So the untimed tests were run in random order, twenty at once on four cores that builds also used: some 20,000 runs. Apart from those that only ran out of time:
+
+| Test | Cause | Mend |
+|---|---|---|
+| `Replay.BlocksOfEverySize...`, under TSan | A relieved I/O thread was not joined until its node stopped, so a process that just exits had leaked it | The watchdog joins it |
+| `Sealer.AWriteCanStopAtEveryByte...` | It yielded in a loop that does its own work, which took minutes on a shared core | It does not yield |
+| `Takeover.APutInDoubt...` | It waited for a probe that had left before it looked | It counts from before the put left |
+| `RunningOutOfMemory.*`, under TSan | 80 s of its 180 on a quiet machine | Three parts, which together fail every allocation |
+
+A gate and other work found three more:
+
+| Test | Cause | Mend |
+|---|---|---|
+| Any Python test that runs a program with asyncio | Development mode logs a step of 100 ms, and the test wants nothing logged | That one line is ignored |
+| `AnOverloadedNode.QueuesAMillion...` | By reading: the heap was trimmed once, perhaps before the endpoints had freed their buffers | They ask for another trim |
+| `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` | It read 12,200 to 12,600 bytes a peer against 12,288, and passed when a lane or two had been hung up. With glibc's thread caches off it read 11,680 | 400 peers in place of 100, with the same bound. It reads 11,740 to 11,790, so the least buffer on each lane would still fail it |
+
+A wrong lead: a race in `pair --pull` was the loop's own fault, for leaving out one of the test's settings.

@@ -19,13 +19,15 @@ class Memory : public testing::Test {
     return must(Node::start({.io_threads = 2, .zero_copy = ZeroCopy::always}));
   }
 
-  Memory() {
-    while (endpoints.size() < kPeers) endpoints.push_back(origin.connect(target.address()));
+  Memory() { connect(kPeers); }
+
+  void connect(std::size_t peers) {
+    while (endpoints.size() < peers) endpoints.push_back(origin.connect(target.address()));
   }
 
-  /// Each peer has a slot of its own, behind the counter.
+  /// Each of the first peers has a slot of its own, behind the counter.
   void hand_off(std::size_t peer, ConstBytes block) {
-    must(endpoints[peer].put(block, region.handle().at((1 + peer) * kSlotBytes)));
+    must(endpoints[peer].put(block, region.handle().at((1 + peer % kPeers) * kSlotBytes)));
     endpoints[peer].fence();
     must(endpoints[peer].fetch_add(region.handle().at(0), 1, Tag{}));
   }
@@ -36,16 +38,16 @@ class Memory : public testing::Test {
 
   /// Too small to be shared between lanes, so that the others are connected and never used.
   void hand_off_a_piece_from_each_in_turn() {
-    for (std::size_t peer = 0; peer < kPeers; ++peer) {
+    for (std::size_t peer = 0; peer < endpoints.size(); ++peer) {
       must(endpoints[peer].reset());  // That dials every lane.
       hand_off(peer, ConstBytes(source).first(kPieceBytes));
       complete(1);
     }
-    ASSERT_GE(origin.snapshot().counters.lent_bytes, kPeers * kPieceBytes / 2);
+    ASSERT_GE(origin.snapshot().counters.lent_bytes, endpoints.size() * kPieceBytes / 2);
   }
 
   [[nodiscard]] std::int64_t bytes_for_each_peer() const {
-    return (heap_bytes() - heap_before) / static_cast<std::int64_t>(kPeers);
+    return (heap_bytes() - heap_before) / std::ssize(endpoints);
   }
 
   static constexpr std::size_t kSlotBytes = 512 * kKiB;
@@ -60,6 +62,8 @@ class Memory : public testing::Test {
 
 TEST_F(Memory, AnIdlePeerKeepsNoBufferOnAnyLane) {
   constexpr std::int64_t kMostBytes = 12 << 10;
+  // So many that the 70 KiB of freed blocks in glibc's thread caches are not taken for theirs.
+  connect(4 * kPeers);
   hand_off_a_piece_from_each_in_turn();
   await("the buffers to be given back", [&] { return bytes_for_each_peer() <= kMostBytes; });
   const auto is_up = [](const LaneSnapshot& lane) { return lane.state == LaneState::up; };
@@ -67,7 +71,7 @@ TEST_F(Memory, AnIdlePeerKeepsNoBufferOnAnyLane) {
   for (const auto& each : origin.snapshot().endpoints)
     lanes += std::ranges::count_if(each.lanes, is_up);
   // One that was still being dialled when its endpoint fell idle has been hung up.
-  EXPECT_GT(lanes, 2 * kPeers);
+  EXPECT_GT(lanes, 2 * endpoints.size());
 }
 
 TEST_F(Memory, PeersThatLendPagesDoNotEachKeepABufferToCheckThemIn) {
