@@ -1,6 +1,6 @@
 # Performance
 
-**Every figure on this page is from before [the fixes](../bugs/README.md) of version 0.2**, and has not been measured again. Each bug's page says what its fix cost.
+**But for the last section, every figure on this page is from before [the fixes](../bugs/README.md) of version 0.2**, and has not been measured again. Each bug's page says what its fix cost.
 The default of `zero_copy` was then `automatic`, and is now `never`. So trains on loopback are now copied once more: in [an earlier comparison](results.md#trade-offs), that added about a quarter to their p99 and CPU time.
 
 Unless a section names another commit, all of this was measured by `./dev bench` over loopback, on a 32-core AMD EPYC virtual machine that ran nothing else. It swings
@@ -127,3 +127,19 @@ Stile three, unless it says otherwise. [pair.md](../../docs/internals/pair.md) d
   thread's. [Three designs](../12-wakeups-again.md) that avoid a hop or a system call gained nothing that lasted.
 - **Cold handoffs** pay for waking sleeping cores, one after another. Letting the caller wake the lanes took a fifth off. Keeping
   an idle connection's buffers, and dialling the lanes in parallel, [made no difference](../12-wakeups-again.md).
+
+## Between two namespaces, at 11ebdc34
+
+Commit 11ebdc34 with a cluster key, in turn with release 0.2.2, on 32 cores of an AMD EPYC (Zen 3), by [the manual's method](../../docs/performance.md#the-method). Medians of three runs, with ranges.
+
+| | Stile | Stile 0.2.2 | Plain sockets | UCX | libfabric |
+|---|---|---|---|---|---|
+| A stream of 2 MiB blocks, GB/s | 18.4 (17.9-21.2) | 17.9 (16.9-19.4) | 17.4 (17.0-19.0) | 15.5 (15.4-16.2) | 19.1 (17.6-20.4) |
+| ...with a fence between blocks | 10.1 (9.7-10.5) | 10.6 (10.5-11.0) | | | |
+| CPU at both ends (Stile with fences), s/GB | 1.22 (1.21-1.23) | 1.95 (1.55-2.06) | 1.12 | 1.13 | 0.96 |
+| Writing 8,192 scattered pages of 32 KiB, ms | 18.6 (17.2-20.6) | 36.1 (33.3-37.5) | 20.5 | 23.4 | 19.6 |
+| ...reading them | 34.2 (30.2-37.3) | 51.9 (49.3-68.4) | 26.2 | 27.0 | 19.3 |
+| Writing 8,192 pages of 4 KiB, ms | 4.84 (4.57-5.58) | 8.74 (7.75-9.28) | 2.86 | 9.78 | 3.93 |
+| ...reading them | 6.16 (6.03-7.27) | 10.0 (9.27-10.9) | 3.60 | 9.03 | 5.04 |
+| One 2 MiB block, µs | 543 (536-565) | 579 (509-610) | 172 | 208 | 179 |
+| Longest pause when a link is cut, in six runs, ms | 6.6-23.5 | 3.3-12.2 | | | |
