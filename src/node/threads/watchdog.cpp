@@ -22,6 +22,8 @@ constexpr Duration kTick = 25ms;
 constexpr Duration kPatience = 75ms;
 /// Where one run is blocked a crowd may follow, and each must not cost the others that long.
 constexpr Duration kHurriedTick = 1ms;
+/// By then a stand-in has begun its first run, which may be the next of that crowd.
+constexpr Duration kTimeToStandIn = 200us;
 /// Light traffic is spared the cost of waking it.
 constexpr Duration kDormantAfter = 250ms;
 /// Each of a fleet's 512 nodes may block one on each of its lanes, in each direction.
@@ -63,6 +65,7 @@ void Watchdog::watch() {
   Duration quiet_for{};
   for (Duration tick = kTick;;) {
     if (quiet_for >= kDormantAfter) dormant_ = true;
+    const unsigned surplus_before = surplus_;
     const std::optional<Duration> longest_run =
         look(sightings, tick, surplus_ > 0 ? kHurriedTick : kPatience);
     if (longest_run) {
@@ -71,6 +74,7 @@ void Watchdog::watch() {
     }
     // Each wakeup costs as much as a small operation, so it sleeps until a run could be overdue.
     tick = surplus_ > 0 ? kHurriedTick : std::max(kPatience - longest_run.value_or(0ms), kTick);
+    if (surplus_ > surplus_before) tick = kTimeToStandIn;
     quiet_for += tick;
     std::erase_if(stand_ins_, [](StandIn& each) {
       if (!each.ended) return false;
