@@ -112,12 +112,16 @@ One gate of seven had passed, each time for other tests. So the untimed tests we
 | `Takeover.APutInDoubt...` | It waited for a probe that had left before it looked | It counts from before the put left |
 | `RunningOutOfMemory.*`, under TSan | 80 s of its 180 on a quiet machine | Three parts, which together fail every allocation |
 
-A gate and other work found three more:
+A gate and other work found four more:
 
 | Test | Cause | Mend |
 |---|---|---|
 | Any Python test that runs a program with asyncio | Development mode logs a step of 100 ms, and the test wants nothing logged | That one line is ignored |
 | `AnOverloadedNode.QueuesAMillion...` | By reading: the heap was trimmed once, perhaps before the endpoints had freed their buffers | They ask for another trim |
-| `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` | It read 12,200 to 12,600 bytes a peer against 12,288, and passed when a lane or two had been hung up. With glibc's thread caches off it read 11,680 | 400 peers in place of 100, with the same bound. It reads 11,740 to 11,790, so the least buffer on each lane would still fail it |
+| `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` | It read 12,200 to 12,600 bytes a peer against 12,288, and passed when a lane or two had been hung up. With glibc's thread caches off it read 11,680 | 400 peers in place of 100, where it reads 11,740 to 11,790. A second reader found the old bound looser there, so it is 11,900 |
+| `...FailsNoOtherPeerThoughHundredsWaitForIt` | The watchdog took two ticks for each blocked run, and so most of the two seconds | It looks again as soon as a stand-in has begun |
 
 A wrong lead: a race in `pair --pull` was the loop's own fault, for leaving out one of the test's settings.
+
+Left as they are: `SaturationTimed.NoneFailsInAnOutage...` failed once in ten when its thread also lacked a core, and in none of 48 with two cores.
+The second reader notes that those programs no longer fail by the way if Stile blocks their loop, and that a control frame just before the takeover's put would now pass for its probe.

@@ -61,7 +61,7 @@ class Memory : public testing::Test {
 };
 
 TEST_F(Memory, AnIdlePeerKeepsNoBufferOnAnyLane) {
-  constexpr std::int64_t kMostBytes = 12 << 10;
+  constexpr std::int64_t kMostBytes = 11'900;
   // So many that the 70 KiB of freed blocks in glibc's thread caches are not taken for theirs.
   connect(4 * kPeers);
   hand_off_a_piece_from_each_in_turn();
