@@ -118,7 +118,7 @@ A gate and other work found four more:
 |---|---|---|
 | Any Python test that runs a program with asyncio | Development mode logs a step of 100 ms, and the test wants nothing logged | That one line is ignored |
 | `AnOverloadedNode.QueuesAMillion...` | By reading: the heap was trimmed once, perhaps before the endpoints had freed their buffers | They ask for another trim |
-| `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` | It read 12,200 to 12,600 bytes a peer against 12,288, and passed when a lane or two had been hung up. With glibc's thread caches off it read 11,680 | 400 peers in place of 100, where it reads 11,740 to 11,790. A second reader found the old bound looser there, so it is 11,900 |
+| `Memory.AnIdlePeerKeepsNoBufferOnAnyLane` | It read 12,200 to 12,600 bytes a peer against 12,288, and passed when a lane or two had been hung up. With glibc's thread caches off it read 11,680 | 400 peers in place of 100, where it reads 11,740 to 11,790. A second reader found the old bound looser there, so it is 11,900. The sanitizers have no such caches and keep theirs: TSan reads 12,100, and failed a gate when it was given the new one |
 | `...FailsNoOtherPeerThoughHundredsWaitForIt` | The watchdog took two ticks for each blocked run, and so most of the two seconds | It looks again as soon as a stand-in has begun |
 
 A wrong lead: a race in `pair --pull` was the loop's own fault, for leaving out one of the test's settings.

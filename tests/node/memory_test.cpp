@@ -61,11 +61,12 @@ class Memory : public testing::Test {
 };
 
 TEST_F(Memory, AnIdlePeerKeepsNoBufferOnAnyLane) {
-  constexpr std::int64_t kMostBytes = 11'900;
+  // TSan's heap rounds sizes further up than glibc's.
+  const std::int64_t most_bytes = heap_is_a_sanitizers() ? 12 << 10 : 11'900;
   // So many that the 70 KiB of freed blocks in glibc's thread caches are not taken for theirs.
   connect(4 * kPeers);
   hand_off_a_piece_from_each_in_turn();
-  await("the buffers to be given back", [&] { return bytes_for_each_peer() <= kMostBytes; });
+  await("the buffers to be given back", [&] { return bytes_for_each_peer() <= most_bytes; });
   const auto is_up = [](const LaneSnapshot& lane) { return lane.state == LaneState::up; };
   std::size_t lanes = 0;
   for (const auto& each : origin.snapshot().endpoints)
