@@ -1,14 +1,37 @@
-"""links.py DIRECTORY: fails if a document there links to a file that is not."""
+"""links.py [--anchors] PATH...: fails if a document there links to a file that is not.
+
+With --anchors, it also fails for a link to a heading that is not.
+"""
 
 import re
 import sys
+from functools import cache
 from pathlib import Path
 
-documents = sorted(Path(sys.argv[1]).rglob("*.md"))
+
+@cache
+def anchors_of(document: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", document.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def leads_somewhere(document: Path, link: str) -> bool:
+    file, _, anchor = link.partition("#")
+    target = document.parent / file if file else document
+    if not target.exists():
+        return False
+    has_heading = "--anchors" in sys.argv and anchor and target.suffix == ".md"
+    return not has_heading or anchor in anchors_of(target)
+
+
+paths = [Path(argument) for argument in sys.argv[1:] if argument != "--anchors"]
+documents = sorted(
+    document for path in paths for document in (path.rglob("*.md") if path.is_dir() else [path])
+)
 dead = [
     f"{document}: {link}"
     for document in documents
-    for link in re.findall(r"\]\(([^)#:\s]+)[)#]", document.read_text())
-    if not (document.parent / link).exists()
+    for link in re.findall(r"\]\(([^)#:\s]*(?:#[^)]*)?)\)", document.read_text())
+    if not leads_somewhere(document, link)
 ]
 sys.exit("\n".join(dead) or not documents)
