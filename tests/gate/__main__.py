@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import stages
@@ -22,6 +23,9 @@ def parse_arguments():
     parser.add_argument("-R", metavar="PATTERN", default=EVERY_NAME, help="only those that match")
     parser.add_argument("-E", metavar="PATTERN", default="^$", help="none of those that match")
     parser.add_argument("--beside", metavar="COMMAND", help="a check to run on spare cycles")
+    parser.add_argument(
+        "--also", metavar="COMMAND", action="append", default=[], help="a check to run at the end"
+    )
     parser.add_argument("--quick", action="store_true", help="only the untimed stage")
     parser.add_argument(
         "--strict",
@@ -38,7 +42,7 @@ class Beside:
         self._name = command
         self._output = tempfile.TemporaryFile("w+", errors="replace")
         self._process = subprocess.Popen(
-            ["chrt", "--idle", "0", *shlex.split(command)],
+            [*stages.ON_SPARE_CYCLES, *shlex.split(command)],
             stdout=self._output,
             stderr=subprocess.STDOUT,
         )
@@ -53,7 +57,8 @@ class Beside:
 
 def select_tests(options, ctest_arguments):
     selection = ["-R", options.R, "-E", options.E, *ctest_arguments]
-    by_build = [list(stages.list_tests(build, selection)) for build in options.build]
+    with ThreadPoolExecutor() as pool:
+        by_build = list(pool.map(list, (stages.list_tests(b, selection) for b in options.build)))
     # A pattern may name a test that only some builds have.
     if not (all if options.R == EVERY_NAME else any)(by_build):
         sys.exit("A build has no tests, or none that match.")
@@ -73,9 +78,23 @@ def say_what_is_left_out(tests):
 
 
 def main():
+    def run(name, chosen, cores, wrapper=()):
+        if not chosen:
+            return []
+        print(f"\nStage '{name}': {len(chosen)} tests on {cores} cores", flush=True)
+        folder = options.build[0] / "stages" / name
+        report = stages.run(chosen, folder, cores, ctest_arguments, wrapper)
+        return list(verdict.read_outcomes(report, [test.name for test in chosen]))
+
+    def use_spare_cycles():
+        simulated = [test for test in tests if test.is_simulated]
+        found = run("simulated", simulated, max(1, cores // 2), stages.ON_SPARE_CYCLES)
+        # Only then, or it would take half of their cycles, and they have time limits.
+        return found + ([Beside(options.beside).outcome()] if options.beside else [])
+
     options, ctest_arguments = parse_arguments()
     cores = len(os.sched_getaffinity(0))
-    tests = select_tests(options, ctest_arguments)
+    tests = select_tests(options, ctest_arguments) + list(map(stages.from_command, options.also))
     if options.quick:
         left_out = [test for test in tests if not test.is_quick]
         if not (tests := [test for test in tests if test.is_quick]):
@@ -84,12 +103,11 @@ def main():
     outcomes, seconds = [], {}
     for stage in stages.STAGES:
         began = time.monotonic()
-        beside = Beside(options.beside) if options.beside and stage == stages.UNTIMED else None
-        if chosen := [test for test in tests if test.stage == stage]:
-            print(f"\nStage '{stage}': {len(chosen)} tests on {cores} cores", flush=True)
-            report = stages.run(chosen, options.build[0] / "stages" / stage, cores, ctest_arguments)
-            outcomes += verdict.read_outcomes(report, [test.name for test in chosen])
-        outcomes += [beside.outcome()] if beside else []
+        chosen = [test for test in tests if test.stage == stage and not test.is_simulated]
+        with ThreadPoolExecutor() as pool:
+            spare = pool.submit(use_spare_cycles) if stage == stages.UNTIMED else None
+            outcomes += run(stage, chosen, cores)
+            outcomes += spare.result() if spare else []
         seconds[stage] = time.monotonic() - began
 
     print("\nSeconds:", ", ".join(f"{stage} {took:.0f}" for stage, took in seconds.items()))

@@ -107,6 +107,20 @@ def test_the_command_beside_the_tests_counts_as_one(gate):
     assert "FAILED false" in done.stdout
 
 
+def test_simulated_tests_take_only_spare_cycles_and_count_as_any_other(gate):
+    script = "chrt -p $$ | grep SCHED_IDLE"
+    done = gate({"build": [shell("sim.a", script), shell("sim.b", "false"), shell("c", script)]})
+    assert "FAILED sim.b" in done.stdout and "FAILED c" in done.stdout
+    assert done.stdout.endswith("1 passed, 2 failed, 0 skipped\n")
+
+
+def test_each_further_command_counts_as_a_test(gate):
+    done = gate({"build": [shell("a", "true")]}, "--also", "test -d build", "--also", "test -d no")
+    assert done.returncode == 1
+    assert "FAILED test -d no" in done.stdout
+    assert done.stdout.endswith("2 passed, 1 failed, 0 skipped\n")
+
+
 def test_properties_reach_the_test(gate):
     properties = 'ENVIRONMENT "A=1;B=2 3" PASS_REGULAR_EXPRESSION "1 2 3\\n"'
     properties += " FAIL_REGULAR_EXPRESSION x"

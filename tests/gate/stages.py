@@ -5,6 +5,8 @@ stage's tests from every build. A test chooses its stage by a label.
 """
 
 import json
+import os
+import shlex
 import subprocess
 from dataclasses import dataclass
 
@@ -22,6 +24,10 @@ UNTIMED = "untimed"
 KNOWN = "known"
 STAGES = (HISTORY, TIMED, UNTIMED, KNOWN)
 
+# These untimed tests read only a simulated clock, so they take the cycles that the others leave.
+SIMULATED = ("sim.", "protocol.")
+ON_SPARE_CYCLES = ("chrt", "--idle", "0")
+
 # A failure's reason, and a skip's, come at the end of its output.
 KEEP_THE_END = ("--test-output-truncation", "head", "--test-output-size-passed", "4096")
 
@@ -32,10 +38,15 @@ class Test:
     command: list
     properties: dict
     needs_a_history: bool
+    needs_the_network: bool = False
 
     @property
     def stage(self):
         return next((each for each in STAGES if each in self.properties.get("LABELS", [])), UNTIMED)
+
+    @property
+    def is_simulated(self):
+        return self.stage == UNTIMED and self.name.startswith(SIMULATED)
 
     @property
     def is_quick(self):
@@ -58,12 +69,18 @@ def list_tests(build, selection):
         yield Test(name, command, properties, needs_a_history)
 
 
+def from_command(command):
+    """A command that runs tests of its own. It goes with the last stage, which is short of work."""
+    properties = {"LABELS": [KNOWN], "PROCESSORS": 4, "WORKING_DIRECTORY": os.getcwd()}
+    return Test(command, shlex.split(command), properties, False, needs_the_network=True)
+
+
 def _quoted(value):
     text = ";".join(map(str, value)) if isinstance(value, list) else str(value)
     return f"[==[{text}]==]"
 
 
-def run(tests, folder, cores, ctest_arguments):
+def run(tests, folder, cores, ctest_arguments, wrapper=()):
     """Returns the path of CTest's report."""
     folder.mkdir(parents=True, exist_ok=True)
     with open(folder / "CTestTestfile.cmake", "w") as file:
@@ -72,7 +89,8 @@ def run(tests, folder, cores, ctest_arguments):
                 test.command = [*pinning.WRAPPER, *test.command]
                 test.properties["RESOURCE_GROUPS"] = pinning.claim(test.properties["PROCESSORS"])
             else:
-                test.command = [*isolation.wrapper(), *test.command]
+                if not test.needs_the_network:
+                    test.command = [*isolation.wrapper(), *test.command]
                 test.properties["COST"] = len(tests) - rank
             name = _quoted(test.name)
             properties = (f"{key} {_quoted(value)}" for key, value in test.properties.items())
@@ -80,7 +98,7 @@ def run(tests, folder, cores, ctest_arguments):
             print(f"set_tests_properties({name} PROPERTIES {' '.join(properties)})", file=file)
     report = (folder / "report.xml").resolve()
     report.unlink(missing_ok=True)
-    ctest = ["ctest", "--test-dir", folder, "--parallel", str(cores), "--output-on-failure"]
-    ctest += ["--resource-spec-file", pinning.describe_machine(folder)]
+    ctest = [*wrapper, "ctest", "--test-dir", folder, "--parallel", str(cores)]
+    ctest += ["--output-on-failure", "--resource-spec-file", pinning.describe_machine(folder)]
     subprocess.run([*ctest, "--output-junit", report, *KEEP_THE_END, *ctest_arguments], check=False)
     return report

@@ -33,12 +33,9 @@ add_executable(mpi_windows mpi/windows.c)
 set_target_properties(mpi_windows PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(mpi_windows PRIVATE PkgConfig::open_mpi)
 target_sources(libfabric_tests PRIVATE mpi/mpi_test.cpp)
-target_compile_definitions(libfabric_tests PRIVATE
-  MPI_WINDOWS="$<TARGET_FILE:mpi_windows>" MPI_SOURCES="${CMAKE_CURRENT_SOURCE_DIR}/mpi")
 add_dependencies(libfabric_tests mpi_windows)
 
 add_executable(mpi_pairs mpi/pairs.c)
 set_target_properties(mpi_pairs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(mpi_pairs PRIVATE PkgConfig::open_mpi)
-target_compile_definitions(libfabric_tests PRIVATE MPI_PAIRS="$<TARGET_FILE:mpi_pairs>")
 add_dependencies(libfabric_tests mpi_pairs)

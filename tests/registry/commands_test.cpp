@@ -10,6 +10,7 @@
 #include "registry/etcd_server.hpp"
 #include "stile/shared_region.hpp"
 #include "support/pair.hpp"
+#include "support/paths.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -173,7 +174,7 @@ class BenchWithEtcd : public testing::Test {
     arguments.insert(arguments.end(),
                      {"--etcd", etcd_.endpoint(), "--node", std::to_string(node), "--lanes",
                       private_lanes(node == 0 ? 1 : 4).to_string(), "--json", result(node)});
-    nodes_.emplace_back(STILE_BENCH, arguments);
+    nodes_.emplace_back(in_build("stile-bench"), arguments);
   }
 
   /// Waits for the three nodes, and says how many handoffs they did.
@@ -181,7 +182,7 @@ class BenchWithEtcd : public testing::Test {
     for (; !nodes_.empty(); nodes_.pop_front())
       EXPECT_THAT(nodes_.front().finish(), ExitedCleanly());
     merge.insert(merge.end(), {result(0), result(1), result(2), "--json", directory_ / "all"});
-    EXPECT_THAT(Program(STILE_BENCH, merge).finish(), ExitedCleanly());
+    EXPECT_THAT(Program(in_build("stile-bench"), merge).finish(), ExitedCleanly());
     return nlohmann::json::parse(directory_.read("all"))["handoffs"]["done"];
   }
 
@@ -218,11 +219,12 @@ TEST_F(BenchWithEtcd, AScenarioRunsOverStileAndStraightAfterwardsOverPlainSocket
                               "--seconds", "1",     "--block-bytes", "70000"};
   Arguments command = scenario;
   command.insert(command.end(), {"--write", directory_.path()});
-  ASSERT_THAT(Program(STILE_BENCH, command).finish(), ExitedCleanly());
+  ASSERT_THAT(Program(in_build("stile-bench"), command).finish(), ExitedCleanly());
 
   command = scenario;
   command.insert(command.end(), {"--variant", "control"});
-  EXPECT_THAT(Program(STILE_BENCH, command).finish().err, HasSubstr("needs --peers or --etcd"));
+  EXPECT_THAT(Program(in_build("stile-bench"), command).finish().err,
+              HasSubstr("needs --peers or --etcd"));
   for (const bool plain : {false, true}) {
     if (plain) command.emplace_back("--plain-sockets");
     for (unsigned node = 0; node < 3; ++node) start(command, node);

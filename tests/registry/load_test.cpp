@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "registry/names.hpp"
+#include "support/paths.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -88,7 +89,7 @@ TEST_F(Requests, AClaimantWhoseFirstAnswerWasSlowLooksAgainBeforeItWrites) {
 TEST(NamesBenchmark, FindsEveryNameAtItsSuccessorAfterTheCrash) {
   const EtcdServer etcd;
   const ScratchDirectory directory;
-  ASSERT_THAT(Program(STILE_BENCH,
+  ASSERT_THAT(Program(in_build("stile-bench"),
                       {"names", "--etcd", etcd.endpoint(), "--names", "6", "--per-process", "2",
                        "--lease-s", "10", "--seconds", "0", "--json", directory / "out.json"})
                   .finish(),

@@ -12,8 +12,8 @@ TEST_F(OnADevice, BlocksAreWholeThroughLaneFaultsAndInTheRingsThatFollowACrash) 
     add_trains(1, 0, from, from + 300ms);
   }
   write_workload("0,stall,1,*,0,50000\n50500,kill,0,1,*,1000\n200000,crash,1,*,*,100000\n");
-  const Finished finished =
-      bench(fmt::format("{} --memory cuda", kReplay), "LD_LIBRARY_PATH='" STAND_IN_FOLDER "'");
+  const Finished finished = bench(fmt::format("{} --memory cuda", kReplay),
+                                  "LD_LIBRARY_PATH='" + test::in_build("tests/cuda/13") + "'");
   EXPECT_EQ(finished.exit_status, 0) << finished.output;
   EXPECT_EQ(read_json("out.json")["wrong"]["blocks"], 0);
   EXPECT_THAT(statuses(0, 1, 4s), are_all("ok"));

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/replay/workload.hpp"
+#include "support/paths.hpp"
 #include "support/scratch_directory.hpp"
 
 namespace stile::bench::replay {
@@ -40,7 +41,7 @@ class Replay : public testing::Test {
 
   [[nodiscard]] Finished bench(std::string_view arguments, std::string_view variables = "") const {
     const std::string command = fmt::format("cd {} && {} '{}' {} 2>&1", directory.path().string(),
-                                            variables, STILE_BENCH, arguments);
+                                            variables, test::in_build("stile-bench"), arguments);
     FILE* const pipe = popen(command.c_str(), "r");
     Finished finished;
     for (int c = 0; (c = std::fgetc(pipe)) != EOF;) finished.output += static_cast<char>(c);

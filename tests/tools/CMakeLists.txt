@@ -7,5 +7,3 @@ target_sources(tools_tests PRIVATE
   ${PROJECT_SOURCE_DIR}/tools/top_frame.cpp ${PROJECT_SOURCE_DIR}/tools/top_sample.cpp)
 target_include_directories(tools_tests PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 add_dependencies(tools_tests block_watcher)
-target_compile_definitions(tools_tests PRIVATE
-  SOURCE_DIR="${PROJECT_SOURCE_DIR}" BLOCK_WATCHER="$<TARGET_FILE:block_watcher>")

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "stile/shared_region.hpp"
+#include "support/paths.hpp"
 #include "support/running_agent.hpp"
 #include "tools/watcher/blocks.hpp"
 
@@ -55,8 +56,8 @@ void hand_off_blocks(const Address& agent) {
 
 TEST_F(Agent, HandsAClientsBlocksToLocalProgramsThatPollOrSleep) {
   const RunningAgent agent(agent_in(directory));
-  Program poller(BLOCK_WATCHER, {directory / "region", "poll"});
-  Program sleeper(BLOCK_WATCHER, {directory / "region", "sleep"});
+  Program poller(in_build("tests/tools/block_watcher"), {directory / "region", "poll"});
+  Program sleeper(in_build("tests/tools/block_watcher"), {directory / "region", "sleep"});
   ASSERT_EQ(poller.read_line(), "mapped");
   ASSERT_EQ(sleeper.read_line(), "mapped");
   ASSERT_NO_FATAL_FAILURE(hand_off_blocks(agent.address));

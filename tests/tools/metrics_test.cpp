@@ -13,6 +13,7 @@
 #include "lanes/socket.hpp"
 #include "support/descriptors.hpp"
 #include "support/pair.hpp"
+#include "support/paths.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -154,15 +155,15 @@ TEST_F(Metrics, AreAllThatTheAlertsUseAndAllInTheManual) {
     return std::set<std::string>(std::sregex_token_iterator(text.begin(), text.end(), name), {});
   };
   const auto file = [](const char* path) {
-    return (std::ostringstream() << std::ifstream(std::string(SOURCE_DIR) + path).rdbuf()).str();
+    return (std::ostringstream() << std::ifstream(in_source(path)).rdbuf()).str();
   };
   auto exported = names_in(MetricsServer::text(origin));
-  const auto alerted = names_in(file("/packaging/prometheus/alerts.yml"));
+  const auto alerted = names_in(file("packaging/prometheus/alerts.yml"));
   ASSERT_FALSE(alerted.empty());
   EXPECT_THAT(exported, testing::IsSupersetOf(alerted));
   std::erase_if(exported,
                 [](const auto& name) { return name.starts_with("stile_fence_wait_seconds_"); });
-  EXPECT_THAT(names_in(file("/docs/operations.md")), testing::IsSupersetOf(exported));
+  EXPECT_THAT(names_in(file("docs/operations.md")), testing::IsSupersetOf(exported));
 }
 
 TEST_F(Metrics, AreOnLoopbackUnlessAskedAndSayWhatIsWrongWithAnAddress) {

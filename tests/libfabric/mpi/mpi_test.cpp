@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "libfabric/support/target.hpp"
+#include "support/paths.hpp"
 
 namespace stile::test {
 namespace {
@@ -38,7 +39,7 @@ class Mpi : public testing::Test {
                            "FI_STILE_CONTROL_DIR=" + scratch_.path().native()};
     arguments.insert(arguments.end(), program.begin(), program.end());
     arguments.push_back(scratch_.path());
-    Program mpirun(MPI_SOURCES "/mpirun", arguments);
+    Program mpirun(in_source("tests/libfabric/mpi/mpirun"), arguments);
     ASSERT_EQ(mpirun.read_line(), "ready") << mpirun.finish();
     for (const auto& file : std::filesystem::directory_iterator(scratch_.path())) {
       if (file.path().extension() == ".sock") nodes_.emplace_back(file.path());
@@ -123,18 +124,19 @@ class Mpi : public testing::Test {
 };
 
 TEST_F(Mpi, AProgramInCGetsTheRightAnswersWhileLanesAreKilled) {
-  run({MPI_WINDOWS});
+  run({in_build("tests/libfabric/mpi_windows")});
 }
 
 TEST_F(Mpi, AProgramWithMpi4pyGetsTheRightAnswersWhileLanesAreKilled) {
-  run({"/usr/bin/python3", "-B", "-m", "mpi4py", MPI_SOURCES "/windows.py"});
+  run({"/usr/bin/python3", "-B", "-m", "mpi4py", in_source("tests/libfabric/mpi/windows.py")});
 }
 
 TEST(MpiKnownIssue, AnAccumulateOfAPairAtAnOddIndexIsExpectedToFail) {
   const auto replace_pair_at = [](const char* index) {
     const ScratchDirectory scratch;
-    return Program(MPI_SOURCES "/mpirun", {"stile", "-np", "2", "--mca", "orte_tmpdir_base",
-                                           scratch.path(), MPI_PAIRS, index})
+    return Program(in_source("tests/libfabric/mpi/mpirun"),
+                   {"stile", "-np", "2", "--mca", "orte_tmpdir_base", scratch.path(),
+                    in_build("tests/libfabric/mpi_pairs"), index})
         .finish();
   };
   ASSERT_EQ(replace_pair_at("2").exit_code, 0);
@@ -144,9 +146,9 @@ TEST(MpiKnownIssue, AnAccumulateOfAPairAtAnOddIndexIsExpectedToFail) {
 
 TEST(MpiPairs, OneAtAnOddIndexIsReplacedIfOpenMpiIsToldToUseNoAtomic) {
   const ScratchDirectory scratch;
-  Program job(MPI_SOURCES "/mpirun",
+  Program job(in_source("tests/libfabric/mpi/mpirun"),
               {"stile", "-np", "2", "--mca", "orte_tmpdir_base", scratch.path(), "--mca",
-               "osc_rdma_network_max_amo", "0", MPI_PAIRS, "1"});
+               "osc_rdma_network_max_amo", "0", in_build("tests/libfabric/mpi_pairs"), "1"});
   EXPECT_EQ(job.finish().exit_code, 0);
 }
 
