@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 #include <map>
 #include <system_error>
 
@@ -47,6 +48,8 @@ struct Flags {
   ClusterSize cluster;
 };
 
+constexpr const char* kKeyFileHelp = "The cluster key; by default $STILE_KEY_FILE";
+
 const std::map<std::string, FaultAction> kActions = {
     {"stall", FaultAction::stall}, {"drop", FaultAction::drop}, {"kill", FaultAction::kill}};
 const std::map<std::string, FaultDirection> kDirections = {{"both", FaultDirection::both},
@@ -67,7 +70,7 @@ void add_node_flags(CLI::App& command, AgentFlags& flags) {
   command.add_option("--advertise", flags.advertise, "What peers dial, if not --listen")
       ->type_name("HOST:PORT,")
       ->delimiter(',');
-  command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
+  command.add_option("--key-file", flags.key_file, kKeyFileHelp)->type_name("FILE");
   command.add_flag_function(
       "--insecure", [&flags](std::int64_t ayes) { flags.insecure = ayes > 0; },
       "Allow listening beyond loopback without a key");
@@ -124,7 +127,7 @@ void add_etcd_flags(CLI::App& command, std::vector<AgentSetting>& settings) {
 
 void add_show_flags(CLI::App& command, ShowFlags& flags) {
   command.add_option("peer", flags.peer, "HOST:PORT; with --etcd a name, or none to list them");
-  command.add_option("--key-file", flags.key_file, "The cluster key")->type_name("FILE");
+  command.add_option("--key-file", flags.key_file, kKeyFileHelp)->type_name("FILE");
   command.add_flag("--json", flags.json, "Print JSON");
   add_etcd_flags(command, flags.etcd);
   command.remove_option(command.get_option("--etcd-lease-s"));
@@ -150,10 +153,9 @@ void add_top_flags(CLI::App& command, Flags& flags) {
 void add_ping_flags(CLI::App& command, Flags& flags) {
   command.add_option("peer", flags.peer, "Its address, or the HOST:PORT of any one lane")
       ->required();
-  command
-      .add_option("-c,--config", flags.agent.config_file, "For the key, and the hosts to dial from")
+  command.add_option("-c,--config", flags.agent.config_file, "Use this node's key and cards")
       ->type_name("FILE");
-  command.add_option("--key-file", flags.agent.key_file, "The cluster key")->type_name("FILE");
+  command.add_option("--key-file", flags.agent.key_file, kKeyFileHelp)->type_name("FILE");
   command.add_option("-n,--count", flags.pings, "Round trips on each lane")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000).description(""));
@@ -162,12 +164,12 @@ void add_ping_flags(CLI::App& command, Flags& flags) {
 void add_doctor_flags(CLI::App& command, Flags& flags) {
   command
       .add_option("-c,--config", flags.agent.config_file,
-                  "By default, what an engine would take from the environment")
+                  "TOML file; by default, $STILE_CONFIG and $STILE_HOST are read")
       ->type_name("FILE");
-  command.add_option("--hosts", flags.cluster.hosts, "In the cluster")
+  command.add_option("--hosts", flags.cluster.hosts, "How many hosts the cluster has")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000).description(""));
-  command.add_option("--ranks", flags.cluster.ranks, "Nodes on each host")
+  command.add_option("--ranks", flags.cluster.ranks, "How many nodes each host runs")
       ->capture_default_str()
       ->check(CLI::Range(1, 1024).description(""));
 }
@@ -302,6 +304,13 @@ Status run(std::string_view command, const Flags& flags) {
       return run_ping(settings.node, flags.peer, flags.pings);
     });
   }
+  if (std::error_code unknown;
+      !std::filesystem::exists(flags.control_socket, unknown) && !unknown) {
+    return fail(Errc::system,
+                fmt::format("cannot reach a node at {}: No such file or directory; start `stile "
+                            "agent` or a ControlServer, and name its socket with -s",
+                            flags.control_socket));
+  }
   const ControlClient node(flags.control_socket);
   if (command == "top")
     return run_top(node, {std::chrono::microseconds(flags.interval_us), flags.frames});
@@ -317,7 +326,9 @@ int run_command_line(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
+    if (argc > 1) return app.exit(error) == 0 ? 0 : 2;
+    fmt::print(stderr, "{}", app.help());
+    return 2;
   }
 
   const std::string command = app.get_subcommands().front()->get_name();

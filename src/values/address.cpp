@@ -108,7 +108,9 @@ Result<SocketAddress> SocketAddress::parse(std::string_view text) {
   const auto parts = split(text);
   if (!parts) return tl::unexpected(parts.error());
   const auto ip = numeric_ip(*parts);
-  if (!ip) return bad_address(text, "the host is not a numeric IP address");
+  if (!ip) {
+    return bad_address(text, "the host is not a numeric IP address; resolve() looks up names");
+  }
   return SocketAddress{*ip, parts->port};
 }
 

@@ -64,7 +64,9 @@ Status read_lane_setting(const Setting& setting, LaneConfig& lane) {
   if (setting.key == "fallback") return setting.read(lane.fallback);
   if (setting.key == "cores") return setting.read(lane.cores);
   if (setting.key == "rdma") return setting.read(lane.rdma);
-  return setting.unknown("listen, advertise, fallback, cores and rdma");
+  return setting.unknown(
+      "listen, advertise, fallback, cores and rdma (the node's own settings go above the first "
+      "[[lane]])");
 }
 
 Status read_lanes(const Setting& setting, std::vector<LaneConfig>& lanes) {

@@ -24,5 +24,14 @@ TEST(Doctor, SucceedsWithAdviceAndFailsWithAFault) {
   EXPECT_THAT(broken.out, ContainsRegex("FAULT +lane 0 +there is no interface absent0"));
 }
 
+TEST(Doctor, SaysOnceWhatSeveralLanesHaveInCommon) {
+  const ScratchDirectory directory;
+  const std::string lane = "[[lane]]\nlisten = \"%absent0:0\"\n";
+  std::ofstream(directory / "stile.toml") << "insecure = true\n" << lane << lane;
+  const auto broken = run_stile({"doctor", "--config", directory / "stile.toml"});
+  EXPECT_THAT(broken.out, ContainsRegex("FAULT +lane 0 +there is no interface absent0"));
+  EXPECT_THAT(broken.out, ContainsRegex("FAULT +lane 1 +as for lane 0\n[^ ]"));
+}
+
 }  // namespace
 }  // namespace stile::test

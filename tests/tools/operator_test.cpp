@@ -152,5 +152,14 @@ TEST_F(Operator, IsToldWhatIsWrongWithAFault) {
   EXPECT_EQ(add(), Errc::ok);
 }
 
+TEST_F(Operator, IsToldWhatToDoNextAfterANewcomersMistakes) {
+  EXPECT_THAT(run_stile({}), Complained(2, "keygen"));
+  EXPECT_THAT(on("nobody", {"status"}), Complained(1, "name its socket with -s"));
+  EXPECT_THAT(Address::parse("localhost:7000").error().message(), HasSubstr("resolve()"));
+  EXPECT_THAT(Config::parse("[[lane]]\nlisten = 'a:1'\nports = '1-9'").error().message(),
+              HasSubstr("above the first [[lane]]"));
+  EXPECT_THAT(run_stile({"agent", "--host", "192.0.2.1"}), Complained(1, "STILE_KEY_FILE"));
+}
+
 }  // namespace
 }  // namespace stile::test

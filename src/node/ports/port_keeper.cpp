@@ -101,8 +101,9 @@ Status PortKeeper::read_names(const Config& config) {
     }
     if (!name->is_loopback() && !config.key && !config.insecure) {
       return fail(Errc::invalid_argument,
-                  fmt::format("{} is not a loopback address, so the node needs a cluster key (see "
-                              "`stile keygen`), or to be told that it is insecure",
+                  fmt::format("{} is not a loopback address, so the node needs a cluster key: "
+                              "make one with `stile keygen FILE` and set STILE_KEY_FILE=FILE, or "
+                              "set `insecure` to do without",
                               lane.listen));
     }
     if (const auto dialled = name->advertise ? name->advertise : name->address;
