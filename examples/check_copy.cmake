@@ -1,10 +1,10 @@
-# Fails unless the C++ in DOCUMENT is an exact excerpt of the file EXAMPLE.
+# Fails unless the C or C++ in DOCUMENT is an exact excerpt of the file EXAMPLE.
 file(READ ${DOCUMENT} document)
 file(READ ${EXAMPLE} example)
-if(NOT document MATCHES "```cpp\n([^`]+)```")
-  message(FATAL_ERROR "${DOCUMENT} has no C++")
+if(NOT document MATCHES "```cp*\n([^`]+)```")
+  message(FATAL_ERROR "${DOCUMENT} has no code")
 endif()
 string(FIND "${example}" "${CMAKE_MATCH_1}" position)
 if(position EQUAL -1)
-  message(FATAL_ERROR "The C++ in ${DOCUMENT} differs from ${EXAMPLE}; paste it in again")
+  message(FATAL_ERROR "The code in ${DOCUMENT} differs from ${EXAMPLE}; paste it in again")
 endif()

@@ -6,13 +6,17 @@ if(NOT fragments)
   message(FATAL_ERROR "${DOCUMENT} has no C++")
 endif()
 set(source [[
+#include <stile/control.hpp>
 #include <stile/registry.hpp>
+#include <stile/shared_region.hpp>
 #include <stile/stile.hpp>
 using namespace std::chrono_literals;
 extern stile::ClusterKey key;
 extern stile::Node node;
 extern stile::Region region;
 extern stile::Registry registry;
+extern std::size_t block_bytes, blocks_used, counter_offset, slot_offset;
+void use(std::span<const std::byte> block);
 void fragments() {
 ]])
 foreach(fragment IN LISTS fragments)

@@ -11,7 +11,8 @@ from pathlib import Path
 
 @cache
 def anchors_of(document: Path) -> set[str]:
-    headings = re.findall(r"^#+ (.*)", document.read_text(), re.M)
+    text = document.read_text()
+    headings = re.findall(r"^#+ (.*)", text, re.M) + re.findall(r'<a id="(.*?)"', text)
     return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
 
 
