@@ -1,6 +1,6 @@
 # A call has no key
 
-**The problem.** A tester killed a peer whose private lane also led to a neighbour, reset the endpoint and sent a notification. The neighbour got it, and the sender heard `ok`.
+**The problem.** A test killed a peer whose private lane also led to a neighbour, reset the endpoint and sent a notification. The neighbour got it, and the sender heard `ok`.
 A reset may be answered by a node that has only some of the lost peer's lanes, or a restart on other ports would be locked out. That is harmless for puts, whose handles name an owner and
 whose keys a neighbour refuses. A notification or a call has neither.
 

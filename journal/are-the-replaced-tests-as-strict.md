@@ -1,6 +1,6 @@
 # Are the replaced tests as strict?
 
-Release 0.3 changed what many tests assert. A reviewer who wrote none of those changes compared them with 0.2.2. **The verdicts are model-labelled:** a language model reached them by reading.
+Release 0.3 changed what many tests assert. A model that wrote none of those changes compared them with 0.2.2. **The verdicts are model-labelled:** a language model reached them by reading.
 Only the experiment below and the restored tests were run.
 
 **Most are as strict, or stricter, since they now look at memory. Not all were:** [the third reading](#a-third-reading) says what has been mended since.

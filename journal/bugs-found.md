@@ -244,7 +244,7 @@ fifteen tests failed. With threads that are made beforehand and used again, none
 It excuses the time for which the kernel keeps a thread off a core. For half an hour the *host* withheld nearly half of what our virtual cores asked for, and under TSan every timing
 rule broke, with probes of five seconds and calls of 300 ms, of which 9% was excused. No rule about memory did. An earlier build failed in the same way. The clients now read the kernel's count of stolen time too.
 
-Our first version excused that time, 96% of a run, and said "kept". A reviewer showed that a forged failure then went unnoticed. So a promise is now kept only
+Our first version excused that time, 96% of a run, and said "kept". An independent check showed that a forged failure then went unnoticed. So a promise is now kept only
 as before, without that excuse. If its violations all lie in stolen time it is *not judged*, and the test is skipped.
 
 ## A "go" put off the failure of an origin that was cut off
