@@ -64,10 +64,17 @@ The load was chosen with no faults. At a fiftieth of the usual pace, and again w
 
 No run had a wrong byte. The rules that measure time are not applied, since they would measure the emulator.
 
+A sixth run, of the same load and seed, applied those too. It kept every rule but two of them, which four steps broke.
+Two were first probes, which took 1.0 and 1.8 s while the emulator was still translating the program. Two met a restarted peer 0.69 and 0.76 s after it began to listen, where 0.65 s is allowed; that peer had itself taken 0.8 s to start.
+So `./dev rdma` still leaves those rules out, and only hardware can say whether RDMA lanes keep them.
+
 ## A crash of the guest
 
 Once in 16 boots, with two guests of four processors on three busy cores, Linux 6.12 panicked in `rxe_sched_task`. By the trace, a packet was being received for a queue pair that another processor had just freed.
 The tests of links destroy queue pairs under fire on purpose. So CI gives their guest one processor, where the two cannot overlap. `./dev rdma` has four, and can still meet it.
+
+Another boot panicked with `int3` in `secure_ipv4_port_ephemeral`, on two processors at once, as the nodes first dialled. The kernel patches that function after its first use, and QEMU seems to have run a stale translation of it.
+The guest now dials once while it is otherwise idle. That crash was seen only once, so the remedy is not proven.
 
 ## Wrong guesses
 
