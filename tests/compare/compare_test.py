@@ -59,6 +59,12 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(row(pair, text, "Handoffs/s, over the peer's"), ("4", "4", "≥ 3", "met"))
         self.assertEqual(row(pair, text, "CPU a handoff, over the peer's")[0], "0.5")
 
+    def test_the_rivals_get_the_threads_that_stile_starts_under_load(self):
+        def bench(arguments):
+            return {"threads": 12 if arguments == "pair --depth 32 --seconds 1" else 3}
+
+        self.assertEqual(pair.count_threads(bench, size="--seconds 1")["threads"], 12)
+
     def test_a_row_of_the_scoreboard_is_held_to_its_control(self):
         text = "port stile.p99 absent.p99\nport 120 100\nport 250 200\nport 600 150\n"
         self.assertEqual(

@@ -1,5 +1,7 @@
 """`stile-bench pair` over Stile and its peers."""
 
+import os
+
 from plan import EARLIER, Case, Run, at
 from plots import Panel
 from series import best
@@ -20,8 +22,9 @@ TUNINGS = {
     "": "",
     "-spin": "--busy-poll",
     "-wide": "--threads {threads}",
-    "-wide-spin": "--threads {threads} --busy-poll",
+    "-wide-spin": "--threads {spinning} --busy-poll",
 }
+MOST_THREADS = 16  # That the rivals' drivers take.
 PEERS = {"ucx": "--via ucx", "fabric": "--via libfabric"}
 HANDOFFS = {
     **STILE,
@@ -37,10 +40,11 @@ WORDS = STILE | SOCKETS | PEERS
 ONE_THREAD = {"stile-1": "--threads 1", f"{EARLIER}-1": "--threads 1"}
 
 
-def count_threads(bench, **_):
-    """Half of the cores, less one for the caller, and no more than Stile has streams."""
-    cores = bench("pair --seconds 0 --warm-up-seconds 0 --ring-mib 4")["threads"]
-    return {"threads": max(1, min(16, cores // 2 - 1))}
+def count_threads(bench, size, **_):
+    """As many as Stile starts for a train. Those that spin need a core each, as do both callers."""
+    threads = min(MOST_THREADS, bench(f"pair --depth 32 {size}")["threads"])
+    spare_cores = len(os.sched_getaffinity(0)) // 2 - 1
+    return {"threads": threads, "spinning": max(1, min(threads, spare_cores))}
 
 
 def runs(options, entrants, figures):
