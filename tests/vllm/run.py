@@ -58,9 +58,15 @@ def main() -> None:
                 servers.append(Server(work, node, ranks[node], log))
                 stack.callback(servers[-1].close)
             eventually("the start", lambda: all([server.is_up() for server in servers]))
-            stage = scenes.Scenes(model, network, *servers)
-            for scene in scenes.ALL:
-                print(f"  ok  {scene.__name__}: {scene(stage)}", flush=True)
+            scenes.play(scenes.Scenes(model, network, *servers))
+
+            prefill, decode = servers
+            decode.close()
+            full, log = scenes.ScenesWithAFullCache, options.logs / f"small-decode-{sizes}.log"
+            decode = Server(work, scenes.DECODE, ranks[1], log, full.DECODE_BLOCKS)
+            stack.callback(decode.close)
+            eventually("the start", decode.is_up)
+            scenes.play(full(model, network, prefill, decode))
     print("Every answer had the tokens that one process gives.")
 
 

@@ -119,4 +119,23 @@ class Scenes:
         return "once each, and none by its timeout"
 
 
-ALL = [scene for name, scene in vars(Scenes).items() if not name.startswith("_")]
+class ScenesWithAFullCache(Scenes):
+    DECODE_BLOCKS = 128  # Of 16 tokens, so that no two long prompts fit.
+
+    def an_aborted_requests_read_lands_in_nobodys_blocks(self) -> str:
+        idle_cache, prompt = self._decode.cache_in_use(), self._model.new_prompt(1000)
+        request, _ = self._in_mid_transfer()
+        self._network.filter("drop", both_ways(LANES), 5000)
+        request.close()
+        eventually("the abort", lambda: "Aborted request" in self._decode.log.read_text())
+        for _ in ("computed", "from the blocks that decode has kept"):
+            self._check(self._decode.begin(uuid.uuid4().hex, prompt, ANSWER_TOKENS, None), prompt)
+            eventually("the read", lambda: self._prefill.cache_in_use() == self._idle_cache)
+            eventually("freeing", lambda: self._decode.cache_in_use() == idle_cache)
+        return "decode's own prompt was right before and after it"
+
+
+def play(stage: Scenes) -> None:
+    for name, scene in vars(type(stage)).items():
+        if callable(scene) and not name.startswith("_"):
+            print(f"  ok  {name}: {scene(stage)}", flush=True)

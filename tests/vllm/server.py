@@ -26,8 +26,8 @@ def eventually(what: str, condition: Callable[[], object]) -> None:
 
 
 class Server:
-    def __init__(self, work: Path, node: int, ranks: int, log: Path):
-        self._host, self.log = host(node, FALLBACK), log
+    def __init__(self, work: Path, node: int, ranks: int, log: Path, blocks: int = 2048):
+        self._host, self.log, self._is_closed = host(node, FALLBACK), log, False
         lane = '[[lane]]\nlisten = "%lane{}:0"\nfallback = {}\n'
         lanes = "".join(lane.format(each, json.dumps(each == FALLBACK)) for each in LANES)
         config = work / f"stile-{node}.toml"
@@ -38,7 +38,7 @@ class Server:
         command = [*inside(node), sys.executable, "-m", "vllm.entrypoints.openai.api_server"]
         command += ["--model", str(work / "model"), "--host", self._host, "--port", str(PORT)]
         command += ["--dtype", "float32", "--enforce-eager", "--max-num-batched-tokens", "32768"]
-        command += ["--num-gpu-blocks-override", "2048", "--tensor-parallel-size", str(ranks)]
+        command += ["--num-gpu-blocks-override", str(blocks), "--tensor-parallel-size", str(ranks)]
         command += ["--kv-transfer-config", json.dumps(connector), "--enable-log-requests"]
         ours = {"STILE_CONFIG": str(config), "VLLM_NIXL_SIDE_CHANNEL_HOST": self._host}
         with open(log, "w") as file:
@@ -47,6 +47,9 @@ class Server:
             )
 
     def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGTERM)  # So that it removes its shared memory.
             with contextlib.suppress(subprocess.TimeoutExpired):
