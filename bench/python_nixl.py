@@ -3,14 +3,17 @@
     PYTHONPATH=build/python python3 bench/python_nixl.py
 """
 
+import os
 import statistics
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import stile
 from stile.nixl import nixl_agent
 
 LAYERS, BLOCKS, PAGE_BYTES, CHOSEN = 64, 8192, 1024, 1875
@@ -82,4 +85,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with tempfile.TemporaryDirectory() as folder:
+        stile.ClusterKey.generate().save(f"{folder}/key")
+        os.environ.setdefault("STILE_KEY_FILE", f"{folder}/key")
+        main()
