@@ -54,6 +54,7 @@ struct Calls {
   Code (*retain_context)(Context*, int device);
   Code (*release_context)(int device);
   Code (*set_context)(Context);
+  Code (*context_device)(int* device);
 
   Code (*pin)(void*, std::size_t, unsigned flags);
   Code (*unpin)(void*);

@@ -55,6 +55,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuDevicePrimaryCtxRetain", driver.retain_context);
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
   need("cuCtxSetCurrent", driver.set_context);
+  need("cuCtxGetDevice", driver.context_device);
   need("cuMemHostRegister_v2", driver.pin);
   need("cuMemHostUnregister", driver.unpin);
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);

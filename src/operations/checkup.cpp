@@ -62,14 +62,22 @@ class Examination {
     }
     const auto look = [&] { ports_ = ports::survey(names_, machine_.host, {}, lanes::is_local); };
     look();
-    if (ports::prefer_cards(ports::own_cards(config_.cards), ports_, names_)) {
-      look();
-    } else if (!config_.cards.empty()) {
-      add(Level::advice, "cards",
-          "they give this process no card that has a fabric lane, so it prefers none",
-          "name the cards of its lanes; with several groups, set LOCAL_RANK");
-    }
+    if (!config_.cards.empty()) check_cards();
+    if (ports::prefer_cards(ports::own_cards(config_.cards, {}), ports_, names_)) look();
     return true;
+  }
+
+  void check_cards() {
+    const std::size_t groups = std::ranges::count(config_.cards, ';') + 1;
+    for (std::size_t rank = 0; rank < std::min<std::size_t>(groups, cluster_.ranks); ++rank) {
+      std::vector<PortName> names = names_;
+      const std::vector<std::string> cards = ports::own_cards(config_.cards, rank);
+      if (ports::prefer_cards(cards, ports_, names)) continue;
+      return add(Level::advice, "cards",
+                 fmt::format("\"{}\" has no fabric lane, so a rank that is given it prefers none",
+                             fmt::join(cards, ",")),
+                 "name the cards that the lanes are on");
+    }
   }
 
   void check_key() {

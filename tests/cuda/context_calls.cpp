@@ -46,6 +46,16 @@ int cuCtxSetCurrent(Device* context) {
   return kOk;
 }
 
+int cuCtxGetDevice(int* device) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  for (*device = 0; const Device& each : call.machine.devices) {
+    if (&each == call.device) return kOk;
+    ++*device;
+  }
+  return kInvalidContext;
+}
+
 int cuThreadExchangeStreamCaptureMode(int* mode) {
   std::swap(*mode, ThisThread::get().capture_mode);
   return kOk;

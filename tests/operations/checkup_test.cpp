@@ -73,6 +73,13 @@ TEST_F(ACheckup, FindsAMissingKeyAndAGpuWithNoDriver) {
   EXPECT_THAT(troubles().back(), ContainsRegex("^fault GPU: no libcuda"));
 }
 
+TEST_F(ACheckup, LooksAtEveryRanksGroupOfCards) {
+  config.cards = "eth1; eth2, eth3";
+  EXPECT_THAT(troubles(), IsEmpty());
+  config.cards = "eth1; eth2; eth4, eth5";
+  EXPECT_THAT(troubles(), ElementsAre(ContainsRegex("^advice cards: .eth4,eth5. has no fabric")));
+}
+
 TEST_F(ACheckup, FindsPortsThatRanksCannotShare) {
   config.ports = "7000-7003";
   EXPECT_THAT(troubles(), ElementsAre(ContainsRegex("8 ranks may need 24, and there are 4")));

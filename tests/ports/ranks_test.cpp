@@ -71,10 +71,14 @@ TEST_F(RanksOnRails, ReachARankThatPrefersARailToWhichTheirsIsNotRouted) {
 TEST(Ranks, TakeTheirGroupOfCardsAndKnowAnRdmaDeviceByItsInterface) {
   const ScratchDirectory directory;
   std::filesystem::create_directories(directory / "mlx5_1/device/net/ib1");
-  const auto own = [&](const char* cards) { return ports::own_cards(cards, directory / "."); };
+  const auto own = [&](const char* cards, std::optional<std::size_t> gpu = {}) {
+    return ports::own_cards(cards, gpu, directory / ".");
+  };
   ::setenv("LOCAL_RANK", "3", 1);
   EXPECT_THAT(own("eth1; eth2, eth3"), ElementsAre("eth2", "eth3"));
+  EXPECT_THAT(own("eth1; eth2, eth3", 2), ElementsAre("eth2", "eth3"));
   ::unsetenv("LOCAL_RANK");
+  EXPECT_THAT(own("eth1; eth2, eth3", 2), ElementsAre("eth1"));
   EXPECT_THAT(own("eth1; eth2, eth3"), IsEmpty());
   EXPECT_THAT(own("mlx5_1"), ElementsAre("mlx5_1", "ib1"));
 }

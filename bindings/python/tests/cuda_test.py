@@ -13,7 +13,7 @@ import pytest
 import stile
 from stile import nixl
 from stile.mooncake import TransferEngine
-from support import MIB, eventually, noise
+from support import MIB, eventually, ip, noise
 
 STAND_IN = os.environ.get("STILE_STAND_IN_CUDA")
 pytestmark = pytest.mark.skipif(not STAND_IN, reason="STILE_STAND_IN_CUDA names no driver")
@@ -230,6 +230,35 @@ def test_nixl_moves_vram(gpu):
     eventually(lambda: sender.check_xfer_state(handle) == "DONE")
     for agent in agents:
         agent.close()
+
+
+def test_a_rank_that_has_no_number_prefers_the_cards_of_its_gpu(isolated):
+    if not isolated:
+        return
+    for rail in range(3):
+        ip(f"link add rail{rail} type veth peer name switch{rail}")
+        ip(f"addr add 10.9.{rail}.1/24 dev rail{rail}")
+        ip(f"link set switch{rail} up")
+        ip(f"link set rail{rail} up")
+    lanes = [stile.Lane(f"%rail{rail}:0") for rail in range(3)]
+    config = stile.Config(lanes=lanes, cards="rail0;rail1;rail2", insecure=True)
+
+    def preferred():
+        with stile.Node(config) as node:
+            return [at for at, lane in enumerate(node.address.text.split(",")) if lane[0] != "+"]
+
+    for name in ("LOCAL_RANK", "CUDA_VISIBLE_DEVICES"):
+        os.environ.pop(name, None)
+    assert preferred() == [0, 1, 2]
+    while Gpu().ordinal != 1:
+        pass
+    assert preferred() == [1]
+    assert ThreadPoolExecutor().submit(preferred).result() == [0, 1, 2]  # It has no context.
+    for visible, rails in (("4,5", [2]), ("7,3,1", [0]), ("GPU-8932f937,GPU-5a1c", [0, 1, 2])):
+        os.environ["CUDA_VISIBLE_DEVICES"] = visible
+        assert preferred() == rails
+    os.environ["LOCAL_RANK"] = "2"
+    assert preferred() == [2]
 
 
 def test_a_device_that_hangs_fails_its_puts_and_its_revocation(gpu, pair):

@@ -23,10 +23,10 @@ std::vector<std::string> split(std::string_view text, char separator) {
   return parts;
 }
 
-std::string own_group(const std::vector<std::string>& groups) {
+std::string own_group(const std::vector<std::string>& groups, std::optional<std::size_t> gpu) {
   if (groups.size() == 1) return groups.front();
   const char* const text = ::secure_getenv("LOCAL_RANK");
-  const auto rank = values::parse_digits<std::size_t>(text != nullptr ? text : "");
+  const auto rank = text != nullptr ? values::parse_digits<std::size_t>(text) : gpu;
   return rank && !groups.empty() ? groups[*rank % groups.size()] : "";
 }
 
@@ -44,10 +44,10 @@ Result<PortRange> PortRange::parse(std::string_view text) {
       fmt::format("bad ports {}: expected FIRST-LAST, as in 7000-7063", values::quote(text)));
 }
 
-std::vector<std::string> own_cards(std::string_view cards,
+std::vector<std::string> own_cards(std::string_view cards, std::optional<std::size_t> gpu,
                                    const std::filesystem::path& rdma_devices) {
   std::vector<std::string> interfaces;
-  for (const std::string& card : split(own_group(split(cards, ';')), ',')) {
+  for (const std::string& card : split(own_group(split(cards, ';'), gpu), ',')) {
     if (card.empty() || card.find('/') != std::string::npos) continue;
     interfaces.push_back(card);
     std::error_code error;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,9 +23,11 @@ struct PortRange {
   [[nodiscard]] unsigned size() const { return last - first + 1U; }
 };
 
-/// The interfaces that `cards` gives to this process.
+/// The interfaces that `cards` gives to this process. The number of its `gpu` stands in for a
+/// LOCAL_RANK, which inference engines do not set.
 [[nodiscard]] std::vector<std::string> own_cards(
-    std::string_view cards, const std::filesystem::path& rdma_devices = "/sys/class/infiniband");
+    std::string_view cards, std::optional<std::size_t> gpu,
+    const std::filesystem::path& rdma_devices = "/sys/class/infiniband");
 
 /// Makes fallbacks of the lanes that are on other cards. If that would be all of them it does
 /// nothing, and returns false.

@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "lanes/ports/main_address.hpp"
+#include "memory/current_gpu.hpp"
 #include "values/errno_text.hpp"
 #include "values/thread.hpp"
 
@@ -128,8 +129,10 @@ Status PortKeeper::open(const Config& config) {
     host = ports::Host::read().value_or(host);
   }
   std::vector<Port> ports = ports::survey(names_, host, {}, lanes::is_local);
-  if (!config.cards.empty() && ports::prefer_cards(ports::own_cards(config.cards), ports, names_))
+  if (!config.cards.empty() &&
+      ports::prefer_cards(ports::own_cards(config.cards, memory::current_gpu()), ports, names_)) {
     ports = ports::survey(names_, host, {}, lanes::is_local);
+  }
 
   const auto has_address = [](const Port& port) { return port.is_up() || !port.interface.empty(); };
   if (std::ranges::none_of(ports, has_address)) {
