@@ -25,7 +25,7 @@ These are µs of CPU time in `transfer()`, over three alternating runs, with 64 
 So it is not free, but 8,192 pages of 32 KiB take 50 ms to move. The first version searched one list for each page of the other, and took 900 µs in the last row. A merge with no branch halved that.
 With a dead peer, a chain of waiters would have failed one deadline after another, so a waiter counts the silence that it has waited through.
 
-What the model itself writes into those blocks can still be overwritten. No transport hears of the abort.
+What the model itself writes into those blocks can still be overwritten. No transport hears of the abort, so [that is mended in vLLM's scheduler](blocks-of-an-aborted-request.md).
 
 ## `send_notif`
 

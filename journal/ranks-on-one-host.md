@@ -14,6 +14,9 @@ process the ports of the last that died, and a Mooncake peer that holds only `ho
 | The other rails become fallbacks | Chosen: no new state |
 
 The first version locked ranks out. Lanes pair by kind before subnet, so two ranks that preferred different rails each dialled from the wrong subnet, and with strict reverse-path filtering both lanes were silent.
-A rail is now of either kind for pairing. What is left: such a pair's traffic counts as a fallback's, and is encrypted. vLLM's workers do not always have `LOCAL_RANK`, so there a rank has no group, and uses every rail.
+A rail is now of either kind for pairing. What is left: such a pair's traffic counts as a fallback's, and is encrypted.
+
+At first only `LOCAL_RANK` chose a group, and vLLM's workers do not have it, so there no rank preferred any card. An engine selects its GPU before it makes its agent, so that GPU's number now stands in.
+It is taken through `CUDA_VISIBLE_DEVICES`: where each rank sees one GPU, every ordinal is 0, and all would have crowded onto the first group. If that variable has UUIDs, a rank still prefers none. This has run only on the stand-in driver.
 
 **The doctor** reads the machine into plain values and judges those, so its tests describe machines. Its check of the GPU driver has never met a real one.

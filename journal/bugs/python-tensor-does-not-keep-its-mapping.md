@@ -29,6 +29,14 @@ An `mmap` that `gc.freeze()` hid before any search is not found, and memory that
 **A storage, too.** Independent testing then found that `tensor.data = other`, which `Module.to()` does, freed the storage under a region: the capsule held the caller's tensor, and that had moved.
 Exporting a detached view keeps the storage. `resize_` and `share_memory_` replace the storage's own memory, and stay forbidden while it is in use. Torch's only lock against `resize_`,
 the one that `.numpy()` sets, can never be undone, and would break programs that resize a tensor after its transfer.
+These were tried too, with PyTorch 2.13, and none is sound:
+
+| Way | What happens |
+|---|---|
+| That lock, in spite of its cost | `share_memory_` still moves the memory, even under NumPy's own view |
+| Hold a copy-on-write clone | The caller's next write moves its tensor away from the memory that we use |
+| `_swap_data_ptr_`, so that we own the allocation and the tensor has an alias | The tensor forgets what its memory is: a shared one says that it is not shared |
+| Clear the lock's byte in torch's storage ourselves, and set it again (on paper) | It would release a lock that `.numpy()` had taken meanwhile |
 
 **Test.** In bindings/python/tests/buffers_test.py, `test_the_mapping_under_a_tensor_in_use_cannot_be_closed`, `test_nor_that_under_an_array_that_came_through_dlpack` and
 `test_the_mapping_under_another_makers_tensor_cannot_be_closed`. tensors/libraries_test.py has the same with the real libraries, and the function that puts and returns.

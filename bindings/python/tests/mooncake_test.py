@@ -558,6 +558,32 @@ def test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dea
     assert near.write(peer, MIB) == 0 or near.write(peer, MIB) == 0
 
 
+def test_a_port_of_a_range_names_one_process_so_its_next_owner_needs_no_probe(
+    near, monkeypatch, tmp_path, caplog
+):
+    stranger = Near()  # It first writes when the process has gone.
+    host = private_host()
+    (tmp_path / "toml").write_text(f'ports = "21000-21000"\n[[lane]]\nlisten = "{host}:0"\n')
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "toml"))
+    peer = Worker(host)
+    assert peer.engine.get_rpc_port() % 100_000 == 21000 and peer.engine.get_rpc_port() < 1 << 31
+    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
+    dead = copy.copy(peer)
+    dead.engine = None
+    while peer.name == dead.name:  # One successor in 20,000 draws the same tag.
+        peer.engine = None
+        peer.engine = TransferEngine()
+        assert peer.engine.initialize(host, "P2PHANDSHAKE", "", "") == 0
+        peer.name = f"{host}:{peer.engine.get_rpc_port()}"
+    peer.pool[:] = 0
+    assert peer.engine.register_memory(peer.base, MIB) == 0
+
+    assert near.write(dead) == stranger.write(dead) == near.engine.send_probe(dead.name) == -1
+    assert not peer.pool.any() and "another process has its port" in caplog.text
+    assert near.write(peer) == 0
+    assert peer.read(0, PAGE) == near.read(0, PAGE)
+
+
 def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
     peer = Worker(private_host())
     for _ in range(10):  # The kernel would give each the address of the last.

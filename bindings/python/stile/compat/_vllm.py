@@ -21,7 +21,7 @@ def register() -> None:
         loaders[_CONNECTOR] = functools.cache(lambda: _keeping_blocks(load()))
 
 
-def _keeping_blocks(base: Any) -> Any:
+def _keeping_blocks(base: type[Any]) -> type[Any]:
     if not hasattr(base, "update_connector_output"):  # It would never hear that a READ has ended.
         return base
 

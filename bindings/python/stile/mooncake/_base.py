@@ -56,8 +56,11 @@ class EngineBase(Owner):
 
     @on_error(-1)
     def get_rpc_port(self) -> int:
-        """The port by which peers find this engine."""
-        return int(self._running().node.address.lanes[0].rpartition(":")[2])
+        """The port by which peers find this engine.
+
+        With a range of ports it is the last five digits, and those before them name this process.
+        """
+        return self._running().port()
 
     def get_engine(self) -> InnerTransferEngine:
         """A token that stands for this engine."""

@@ -3,11 +3,31 @@
 from __future__ import annotations
 
 import ipaddress
+import re
 
 from .. import Address, Node, _core
 
 _DEFAULT_PORT = 12001  # Mooncake's.
 _LOOPBACK_FOR = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}
+# A tag goes before the five digits of a port, and the whole fits a signed 32-bit integer.
+_TAGS, _TAG_UNIT = 20_000, 100_000
+
+
+def tag_of(incarnation: int) -> int:
+    """It tells a process from nearly all others that have had its port."""
+    return incarnation % _TAGS + 1
+
+
+def tagged(port: int, incarnation: int) -> int:
+    return tag_of(incarnation) * _TAG_UNIT + port
+
+
+def untagged(name: str) -> tuple[str, int | None]:
+    """The name with its real port, and the tag if it had one."""
+    if not (parts := re.fullmatch(r"(.*):([1-9][0-9]{5,9})", name)):
+        return name, None
+    tag, port = divmod(int(parts[2]), _TAG_UNIT)
+    return f"{parts[1]}:{port}", tag
 
 
 def split(name: str, *, needs_port: bool = False) -> tuple[str, int | None]:

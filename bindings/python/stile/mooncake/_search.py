@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
-from .. import Address, Node, NotFound, RegionHandle, _core, _work
+from .. import Address, Node, NotFound, PeerRestarted, RegionHandle, _core, _work
 from . import _names
 
 # While searches go unanswered, this is how often another begins.
@@ -33,12 +33,15 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     Another may have come by its ports: by all if it has died, or by the first while it lives.
     """
     holder = engine.find_holder(node._core, name) if in_etcd else None
-    address = Address(holder.peer()) if holder else _names.locate(node, name)
+    socket, tag = (name, None) if in_etcd else _names.untagged(name)
+    address = Address(holder.peer()) if holder else _names.locate(node, socket)
     published = node.published(address)
     if not published.keys() >= {_core.TABLE_NAME, _core.TIMES_NAME}:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table = RegionHandle.parse(published[_core.TABLE_NAME])
     times = RegionHandle.parse(published[_core.TIMES_NAME])
+    if tag is not None and tag != _names.tag_of(table.owner):
+        raise PeerRestarted(f"peer {name} has gone, and another process has its port")
     standing = holder.standing() if holder else None
     return Found(address, table, times, engine.record_of(table.owner), standing)
 
