@@ -111,7 +111,10 @@ TEST_F(ControlSocket, SurvivesClientsThatLeaveBeforeTheirReply) {
   EXPECT_THAT(client.status(), Succeeds());
 }
 
-TEST_F(ControlSocket, AnswersWhileOtherClientsAreStuck) {
+// Three large replies must be made within the last client's time limit.
+using ControlSocketTimed = ControlSocket;
+
+TEST_F(ControlSocketTimed, AnswersWhileOtherClientsAreStuck) {
   // Enough that a reply does not fit a socket's buffer.
   std::deque<Endpoint> endpoints;
   for (int count = 0; count < 1000; ++count) endpoints.push_back(node.connect(node.address()));
