@@ -15,6 +15,14 @@ using wire::Opcode;
 constexpr std::size_t kFullTableBytes =
     wire::kMaxBodyBytes - sizeof(wire::Descriptor) - kMaxCallBytes;
 
+/// It is the small operation right behind a bulk put that is on its way, as a block's add is.
+bool announces_a_block(const EndpointQueue& queue, Sequence sequence) {
+  if (sequence <= queue.floor()) return false;
+  const Operation& operation = queue[sequence];
+  return !operation.is_bulk() && operation.opcode != Opcode::get &&
+         queue[Sequence{raw(sequence) - 1}].is_bulk();
+}
+
 }  // namespace
 
 // The fence, as the origin enforces it.
@@ -58,13 +66,19 @@ Range Origin::next_run() {
   }
   queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
   if (unsent_ < queue_.cut_end() && unsent_ >= queue_.floor()) head_for(queue_[unsent_]);
+  const Range run{
+      unsent_, std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
   if (flight_bytes() > 0 && window_room() == 0) {
     STILE_RARE("origin: window full");
-    if (!owes_flush() && takers_beyond_window(unsent_).none()) return {};
+    if (!owes_flush() && takers_beyond_window(unsent_).none()) {
+      // It takes next to no room, and the block would be a round trip late without it.
+      if (run.empty() || !announces_a_block(queue_, unsent_)) return {};
+      STILE_RARE("origin: an add passes a full window");
+      return {unsent_, unsent_ + 1};
+    }
     STILE_RARE_IF(owes_flush(), "origin: stopped before a flush");
   }
-  return {unsent_,
-          std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
+  return run;
 }
 
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
@@ -109,9 +123,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     awaited |= operation.tagged || !operation.is_bulk();
     if (!reissue) unsent_bytes_ -= operation.length;
     ++end;
-    // The add behind a block's last put should not need a bundle of its own.
-  } while (channel.output.size() - frame_at < kFullTableBytes &&
-           (stripe_.range.empty() || end < stripe_.range.end) && more() &&
+    // The add behind a block's last put should not need a bundle of its own, however late it came.
+  } while (channel.output.size() - frame_at < kFullTableBytes && more() &&
+           (stripe_.range.empty() || end < stripe_.range.end || announces_a_block(queue_, end)) &&
            (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes

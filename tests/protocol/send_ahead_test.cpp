@@ -56,6 +56,44 @@ TEST(SendAheadWithBytesToSpare, StopsAtTheWindowOfOperations) {
   EXPECT_THAT(rig.take_sent(), ElementsAre(wire::kWindowOperations + 1));
 }
 
+class ABlockThatFillsTheWindow : public testing::Test, public OriginRig {
+ protected:
+  static Tuning one_block() {
+    Tuning tuning = small_pieces();
+    tuning.opening_bytes = 3 * kPieceBytes;
+    return tuning;
+  }
+  ABlockThatFillsTheWindow() : OriginRig(one_block()) {
+    connect();
+    put_block(0, 'a');
+    send();
+    EXPECT_THAT(take_sent(), ElementsAre(1, 2, 3));
+  }
+};
+
+TEST_F(ABlockThatFillsTheWindow, IsFollowedByItsAddAtOnce) {
+  origin.fence();
+  add(1);
+  send();
+  EXPECT_THAT(take_sent(), ElementsAre(4));
+}
+
+TEST_F(ABlockThatFillsTheWindow, IsFollowedByNothingMoreUntilThereIsRoom) {
+  add(1);
+  add(2);
+  put(3, 'b');
+  send();
+  EXPECT_THAT(take_sent(), ElementsAre(4));
+  tell(0, forge::ack(5_s));
+  EXPECT_THAT(take_sent(), ElementsAre(5, 6));
+}
+
+TEST_F(ABlockThatFillsTheWindow, KeepsAGetWaiting) {
+  get(0, kPieceBytes, 1);
+  send();
+  EXPECT_THAT(take_sent(), IsEmpty());
+}
+
 class Early : public testing::Test, public TargetRig {
  protected:
   explicit Early(const Tuning& tuning = small_pieces()) : TargetRig(tuning) {}
