@@ -40,3 +40,11 @@ An endpoint picks its own lanes and spares the fallback, and a switch to pin an 
 ## The HTTP library
 
 Its server checks for a stop every two seconds, which made every agent take that long to exit. The destructor now connects to it until it has gone.
+
+## Under an engine that nobody has edited
+
+Following the manual as a new user showed that none of this could be reached under vLLM: each server took a line of code, and the engine creates the node.
+`Monitoring::from_environment` now starts them from three variables, once for `stile.nixl`, the NIXL plugin and the Mooncake engine.
+
+Eight ranks share one environment. A port of `base + LOCAL_RANK` would tie metrics to ranks, but an engine need not set that variable, and a process may have several nodes.
+So each node takes the lowest free port of a range, and a rank's port can change when it restarts. A full range stops the node, since a rank that silently has no metrics would fire no alert.

@@ -39,7 +39,7 @@ stile_layer(node stile_protocol stile_lanes stile_memory Boost::headers Threads:
 stile_layer(handoff stile_node)
 stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
-stile_layer(operations stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
+stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
 # What stile.nixl and the NIXL plugin share. It uses the public API, and is no part of it.
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)

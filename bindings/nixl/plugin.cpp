@@ -4,7 +4,7 @@
 #include <stdexcept>
 
 #include "nixl/request.hpp"
-#include "stile/lane_log.hpp"
+#include "stile/monitoring.hpp"
 
 namespace stile::nixl {
 namespace {
@@ -229,7 +229,7 @@ class Engine : public nixlBackendEngine {
   }
 
   Node node_ = or_throw(Config::from_environment().and_then(&Node::start));
-  LaneLog log_ = or_throw(LaneLog::start(node_, {.level = LogLevel::warning}));
+  Monitoring monitoring_ = or_throw(Monitoring::from_environment(node_, LogLevel::warning));
   std::shared_ptr<Backend> backend_ = or_throw(Backend::start(node_, localAgent));
 };
 

@@ -6,6 +6,7 @@
 #include "stile/control.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
+#include "stile/monitoring.hpp"
 #include "stile/registry.hpp"
 #include "stream.hpp"
 
@@ -153,6 +154,11 @@ void bind_services(py::module_& module) {
   bind_service<ControlServer>(module, "ControlServer")
       .def(py::init([](const OwnedNode& node, const Path& socket) {
         return beside(node, "control server", must(ControlServer::start(*node.node(), socket)));
+      }));
+  bind_service<Monitoring>(module, "Monitoring")
+      .def(py::init([](const OwnedNode& node, bool warns) {
+        const auto level = warns ? std::optional(LogLevel::warning) : std::nullopt;
+        return beside(node, "monitoring", must(Monitoring::from_environment(*node.node(), level)));
       }));
 }
 

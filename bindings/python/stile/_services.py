@@ -73,6 +73,16 @@ class LaneLog(Service[_core.LaneLog]):
         super().__init__(node, _core.LaneLog(expect(Node, node)._core, _LEVELS.index(level)))
 
 
+class Monitoring(Service[_core.Monitoring]):
+    """What STILE_LOG_LEVEL, STILE_CONTROL_DIR and STILE_METRICS ask for.
+
+    Without the first, it logs warnings if `warns`, and otherwise nothing.
+    """
+
+    def __init__(self, node: Node, warns: bool):
+        super().__init__(node, _core.Monitoring(node._core, warns))
+
+
 @dataclass(frozen=True, slots=True)
 class LaneChange:
     """What happened to a lane. `inbound` if the peer dialled it; `at` is as `time.time()`."""

@@ -10,6 +10,7 @@ import time
 from collections.abc import Sequence
 
 from .. import Closed, Config, InvalidArgument, Node, _core, _waiting, _work
+from .._services import Monitoring
 from . import _names, _setup
 from ._peer import Peer
 from ._places import Places
@@ -56,14 +57,15 @@ class Running(_work.Work):
         self._pid = os.getpid()
         self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
         super().__init__(self.node)
-        if etcd is not None:
-            try:
+        try:
+            Monitoring(self.node, warns=False)
+            if etcd is not None:
                 self.core.claim(etcd.registry._core, self.node._core, local_hostname, etcd.lease_s)
                 # Until it has memory, no transfer can be meant for it.
                 self.core.outlast_predecessor(self.node._core)
-            except BaseException:
-                self.stop()  # Or the traceback would keep the name and the port.
-                raise
+        except BaseException:
+            self.stop()  # Or the traceback would keep the name and the port.
+            raise
 
     __del__ = _core.finalizer
 

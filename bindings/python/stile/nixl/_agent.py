@@ -10,7 +10,7 @@ from .._closing import Closing
 from .._config import Config
 from .._errors import NotFound
 from .._node import Node
-from .._services import LaneLog
+from .._services import Monitoring
 from . import _descriptors
 from ._backends import Backends, nixl_agent_config
 from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
@@ -62,7 +62,7 @@ class nixl_agent(Backends, Closing):
         with translated:
             self.node = Node(Config.from_environment())
             self._session = _Session(self.node, agent_name)
-            LaneLog(self.node, "warning")
+            Monitoring(self.node, warns=True)
         self._core = self._session._core
 
     def close(self) -> None:
