@@ -28,6 +28,7 @@ struct Worker final : node::Task {
     }
     if (only_on && Cores::allowed() != *only_on) strayed = true;
     ran_on = thread();
+    waiting_alike = IoThread::survey().waiting_alike();
     ++runs;
     if (wakes_itself) wake();
     return {.again = busy, .move = move, .bulk_bytes = busy && copies ? 128 * kKiB : 0};
@@ -41,6 +42,7 @@ struct Worker final : node::Task {
 
   std::atomic<const IoThread*> ran_on = nullptr;
   std::atomic<bool> strayed = false;
+  std::atomic<std::size_t> waiting_alike = 0;
   std::atomic<int> runs = 0;
 };
 
@@ -96,6 +98,23 @@ TEST_F(Scheduling, WithFewerThreadsThanLanesTheLanesShareThemEvenly) {
     return each->ran_on == workers_[0]->ran_on;
   };
   EXPECT_EQ(std::ranges::count_if(workers_, beside_the_first), 2);
+}
+
+// A sender's window is its share of a budget, by this count.
+TEST_F(Scheduling, BulkWorkCountsOnlyOtherBulkWorkAsWaitingAndSmallWorkCountsAll) {
+  start(1, 1);
+  const Worker& bulk = adopt(0, true);
+  adopt(0, true);
+  for (int count = 0; count < 8; ++count) {
+    Worker& small = adopt(0);
+    small.copies = false;
+    small.busy = true;
+    small.wake();
+  }
+  await("small work sees all the others", [&] { return workers_.back()->waiting_alike == 9; });
+  let_the_busy_run(4);
+  EXPECT_GE(bulk.waiting_alike, 1U);
+  EXPECT_LE(bulk.waiting_alike, 2U) << "it may itself have been waiting when they were counted";
 }
 
 TEST_F(Scheduling, ABusyTaskThatIsAloneNeverMovesAndStartsNoThread) {

@@ -21,6 +21,7 @@ constexpr std::size_t kShortReadBytes = 64 << 10;
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
+// Senders of blocks have their own, or a crowd with a few bytes each would leave them part of one.
 protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
   constexpr std::size_t kBudgetBytes = 256 << 20;
   const auto share_among = [](std::size_t connections) {
@@ -307,7 +308,7 @@ bool InboundConnection::write(Turn& turn) {
     if (std::exchange(untold_, Untold::nothing) == Untold::copy) target->end_copy(*channel_);
     copies = target->begin_copy(*channel_);
     if (!copies.empty()) continue;
-    target->set_room(room_for_each(IoThread::survey().waiting_tasks, context_.cap->count()));
+    target->set_room(room_for_each(IoThread::survey().waiting_alike(), context_.cap->count()));
     target->set_spare_threads(spare_threads());
     target->set_thread_load(thread_load());
     target->set_crowded(context_.cap->ration().one_lane);

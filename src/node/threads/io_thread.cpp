@@ -252,6 +252,7 @@ bool IoThread::run(Task& task) {
 
   load_.set(ready_with_lanes_ + (task.has_lane() ? 1 : 0), began);
   waiting_tasks_.store(ready_.size(), std::memory_order_relaxed);
+  waiting_in_bulk_.store(ready_.bulk_size(), std::memory_order_relaxed);
   if (figures->work_log.wants_reading(began)) figures->work_log.note(began, thread_cpu_time());
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
@@ -260,6 +261,7 @@ bool IoThread::run(Task& task) {
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }
+  figures->survey.own_run_is_bulk = task.line_ == Line::bulk;
   const std::optional<Task::Next> next = call(task, began);
   if (next) requeue(task, *next, began);
   return next.has_value();
@@ -394,6 +396,7 @@ Instant IoThread::stay_awake_until() const {
 void IoThread::wait_for_work() {
   load_.set(0, worked_at_);
   waiting_tasks_.store(0, std::memory_order_relaxed);
+  waiting_in_bulk_.store(0, std::memory_order_relaxed);
   const Instant awake_until = stay_awake_until();
   Instant now = clock_now();
   for (; ready_.empty() && !has_mail() && !scheduler_.is_stopping(); now = clock_now()) {

@@ -28,9 +28,16 @@ class Scheduler;
 /// What a thread has last seen of all the node's threads.
 struct Survey {
   std::size_t waiting_tasks = 0;
-  unsigned free_threads = 0;  ///< That have little to do, or have yet to be started.
-  bool starved = false;       ///< Those that work are kept waiting for cores.
-  float own_load = 0;         ///< Its own Load.
+  std::size_t waiting_in_bulk = 0;  ///< Those of them that are in that line.
+  unsigned free_threads = 0;        ///< That have little to do, or have yet to be started.
+  bool starved = false;             ///< Those that work are kept waiting for cores.
+  bool own_run_is_bulk = false;     ///< The task that it is running has come from that line.
+  float own_load = 0;               ///< Its own Load.
+
+  /// Those with which that task competes. Bulk work does not wait for a crowd in another line.
+  [[nodiscard]] std::size_t waiting_alike() const {
+    return own_run_is_bulk ? waiting_in_bulk : waiting_tasks;
+  }
 };
 
 class IoThread {
@@ -131,6 +138,7 @@ class IoThread {
   alignas(64) Load load_;
   CoreWait core_wait_;
   std::atomic<std::size_t> waiting_tasks_{0};
+  std::atomic<std::size_t> waiting_in_bulk_{0};
   std::atomic<Instant> running_since_{kNever};
   // Whoever raises it from a run has all that follows: that run's thread, or a stand-in.
   std::atomic<std::uint64_t> turn_{0};

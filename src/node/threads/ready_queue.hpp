@@ -69,6 +69,7 @@ class ReadyQueue {
     return lines_[0].size() + lines_[1].size() + lines_[2].size() + lines_[3].size() +
            batches_.items.size() + followers_.items.size();
   }
+  [[nodiscard]] std::size_t bulk_size() const { return lines_.back().size(); }
   void clear() {
     for (auto& line : lines_) line.clear();
     batches_.items.clear();

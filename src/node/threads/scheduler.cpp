@@ -200,6 +200,7 @@ Survey Scheduler::survey(Instant now) const {
     working += load;
     starving += load * thread->core_wait_.share();
     survey.waiting_tasks += thread->waiting_tasks_.load(std::memory_order_relaxed);
+    survey.waiting_in_bulk += thread->waiting_in_bulk_.load(std::memory_order_relaxed);
     if (load >= kLightLoad) --survey.free_threads;
   }
   // However little they have to do, the lanes' own threads are not to spare.
