@@ -74,7 +74,8 @@ int FaultySocket::service() {
   if (!held().empty() && !sent_.shut() && !sent_.severed) {
     const Bytes all(held());
     store_->held = store_->held.subspan(send({&all, 1}).bytes);
-    if (held().empty()) store_.reset();
+    released_ = held().empty();
+    if (released_) store_.reset();
   }
   return 0;
 }

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <forward_list>
 #include <memory>
+#include <utility>
 
 #include "lanes/carrier.hpp"
 #include "lanes/fault_table.hpp"
@@ -43,6 +44,9 @@ class FaultySocket {
   /// Catches up with the faults, and delivers what a stall has let go of.
   /// Returns an errno if the connection has been killed.
   [[nodiscard]] int service();
+  /// Whether it has delivered such bytes since the last call. A network would not have waited for
+  /// our thread, so those bytes are late through no fault of the lane's.
+  [[nodiscard]] bool take_release() { return std::exchange(released_, false); }
 
   [[nodiscard]] Transfer read(std::span<const MutableBytes> into);
   [[nodiscard]] Transfer write(std::span<const Bytes> from, Sending how = Sending::copy);
@@ -116,6 +120,7 @@ class FaultySocket {
   Direction received_;
   std::unique_ptr<Store> store_;  // Holding bytes is the network's work, and must cost us little.
   std::uint32_t lost_bytes_ = 0;
+  bool released_ = false;
   bool killed_ = false;
   bool hangup_hidden_ = false;
   std::atomic<bool> deaf_{false};

@@ -104,6 +104,7 @@ class Link {
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   void identify(const Path& path) { stream_.identify(path); }
+  [[nodiscard]] bool take_release() { return stream_.take_release(); }
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:

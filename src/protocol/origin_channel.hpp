@@ -170,6 +170,12 @@ struct OriginChannel {
     return std::min({unarrived_since(), unreplied_since(), probe.sent_at()});
   }
 
+  /// What it has written has waited for our own thread until now, whatever reports have said.
+  void excuse_lag(Instant now) {
+    kept_pace_at = now;
+    suspicion.clear();
+  }
+
   [[nodiscard]] bool is_silent() const { return suspicion.is_silent(); }
   [[nodiscard]] bool is_suspect() const { return suspicion.is_suspect(); }
 };

@@ -1,4 +1,4 @@
-// Several faults on one connection.
+// Several faults on one connection, and the end of a stall.
 #include <gtest/gtest.h>
 
 #include "lanes/sealed_pair.hpp"
@@ -51,6 +51,23 @@ TEST_F(TwoFaults, TheOneThatLastsKeepsItsCountWhenTheOtherEnds) {
   EXPECT_EQ(receiving->service(), 0);
   test::await("its end", [&] { return test::Clock::now() > over_by; });
   EXPECT_EQ(pass(200), 40U);
+}
+
+TEST(Stall, SaysOnceThatItHasLetItsBytesGo) {
+  SealedPair pair;
+  pair.faults.add({.action = FaultAction::stall, .direction = FaultDirection::sent},
+                  test::Clock::now());
+  const Buffer bytes(10);
+  const Bytes all(bytes);
+  EXPECT_EQ(pair.sending->write({&all, 1}).bytes, all.size());
+  EXPECT_EQ(pair.sending->service(), 0);
+  EXPECT_FALSE(pair.sending->take_release());
+
+  pair.faults.clear();
+  EXPECT_EQ(pair.sending->service(), 0);
+  EXPECT_TRUE(pair.sending->take_release());
+  EXPECT_EQ(pair.sending->write({&all, 1}).bytes, all.size());
+  EXPECT_FALSE(pair.sending->take_release());
 }
 
 }  // namespace

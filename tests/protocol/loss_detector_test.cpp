@@ -91,6 +91,14 @@ TEST_F(Witness, ASiblingThatAnswersAfterTheTimeoutIsOne) {
   EXPECT_TRUE(answer_probes(lane(0), answer, [&] { return hedged(); }));
 }
 
+TEST_F(Witness, ButNotAgainstBytesThatOurOwnThreadHasOnlyJustLetGo) {
+  EXPECT_FALSE(answer_probes(lane(0), answer, [&] {
+    lane(2).channel->excuse_lag(now);
+    return hedged();
+  }));
+  EXPECT_TRUE(answer_probes(lane(0), answer, [&] { return hedged(); }));
+}
+
 TEST_F(Witness, OneThatBringsReportsAndDeliversNothingIsNot) {
   report_unasked_on(0);
   EXPECT_FALSE(hedged());
