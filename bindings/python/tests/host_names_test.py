@@ -30,6 +30,26 @@ def test_a_name_is_split_as_its_writer_meant(name, as_own, as_peer):
     assert _names.split(name, needs_port=True) == (as_peer or as_own)
 
 
+@pytest.mark.parametrize("host", ["127.0.0.8", "127.0.0.9", "127.0.0.1"])
+def test_an_engines_port_is_that_of_its_lane_on_the_host_that_it_was_given(
+    near, tmp_path, monkeypatch, host
+):
+    lanes = (f'[[lane]]\nlisten = "127.0.0.{each}:0"\n' for each in (8, 9, 1))
+    (tmp_path / "stile.toml").write_text("".join(lanes) + "fallback = true")
+    monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "stile.toml"))
+    peer = Near(host)
+    peer.pool[:PAGE] = 0
+    assert near.write(peer) == 0 and peer.read(0, PAGE) == near.read(0, PAGE)
+    assert _names.locate(near.node, peer.name) == peer.node.address
+
+
+@pytest.mark.parametrize("host, warns", [("127.0.0.9", True), ("127.0.0.8", False), ("::", False)])
+def test_an_engine_warns_if_it_has_no_lane_on_that_host(monkeypatch, caplog, host, warns):
+    monkeypatch.setenv("STILE_HOST", "127.0.0.8")
+    assert TransferEngine().initialize(host, "P2PHANDSHAKE", "rdma", "") == 0
+    assert ("no lane is at" in caplog.text) == warns
+
+
 def test_the_environment_gives_a_node_its_key_and_its_host(tmp_path, monkeypatch):
     def first_lane(*host):
         return stile.Config.from_environment(*host).lanes[0].listen

@@ -60,7 +60,7 @@ class EngineBase(Owner):
 
         With a range of ports it is the last five digits, and those before them name this process.
         """
-        return self._running().port()
+        return self._running().port
 
     def get_engine(self) -> InnerTransferEngine:
         """A token that stands for this engine."""

@@ -9,9 +9,9 @@ import os
 import time
 from collections.abc import Sequence
 
-from .. import Closed, Config, InvalidArgument, Node, _core, _waiting, _work
+from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
 from .._services import Monitoring
-from . import _names, _setup
+from . import _setup
 from ._peer import Peer
 from ._places import Places
 from ._setup import log
@@ -46,9 +46,8 @@ class Running(_work.Work):
     def __init__(self, local_hostname: str, metadata_server: str, cards: str):
         etcd = _setup.open_etcd(metadata_server)
         self._in_etcd = etcd is not None
-        # A range's few ports soon pass from one process to another, whose name must not be the same.
-        self._tags_port = etcd is None and bool(Config.from_environment().ports)
         self.node: Node = _setup.start_node(local_hostname, etcd, cards)
+        self.port = _setup.port_for_peers(self.node, local_hostname, self._in_etcd)
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
@@ -84,11 +83,6 @@ class Running(_work.Work):
             finally:
                 self.abandon()
                 self.node.close()
-
-    def port(self) -> int:
-        address = self.node.address
-        port = int(address.lanes[0].rpartition(":")[2])
-        return _names.tagged(port, address.incarnation) if self._tags_port else port
 
     def peer(self, name: str) -> Peer:
         now = time.monotonic()

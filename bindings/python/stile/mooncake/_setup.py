@@ -15,6 +15,7 @@ log = logging.getLogger("stile.mooncake")
 
 _NO_METADATA_SERVER = "P2PHANDSHAKE"
 _ETCD_PORT = 2379
+_WILDCARDS = "0.0.0.0", "[::]"
 # Transfers ride out an outage of etcd that is shorter, and `initialize` waits for longer.
 _NAME_LEASE_S = 10
 _SHORTEST_NAME_LEASE_S, _LONGEST_NAME_LEASE_S = 3, 24 * 3600
@@ -54,6 +55,31 @@ def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
     return node
 
 
+def port_for_peers(node: Node, local_hostname: str, in_etcd: bool) -> int:
+    """Engines join it to the host that they gave us, so it is that of a lane on that host."""
+    lanes = [(host, port or 0) for host, port in map(_names.split, node.address.lanes)]
+    config, port = Config.from_environment(), lanes[0][1]
+    if in_etcd:
+        return port
+    if config.lanes != Config().lanes and (named := _address_of(local_hostname)):
+        if ports := [its_port for host, its_port in lanes if host == named]:
+            port = ports[0]
+        elif _address_of(config.lanes[0].listen) != "":
+            line = "no lane is at %s, so peers that call this engine by that host cannot reach it"
+            log.warning(line, named)
+    # A range's few ports soon pass from one process to another, whose name must not be the same.
+    return _names.tagged(port, node.address.incarnation) if config.ports else port
+
+
+def _address_of(name: str) -> str | None:
+    """Empty for a wildcard, and None for what does not resolve."""
+    try:
+        host = _names.split(_core.resolve_socket(f"{_names.split(name)[0]}:0"))[0]
+    except InvalidArgument:
+        return None
+    return "" if host in _WILDCARDS else host
+
+
 def _start(config: Config) -> Node:
     try:
         return Node(config)
@@ -81,7 +107,7 @@ def _everywhere() -> str:
     def has_card(wildcard: str) -> bool:
         return not _names.is_loopback(_names.split(Config.on_host(wildcard).lanes[0].advertise)[0])
 
-    return next(filter(has_card, ("0.0.0.0", "[::]")), "0.0.0.0")
+    return next(filter(has_card, _WILDCARDS), "0.0.0.0")
 
 
 def _means_loopback(host: str) -> bool:
