@@ -81,7 +81,7 @@ void Dispatcher::abandon(Job& job) {
 
 bool Dispatcher::drive(Job& job, Duration timeout) {
   std::unique_lock lock(mutex_);
-  if (has_driver_ || job.feeder == nullptr || shared_.unfinished != 1) return false;
+  if (has_driver_ || job.feeder == nullptr) return false;
   has_driver_ = true;
   job.also_rung = &drivers_doorbell_;
   completions_.also_ring(drivers_doorbell_);

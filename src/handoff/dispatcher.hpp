@@ -21,7 +21,7 @@ struct Extras {
 };
 
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the
-/// thread does the rest as completions come. But whoever waits for a lone transfer takes the
+/// thread does the rest as completions come. But whoever waits for a transfer takes the
 /// completions in its place, which saves a wake-up.
 class Dispatcher {
  public:
@@ -32,7 +32,7 @@ class Dispatcher {
                               const Extras& extras = {});
   void cancel(Job& job);
   void abandon(Job& job);
-  /// Waits for the job as Transfer::wait() does. False, at once, unless it is the only one.
+  /// Waits for the job as Transfer::wait() does. False, at once, if another caller does so.
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);
   void let_go(std::uint64_t process);

@@ -75,7 +75,6 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   added.started_at = used_at_ = now;
   if (silence_counted_to_) added.state = TransferState::retrying;
   jobs_.push_back(added);
-  ++shared_.unfinished;
   advance(added);
 }
 
@@ -399,7 +398,6 @@ void Feeder::finish(Job& job) noexcept {
   Backlog::remove(job);
   job.MemberHook::unlink();
   if (jobs_.empty()) silence_counted_to_.reset();
-  --shared_.unfinished;
   job.feeder = nullptr;
   job.pages = {};
   job.notification.reset();

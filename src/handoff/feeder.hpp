@@ -32,7 +32,6 @@ class Feeder {
   struct Shared {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
-    std::size_t unfinished = 0;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
     std::vector<StridedCopy> strided{};

@@ -16,6 +16,10 @@ bool Delivery::done() const {
 
 Status Delivery::wait(std::chrono::nanoseconds timeout) const {
   if (parcel_.inherited()) return Birth::refusal();
+  if (!done() && timeout.count() > 0) {
+    const auto driver = parcel_->driver.lock();
+    if (driver && driver->drive(*parcel_, timeout)) timeout = {};
+  }
   return handoff::sleep_on(parcel_->doorbell, timeout, [this]() -> Status {
     if (!parcel_->done) return fail(Errc::try_again);
     const std::optional<Error>& error = parcel_->error;

@@ -37,6 +37,25 @@ void OutboxDriver::cancel(Parcel& parcel) {
   feed(Instant::clock::now());
 }
 
+bool OutboxDriver::drive(Parcel& parcel, Duration timeout) {
+  const values::Uncancellable uncancellable;  // It may be the last to let go of the thread.
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<OutboxThread> thread = link_ ? link_->thread : nullptr;
+  Doorbell* const doorbell = thread ? thread->take_over() : nullptr;
+  if (doorbell == nullptr) return false;
+  parcel.also_rung = doorbell;
+  lock.unlock();
+  std::ignore = sleep_on(*doorbell, timeout, [&] {
+    thread->handle_completions();
+    return parcel.done ? Status() : fail(Errc::try_again);
+  });
+  lock.lock();
+  parcel.also_rung = nullptr;
+  lock.unlock();
+  thread->hand_back();
+  return true;
+}
+
 Status OutboxDriver::flush(Duration timeout) {
   std::optional<std::uint64_t> count;
   return sleep_on(parcels_.doorbell(), timeout, [&] {

@@ -20,6 +20,8 @@ class OutboxDriver final : private InboxEndpoint {
 
   [[nodiscard]] Status send(const std::shared_ptr<Parcel>& parcel);
   void cancel(Parcel& parcel);
+  /// Waits for the parcel in the thread's place. False, at once, if another caller does so.
+  [[nodiscard]] bool drive(Parcel& parcel, Duration timeout);
   [[nodiscard]] Status flush(Duration timeout);
   [[nodiscard]] TransferState state();
   [[nodiscard]] std::size_t pending();

@@ -41,7 +41,9 @@ Result<std::shared_ptr<OutboxThread>> OutboxThread::share() try {
   return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
 }
 
-OutboxThread::OutboxThread() : thread_(values::start_thread([this] { run(); })) {}
+OutboxThread::OutboxThread() : thread_(values::start_thread([this] { run(); })) {
+  completions_.also_ring(doorbell_);
+}
 
 OutboxThread::~OutboxThread() {
   stopping_ = true;
@@ -66,19 +68,31 @@ void OutboxThread::wake_by(Instant due_at) {
   doorbell_.ring();
 }
 
+Doorbell* OutboxThread::take_over() {
+  if (is_taken_over_.exchange(true)) return nullptr;
+  completions_.also_ring(callers_doorbell_);
+  return &callers_doorbell_;
+}
+
+void OutboxThread::hand_back() {
+  completions_.also_ring(doorbell_);
+  is_taken_over_ = false;
+  handle_completions();  // Whatever has rung the other doorbell is in the queue by now.
+}
+
 void OutboxThread::run() {
   ::pthread_setname_np(::pthread_self(), "stile-outboxes");
   for (;;) {
     const std::uint32_t seen = doorbell_.rings();
     if (stopping_) return;
-    const bool more = handle_completions();
+    handle_completions();
     const Instant wake_at = handle_timeouts();
-    if (!more) doorbell_.wait(seen, wake_at - Instant::clock::now());
+    doorbell_.wait(seen, wake_at - Instant::clock::now());
   }
 }
 
-/// True if there may be more.
-bool OutboxThread::handle_completions() {
+void OutboxThread::handle_completions() {
+  const std::lock_guard in_order(in_order_);
   std::array<Completion, 64> all;
   const auto end = all.begin() + completions_.poll(all);
   for (auto first = all.begin(); first != end;) {
@@ -90,7 +104,7 @@ bool OutboxThread::handle_completions() {
     if (driver) driver->handle_completions({first, last});
     first = last;
   }
-  return end == all.end();
+  if (end == all.end()) doorbell_.ring();  // There may be more.
 }
 
 /// Gives when it is next needed.

@@ -33,13 +33,21 @@ class OutboxThread {
   /// Some driver's due_at() has become this.
   void wake_by(Instant due_at);
 
+  /// A caller that waits anyway may take the completions in its place, which saves a wakeup. They
+  /// then ring the doorbell that this gives, until hand_back(). Null if another caller has it.
+  [[nodiscard]] Doorbell* take_over();
+  void handle_completions();
+  void hand_back();
+
  private:
   void run();
-  [[nodiscard]] bool handle_completions();
   [[nodiscard]] Instant handle_timeouts();
 
   Doorbell doorbell_;
-  const CompletionQueue completions_{&doorbell_};
+  Doorbell callers_doorbell_;
+  const CompletionQueue completions_;  // They ring one of those two.
+  std::atomic<bool> is_taken_over_{false};
+  std::mutex in_order_;  // Held from polling for completions until they have been handled.
   std::atomic<std::uint64_t> tags_{0};
   std::atomic<bool> stopping_{false};
 

@@ -29,6 +29,7 @@ struct Parcel {
   bool is_sent = false;
   bool is_cancelled = false;
   ParcelList::iterator place;
+  Doorbell* also_rung = nullptr;  ///< When it is done.
 };
 
 /// The oldest have been sent, and may have arrived. The rest wait, and have not. Only add() needs
@@ -97,6 +98,7 @@ class Parcels {
     parcel.error = std::move(error);
     parcel.done = true;
     parcel.doorbell.ring();
+    if (parcel.also_rung != nullptr) parcel.also_rung->ring();
     doorbell_.ring();
     if (callers_doorbell_ != nullptr) callers_doorbell_->ring();
   }
