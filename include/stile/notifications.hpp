@@ -32,6 +32,8 @@ struct Notification {
 struct NotificationNumber {
   /// So many of a stream's latest serials are remembered. No more may be in flight.
   static constexpr std::size_t kRemembered = 256;
+  /// As `repeat`, it asks whether an earlier call has delivered it, and delivers nothing.
+  static constexpr std::uint64_t kOnlyAsks = 2;
 
   /// When it began, in nanoseconds since 1970, and no other stream's of its node. A clock that is
   /// wrong can only turn an answer into not_found.

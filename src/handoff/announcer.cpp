@@ -51,17 +51,21 @@ Instant Announcer::deadline() const {
   return (repeats_.empty() && waiting_.empty()) || in_flight_ >= limit_ ? kNever : ask_again_at_;
 }
 
-Status Announcer::send(Job& job, Endpoint& endpoint, Tag tag) {
-  const bool repeat = job.serial != 0;
-  const NotificationNumber number{stream_, repeat ? job.serial : last_serial_ + 1,
-                                  repeat ? 1U : 0U};
+bool Announcer::is_clear() const {
+  return repeats_.empty() && waiting_.empty() && backoff_ == Duration() && in_flight_ < limit_;
+}
+
+Status Announcer::send(Job& job, Endpoint& endpoint, Tag tag, std::span<const Put> last_pages) {
+  NotificationNumber number{stream_, last_serial_ + 1};
+  if (job.serial != 0)
+    number = {stream_, job.serial, job.has_landed() ? 1 : NotificationNumber::kOnlyAsks};
   std::array<std::byte, sizeof number + kMaxNotificationBytes> request;
   std::memcpy(request.data(), &number, sizeof number);
   const auto end = std::ranges::copy(*job.notification, request.begin() + sizeof number).out;
-  // Its own pages have landed, and it need not wait for those of others.
+  // Once its own pages have landed, it need not wait for those of others.
   const Call call{
       .service = Service::transfers, .request = {request.begin(), end}, .in_order = false};
-  return endpoint.call(call, tag).map([&] {
+  return endpoint.put_then_call(last_pages, call, tag).map([&] {
     job.QueueHook::unlink();
     job.serial = number.serial;
     last_serial_ = std::max(last_serial_, number.serial);
@@ -69,16 +73,23 @@ Status Announcer::send(Job& job, Endpoint& endpoint, Tag tag) {
   });
 }
 
+void Announcer::handle_pages_refused(Job& job) {
+  --in_flight_;
+  job.serial = 0;
+}
+
 void Announcer::handle_answer(Job& job, Errc status, Instant now) {
   --in_flight_;
   if (status == Errc::ok) {
     job.serial = 0;
     job.notification.reset();
+    job.landed_bytes = job.fed_bytes = job.pages.size_bytes();
     limit_ = std::min(limit_ + 1, kMostInFlight);
     backoff_ = {};
     ask_again_at_ = {};
   } else if (status == Errc::try_again) {
     job.serial = 0;
+    if (!job.has_landed()) return;  // It was only asked about.
     limit_ = 1;
     if (now < ask_again_at_) return;
     for (auto each = waiting_.rbegin(); each != waiting_.rend(); ++each) {

@@ -1,4 +1,4 @@
-// The notifications of the transfers to one peer, once their pages have landed.
+// The notifications of the transfers to one peer.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +11,10 @@ namespace stile::handoff {
 
 /// Each is numbered, so that one whose fate is unknown can be sent again. A peer that is full
 /// refuses them, and is then asked with one at a time, less and less often.
+///
+/// One may end the batch of its transfer's last pages. If that gets no answer, the peer may have
+/// been told and have reused the pages, or they may not have landed. So neither is sent again
+/// before the peer has said which.
 class Announcer {
  public:
   Announcer();
@@ -21,9 +25,14 @@ class Announcer {
   /// When next() will have one though nothing else happens.
   [[nodiscard]] Instant deadline() const;
 
-  [[nodiscard]] Status send(Job& job, Endpoint& endpoint, Tag tag);
+  /// One that was sent now would pass no other, and is not expected to be refused.
+  [[nodiscard]] bool is_clear() const;
+
+  [[nodiscard]] Status send(Job& job, Endpoint& endpoint, Tag tag,
+                            std::span<const Put> last_pages = {});
   /// One of these follows each that was sent. The job is then in no queue.
   void handle_answer(Job& job, Errc status, Instant now);
+  void handle_pages_refused(Job& job);
   void handle_no_answer() { --in_flight_; }
 
  private:

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 /// This bounds how long a call takes, and the lock is held. Each completion brings more.
 constexpr std::uint64_t kMostAtOnce = 8 * kBatchWeight;
+/// A push of up to so much is one batch, if its notification can then end that.
+constexpr std::uint64_t kMostWithNotification = 2 * kBatchWeight;
 
 /// How often silence is counted during an outage.
 constexpr Duration kTick = 20ms;
@@ -194,6 +196,11 @@ Status Feeder::send_pages(Job& job, Tag tag) {
     batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.strided);
     accepted = job.is_push() ? endpoint_.put_strided(shared_.strided, tag)
                              : endpoint_.get_strided(shared_.strided, tag);
+  } else if (may_announce_with_pages(job)) {
+    batch = job.pages.expand(job.fed_bytes, kMostWithNotification, process_, shared_.puts);
+    const bool is_last = issued_.back().announces = batch.bytes == job.unfed_bytes();
+    accepted = is_last ? announcer_.send(job, endpoint_, tag, shared_.puts)
+                       : endpoint_.put(shared_.puts, tag);
   } else if (job.is_push()) {
     batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
     const bool is_last = batch.bytes == job.unfed_bytes();
@@ -206,10 +213,20 @@ Status Feeder::send_pages(Job& job, Tag tag) {
   }
   return accepted.map([&] {
     issued_.back().batch = batch;
+    issued_.back().pulls = !job.is_push();
+    issued_pulls_ += job.is_push() ? 0 : 1;
     window_.take(batch.weight);
     backlog_.handle_fed(job, batch);
     if (tickets != nullptr && tickets->awaits_answers()) Backlog::remove(job);
   });
+}
+
+// That saves a round trip, but a call speaks only for its own batch. And it cannot leave before
+// earlier gets have their replies, so it would hold up all that is behind it.
+bool Feeder::may_announce_with_pages(const Job& job) const {
+  return job.notification && job.is_push() && !job.tickets && !job.pages.device() &&
+         job.in_flight == 0 && job.unfed_bytes() <= kMostWithNotification &&
+         state_ == State::sound && issued_pulls_ == 0 && announcer_.is_clear();
 }
 
 void Feeder::end_pauses(Instant now) noexcept {
@@ -229,6 +246,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   const Issued issued = issued_.front();
   issued_.pop_front();
   window_.give_back(issued.batch.weight);
+  issued_pulls_ -= issued.pulls ? 1 : 0;
   if (issued.job != nullptr) --issued.job->in_flight;
   used_at_ = now;
 
@@ -269,6 +287,8 @@ void Feeder::handle_answer(const Issued& issued, const Completion& completion,
     if (job.serial != 0) job.error = explain(Errc::peer_failed, ": it no longer knows which");
   } else if (issued.kind == Kind::pages) {
     handle_pages(issued, completion.ok() ? Errc::ok : status, now);
+    if (issued.announces && completion.ok()) announcer_.handle_answer(job, status, now);
+    if (issued.announces && !completion.ok()) announcer_.handle_pages_refused(job);
   } else if (const Errc code = job.tickets->handle_answer(now);
              code != Errc::ok && job.is_push() && !job.error) {
     job.error = explain(Errc::access_denied, ": it gives no tickets");
@@ -293,11 +313,8 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
 void Feeder::handle_no_answer(const Issued& issued) noexcept {
   if (issued.job == nullptr) return;
   issued.job->in_doubt = true;
-  if (issued.kind == Kind::notification) {
-    announcer_.handle_no_answer();
-  } else if (issued.job->is_push()) {
-    writes_in_doubt_ = true;
-  }
+  if (issued.kind == Kind::notification || issued.announces) announcer_.handle_no_answer();
+  if (issued.kind != Kind::notification && issued.job->is_push()) writes_in_doubt_ = true;
   if (issued.job->tickets) issued.job->tickets->handle_no_answer();
 }
 
@@ -373,12 +390,13 @@ void Feeder::advance(Job& job) noexcept {
     job.tickets->handle_all_answered();
     job.fed_bytes = job.landed_bytes;
   }
-  if (!job.error && job.unfed_bytes() > 0) {
+  // No page may follow a notification that may have arrived.
+  if (!job.error && job.unfed_bytes() > 0 && job.serial == 0) {
     if (!job.QueueHook::is_linked()) backlog_.add(job);
     return;
   }
   if (job.in_flight > 0) return;
-  if (job.landed_bytes == job.pages.size_bytes() && !job.notification && !job.in_doubt) {
+  if (job.has_landed() && !job.notification && !job.in_doubt) {
     job.error.reset();  // It was cancelled too late.
   } else if (!job.error) {
     if (job.notification) announcer_.add(job);  // Or else it only waits for a reset.

@@ -84,6 +84,8 @@ class Feeder {
     Job* job = nullptr;
     Batch batch{};
     Instant at{};
+    bool pulls = false;
+    bool announces = false;  ///< Its pages are followed by the job's notification.
   };
 
   [[nodiscard]] bool is_idle() const { return jobs_.empty() && issued_.empty() && expected_ == 0; }
@@ -93,6 +95,7 @@ class Feeder {
   void issue_reset() noexcept;
   bool issue_next(Job& job, Instant now) noexcept;
   [[nodiscard]] Status send_pages(Job& job, Tag tag);
+  [[nodiscard]] bool may_announce_with_pages(const Job& job) const;
   void end_pauses(Instant now) noexcept;
 
   void handle_answer(const Issued& issued, const Completion& completion, Instant now) noexcept;
@@ -123,6 +126,7 @@ class Feeder {
   Window window_;
   Announcer announcer_;
   std::deque<Issued> issued_;  // Completions come in this order.
+  std::size_t issued_pulls_ = 0;
 
   std::optional<Instant> silence_counted_to_;  // While transfers are riding out an outage.
   bool has_been_silent_ = false;               // Since any work was last answered.

@@ -54,6 +54,7 @@ struct Job : MemberHook, QueueHook, SizeHook {
   Duration silence{};  ///< How much of the deadline is used up.
 
   [[nodiscard]] std::uint64_t unfed_bytes() const { return pages.size_bytes() - fed_bytes; }
+  [[nodiscard]] bool has_landed() const { return landed_bytes == pages.size_bytes(); }
   [[nodiscard]] bool is_push() const { return pages.direction() == Direction::push; }
   [[nodiscard]] bool writes_by_ticket() const { return tickets && is_push(); }
 };

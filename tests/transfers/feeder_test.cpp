@@ -8,6 +8,8 @@ namespace {
 
 using handoff::Feeder;
 using handoff::Job;
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 struct AFeeder : SenderAndReceiver {
   ~AFeeder() override { feeder.close(); }
@@ -102,6 +104,87 @@ TEST_F(AFeeder, LeavesSuchATransferInDoubtAtOnceIfItIsCancelled) {
   ASSERT_NE(job->feeder, nullptr);
   feeder.cancel(*job);
   EXPECT_EQ(code_of(Transfer(job).wait(0s)), Errc::peer_failed);
+}
+
+/// Its pages and its notification are one batch. The test has that batch's completion.
+struct AShortPushThatNotifies : AFeeder {
+  static constexpr std::size_t kSize = 2 * kMiB;
+
+  void start(std::size_t offset = 0) {
+    must(Transfer(run_push(1h)).wait(0s));
+    job->deadline = 1h;
+    job->notification = {std::byte{'!'}};
+    job->pages = must(handoff::PageMap::make(handoff::Direction::push, Pages(part(0, kSize)),
+                                             {at(offset), kSize}));
+    feeder.add(job, now);
+  }
+  Completion send() {
+    feeder.feed(now);
+    return next_completion(sender.completions());
+  }
+  void lose(const Completion& completion) {
+    feeder.handle_completion({.tag = completion.tag, .code = Errc::peer_failed}, now += 2s);
+  }
+  Errc run_to_its_end() {
+    while (!transfer.done()) feeder.handle_completion(send(), now);
+    return code_of(transfer.wait(0s));
+  }
+
+  std::shared_ptr<Job> job = std::make_shared<Job>();
+  Transfer transfer{job};
+};
+
+TEST_F(AShortPushThatNotifies, TakesOneRoundTrip) {
+  start();
+  feeder.handle_completion(send(), now);
+  EXPECT_EQ(code_of(transfer.wait(0s)), Errc::ok);
+  EXPECT_THAT(take_notifications(), ElementsAre("!"));
+  EXPECT_TRUE(has_landed(0, kSize));
+}
+
+TEST_F(AShortPushThatNotifies, IsNotAnnouncedIfItIsRefused) {
+  start(kBytes - kSize + 1);
+  EXPECT_EQ(run_to_its_end(), Errc::out_of_bounds);
+  EXPECT_THAT(take_notifications(), IsEmpty());
+}
+
+TEST_F(AShortPushThatNotifies, SucceedsIfItIsCancelledAfterItHasLeft) {
+  start();
+  const Completion answer = send();
+  feeder.cancel(*job);
+  feeder.handle_completion(answer, now);
+  EXPECT_EQ(code_of(transfer.wait(0s)), Errc::ok);
+  EXPECT_THAT(take_notifications(), ElementsAre("!"));
+}
+
+TEST_F(AShortPushThatNotifies, DoesNotLandAgainIfOnlyItsAnswerIsLost) {
+  start();
+  lose(send());
+  ASSERT_THAT(take_notifications(), ElementsAre("!"));
+  std::ranges::fill(Bytes(memory).first(kSize), std::byte{});
+  EXPECT_EQ(run_to_its_end(), Errc::ok);
+  EXPECT_EQ(transfer.landed_bytes(), kSize);
+  EXPECT_THAT(take_notifications(), IsEmpty());
+  EXPECT_TRUE(untouched(Bytes(memory).first(kSize)));
+}
+
+TEST_F(AShortPushThatNotifies, IsInDoubtIfItIsCancelledWithItsAnswerLost) {
+  start();
+  lose(send());
+  feeder.cancel(*job);
+  EXPECT_EQ(code_of(transfer.wait(0s)), Errc::peer_failed);
+}
+
+TEST_F(AShortPushThatNotifies, IsAnnouncedOnlyWithItsPagesIfItIsLost) {
+  start();
+  must(sender.inject({.action = FaultAction::drop}));
+  feeder.handle_completion(send(), now += 2s);
+  ASSERT_EQ(transfer.state(), TransferState::retrying);
+  sender.clear_faults();
+  while (receiver.notifications().size() == 0) feeder.handle_completion(send(), now);
+  EXPECT_TRUE(has_landed(0, kSize));
+  EXPECT_EQ(run_to_its_end(), Errc::ok);
+  EXPECT_THAT(take_notifications(), ElementsAre("!"));
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ class NotificationLedger {
     Stream& stream = find(sender, number);
     if (stream.has(number.serial)) return Errc::ok;
     if (number.repeat != 0 && !stream.remembers(number.serial)) return Errc::not_found;
+    if (number.repeat == NotificationNumber::kOnlyAsks) return Errc::try_again;
     const Errc status = deliver();
     if (status == Errc::ok) stream.add(number.serial);
     return status;
