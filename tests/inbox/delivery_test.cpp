@@ -54,6 +54,40 @@ TEST_F(AnInbox, ServesManySendersInTheirOwnOrdersThroughFewSlots) {
   }
 }
 
+TEST_F(AnInbox, GetsTheBlocksOfThreadsThatEachWaitForTheirOwn) {
+  constexpr std::uint64_t kThreads = 4;
+  constexpr std::uint64_t kEach = 100;
+  const Inbox inbox = open_inbox(4 * kThreads * kEach, 100);
+  const auto work = [this](std::uint64_t first) {
+    Outbox outbox = open_outbox();
+    for (std::uint64_t id = first; id < first + kEach; ++id) {
+      const Delivery delivery = send(outbox, id, 100);
+      // Whoever stops waiting, or never waits, leaves its completions to the others.
+      if (id % 3 == 0) std::ignore = delivery.wait(1us);
+      EXPECT_EQ(id % 2 == 0 ? code_of(outbox.flush(kPatience)) : outcome_of(delivery), Errc::ok);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (std::uint64_t at = 0; at < kThreads; ++at) threads.emplace_back(work, at * kEach);
+  std::vector<std::uint64_t> counts(kThreads);
+  for (std::uint64_t left = kThreads * kEach; left > 0; --left) {
+    const std::uint64_t id = next(inbox).id();
+    EXPECT_EQ(id % kEach, counts.at(id / kEach)++);
+  }
+}
+
+TEST_F(AnInbox, ThatIsFullLetsACancelOrACloseEndAnotherThreadsWait) {
+  const Inbox inbox = open_inbox(1);
+  Outbox outbox = open_outbox();
+  ASSERT_EQ(outcome_of(send(outbox, 0)), Errc::ok);
+  for (const bool closes : {false, true}) {
+    const Delivery held = send(outbox, 1);
+    const std::jthread waiter([&] { EXPECT_EQ(code_of(held.wait()), Errc::cancelled); });
+    await_state(outbox, TransferState::held);
+    closes ? outbox.close() : held.cancel();
+  }
+}
+
 TEST_F(AnInbox, ThatIsFullHoldsASenderPastItsDeadlineAndLetsItCancel) {
   const Inbox inbox = open_inbox(1);
   Outbox outbox = open_outbox({});
