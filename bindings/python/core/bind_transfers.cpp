@@ -61,6 +61,23 @@ class PagePairs {
   std::size_t room_ = 0;
 };
 
+/// Adds the first `pairs`, while each is a plain buffer and an address, with no Python object for
+/// each. Gives how many, and what keeps their buffers.
+std::pair<std::size_t, Memory> add_plain(PagePairs& self, const py::list& pairs,
+                                         py::handle address_type, bool writable) {
+  const auto held = std::make_shared<std::vector<Memory>>();
+  for (const py::handle pair : pairs) {
+    if (!PyTuple_CheckExact(pair.ptr()) || PyTuple_GET_SIZE(pair.ptr()) != 2) break;
+    PyObject* const local = PyTuple_GET_ITEM(pair.ptr(), 0);
+    const py::handle remote = PyTuple_GET_ITEM(pair.ptr(), 1);
+    if (!py::type::handle_of(remote).is(address_type) || !is_plain_buffer(local)) break;
+    Memory memory = Memory::of_buffer(local);
+    if (writable && memory.read_only) break;
+    self.add(held->emplace_back(std::move(memory)), remote.cast<RemoteAddress>());
+  }
+  return {held->size(), Memory{.owner = held}};
+}
+
 /// A transfer, and whether any caller knows of its failure. The caller makes it, so that nothing
 /// is left to allocate once the transfer has started.
 class OwnedTransfer {
@@ -185,6 +202,7 @@ void bind_pages(py::module_& module) {
       .def("pages", &pages_of);
   py::class_<PagePairs>(module, "PagePairs")
       .def(py::init<>())
+      .def("add_plain", &add_plain)
       .def("add", [](PagePairs& self, py::handle local, py::handle remote) {
         const auto add = [&](const auto& here) {
           py::isinstance<Pages>(remote) ? self.add(here, remote.cast<const Pages&>())

@@ -108,6 +108,7 @@ Memory memory_of_array(py::handle array, std::uintptr_t address, std::size_t siz
 }
 
 void bind_memory(py::module_& module) {
+  module.def("is_plain_buffer", [](py::handle value) { return is_plain_buffer(value.ptr()); });
   module.def("has_buffer",
              [](py::handle object) { return PyObject_CheckBuffer(object.ptr()) != 0; });
 

@@ -1,12 +1,14 @@
 #include "memory.hpp"
 
 #include <fmt/core.h>
+#include <pybind11/pybind11.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <functional>
+#include <string_view>
 
 #include "failure.hpp"
 #include "interpreter.hpp"
@@ -29,7 +31,33 @@ bool get_buffer(PyObject* object, Py_buffer& view, int flags) {
   return false;
 }
 
+bool is_numpy_array(PyObject* object) {
+  return PyType_HasFeature(Py_TYPE(object), Py_TPFLAGS_HEAPTYPE) == 0 &&
+         std::string_view(Py_TYPE(object)->tp_name) == "numpy.ndarray";
+}
+
+bool has_plain_data(pybind11::handle array) {
+  return is_numpy_array(array.ptr()) && array.attr("dtype").attr("hasobject").ptr() == Py_False;
+}
+
 }  // namespace
+
+bool is_plain_buffer(PyObject* object) {
+  if (PyMemoryView_Check(object)) {
+    Py_buffer view{};
+    if (!get_buffer(object, view, PyBUF_FULL_RO)) return false;  // It has been released.
+    PyBuffer_Release(&view);
+    object = PyMemoryView_GET_BASE(object);
+    if (object == nullptr) return false;
+  }
+  if (PyBytes_CheckExact(object) || PyByteArray_CheckExact(object)) return true;
+  if (!has_plain_data(object)) return false;
+  auto array = pybind11::reinterpret_borrow<pybind11::object>(object);
+  for (pybind11::object base; !(base = array.attr("base")).is_none(); array = base) {
+    if (!is_numpy_array(base.ptr())) return false;
+  }
+  return array.attr("flags").attr("owndata").ptr() == Py_True;
+}
 
 void require_dense(std::vector<Axis> axes, std::int64_t element, bool any_order) {
   std::erase_if(axes, [](const Axis& axis) { return axis.size == 1; });

@@ -49,6 +49,10 @@ struct Memory {
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
 };
 
+/// Whether of_buffer() is all that it takes to borrow it: it is bytes, a bytearray or a NumPy array
+/// of plain data that owns its memory, or a view that keeps one. Subclasses are not.
+[[nodiscard]] bool is_plain_buffer(PyObject* object);
+
 /// Throws unless the elements, each `element` units of stride long, leave no gap and do not
 /// overlap.
 void require_dense(std::vector<Axis> axes, std::int64_t element, bool any_order);

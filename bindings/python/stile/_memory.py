@@ -43,7 +43,7 @@ def borrow(
     """
     if _core.has_buffer(buffer):
         memory = _core.Memory.of_buffer(buffer, any_order)
-        if type(buffer) not in (bytes, bytearray):
+        if not _core.is_plain_buffer(buffer):
             if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
                 raise InvalidArgument("the array holds Python objects, not plain data")
             memory = _with_its_owners(memory, buffer)

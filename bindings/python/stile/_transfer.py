@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import enum
-from collections.abc import Generator, Iterable
+import itertools
+from collections.abc import Generator, Iterable, Iterator
 from typing import Any, TypeAlias
 
 from . import _core, _cuda, _waiting
@@ -18,7 +19,7 @@ from ._work import DroppableWork
 PagePairs: TypeAlias = Iterable[tuple[Buffer | Pages, RemoteAddress | Pages]]
 """Each is (local, remote), whichever way the bytes go."""
 
-# Other threads get a turn after so many buffers have been let go.
+# Other threads get a turn after so many buffers have been taken, or let go.
 _CHUNK = 1024
 
 
@@ -43,7 +44,8 @@ class _TransferWork(DroppableWork):
     core: _core.PageTransfer
 
     def __init__(self, node: Parent, peer: Address):
-        self.held: list[object] = []
+        self.held_chunks: list[_core.Memory] = []
+        self.held: list[object] = [self.held_chunks]
         super().__init__(node, peer, _core.PageTransfer())
 
     def wait(self, seconds: float) -> bool:
@@ -55,6 +57,8 @@ class _TransferWork(DroppableWork):
     def let_go(self) -> None:
         while self.held:
             del self.held[-_CHUNK:]
+        while self.held_chunks:
+            del self.held_chunks[-1:]
 
     def finish(self) -> None:
         _waiting.block(self.wait, None)
@@ -128,6 +132,21 @@ class Transfer(Owner):
         return f"<stile.Transfer with {self._work.peer}>"
 
 
+def _after_adding_plain_ones(
+    pages: PagePairs, pairs: _core.PagePairs, work: _TransferWork, *, writable: bool
+) -> Iterator[tuple[Buffer | Pages, RemoteAddress | Pages]]:
+    """Gives those that the core cannot take by itself, each when it is the next to be added."""
+    each = iter(pages)
+    while chunk := list(itertools.islice(each, _CHUNK)):
+        try:
+            count, memory = pairs.add_plain(chunk, RemoteAddress, writable)
+            work.held_chunks.append(memory)
+            del memory
+            yield from chunk[count:]
+        finally:
+            chunk.clear()  # A traceback must not keep the caller from closing its memory.
+
+
 def start(
     node: Parent,
     peer: Address,
@@ -146,7 +165,7 @@ def start(
     work, pairs = transfer._work, _core.PagePairs()
     devices = set()
     try:
-        for local, remote in pages:
+        for local, remote in _after_adding_plain_ones(pages, pairs, work, writable=pull):
             there = remote._pages if isinstance(remote, Pages) else expect(RemoteAddress, remote)
             if isinstance(local, Pages):
                 work.held.append(memory := local._memory)

@@ -79,6 +79,18 @@ def test_some_heads_of_each_token_go_to_a_peer_that_has_more(pair):
     assert np.array_equal(theirs, expected)
 
 
+def test_thousands_of_buffers_of_mixed_kinds_each_go_to_their_own_place(pair):
+    source = noise(3000 * 7).reshape(-1, 7)
+    kinds = [bytes, bytearray, memoryview, np.copy, np.asarray]
+    buffers = [kinds[at % len(kinds)](page) for at, page in enumerate(source)]
+    buffers[1500] = array.array("B", source[1500])
+    places = (pair.region.handle.at(8 * at) for at in range(len(source)))
+    pair.origin.push(pair.target.address, zip(buffers, places)).wait(PATIENCE_S)
+    assert np.array_equal(pair.memory[: 8 * len(source)].reshape(-1, 8)[:, :7], source)
+    for buffer in buffers[1 :: len(kinds)]:
+        buffer.clear()  # None is still borrowed.
+
+
 def test_what_makes_no_sense_is_refused_and_holds_no_buffer(pair):
     pool, peer = stile.PagePool(pair.region.handle, MIB), pair.target.address
     for indices in ([4], [-1], [1 << 64], np.array([1 << 32], "u8"), np.int8(-128)):
