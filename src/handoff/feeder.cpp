@@ -276,12 +276,15 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
 void Feeder::handle_answer(const Issued& issued, const Completion& completion,
                            Instant now) noexcept {
   state_ = State::sound;
-  // Not at a reset already: a peer that takes nothing else would then be tried for ever.
-  if (std::exchange(has_been_silent_, false)) {
-    for (Job& each : jobs_) each.silence = {};
-  }
   Job& job = *issued.job;
   const auto status = static_cast<Errc>(completion.value);
+  // Not at a reset already, nor at the news that pages were lost: a peer that takes nothing else
+  // would then be tried for ever.
+  const bool were_lost =
+      issued.kind == Kind::notification && !job.has_landed() && status != Errc::ok;
+  if (!were_lost && std::exchange(has_been_silent_, false)) {
+    for (Job& each : jobs_) each.silence = {};
+  }
   if (issued.kind == Kind::notification) {
     announcer_.handle_answer(job, status, now);
     if (job.serial != 0) job.error = explain(Errc::peer_failed, ": it no longer knows which");

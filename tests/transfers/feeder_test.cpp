@@ -181,6 +181,8 @@ TEST_F(AShortPushThatNotifies, IsAnnouncedOnlyWithItsPagesIfItIsLost) {
   feeder.handle_completion(send(), now += 2s);
   ASSERT_EQ(transfer.state(), TransferState::retrying);
   sender.clear_faults();
+  while (job->serial != 0) feeder.handle_completion(send(), now);
+  EXPECT_EQ(job->silence, 2s) << "to learn of a loss is no progress";
   while (receiver.notifications().size() == 0) feeder.handle_completion(send(), now);
   EXPECT_TRUE(has_landed(0, kSize));
   EXPECT_EQ(run_to_its_end(), Errc::ok);
