@@ -115,6 +115,8 @@ Result<Socket> open_listener(const SocketAddress& address, const Prepare& prepar
       ::listen(descriptor.get(), SOMAXCONN) != 0) {
     return system_failure(attempt);
   }
+  // Each message of a handshake is answered at once, and the answer can carry its ACK.
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
   return Socket(std::move(descriptor));
 }
 
@@ -215,12 +217,13 @@ Result<Socket> Socket::duplicate() const {
 }
 
 Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to,
-                            const std::string& device) {
+                            const std::string& device, bool speaks_first) {
   const std::string attempt = "connect to " + to.to_string();
   values::File descriptor = open_socket(to);
   if (!descriptor) return system_failure(attempt);
   // So that a port which we happen to leave from cannot keep a node from restarting on it.
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (speaks_first) set_option(descriptor.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
   if (!device.empty() && !bind_to_device(descriptor.get(), device)) return system_failure(attempt);
   if (from) {
     // Choose the port at connect(), when it can be shared between destinations.

@@ -52,9 +52,11 @@ class Socket {
   /// Another descriptor for the same socket.
   [[nodiscard]] Result<Socket> duplicate() const;
   /// Returns before the connection is made; a read tells how that went. With a `device`,
-  /// the connection leaves by it, and hears nothing that comes in by another.
+  /// the connection leaves by it, and hears nothing that comes in by another. If the caller
+  /// `speaks_first`, TCP's third packet waits to go with those bytes.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
-                                           const SocketAddress& to, const std::string& device = {});
+                                           const SocketAddress& to, const std::string& device = {},
+                                           bool speaks_first = false);
   /// Sends an empty datagram, so that the kernel finds the next hop's link address. It may fail.
   static void knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
                     const std::string& device);

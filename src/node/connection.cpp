@@ -19,7 +19,7 @@ Task::Next Connection::run(std::uint32_t events) {
     link_->stream().socket().abort_on_close(true);
     return hang_up();
   }
-  if (link_) {
+  if (link_ && !is_cancelled()) {
     link_->service();
     link_->check_key(context_.keyring);
   }

@@ -50,6 +50,8 @@ class Connection : public Task {
   /// is over. Even if it throws, it has let go of everything. But after HeldUp it is called again.
   virtual void detach() = 0;
   virtual void trim() = 0;
+  /// It was given up before it had connected, so its handshake is not to begin.
+  [[nodiscard]] virtual bool is_cancelled() { return false; }
 
   /// For a new link, if its lane has RDMA.
   void offer_rdma();

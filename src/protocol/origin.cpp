@@ -152,7 +152,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
 void Origin::handle_issued(Instant now) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
-  const bool widens = !dialer_.is_wide() && unsent_bytes_ + flight_bytes() > tuning_.bundle_bytes;
+  const bool widens =
+      !dialer_.needs_every_lane() && unsent_bytes_ + flight_bytes() > tuning_.bundle_bytes;
   if (widens) dialer_.widen();
   if (queue_.waiting() && deadline_ == kNever) {
     if (now - known_at_ >= tuning_.session_trusted || queue_.floor() == rejected_)

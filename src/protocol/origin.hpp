@@ -120,9 +120,11 @@ class Origin {
   /// A dial that awaited its thread, or was held back, has had a turn. It leaves now, unless it is
   /// `held_back` because enough others are trying that port.
   void handle_dialling(OriginChannel& channel, Instant now, bool held_back = false);
-  /// TCP has connected. It need not be said of an extra stream.
-  void handle_connected(OriginChannel& channel, Instant now) {
-    dialer_.handle_connected(channel, now);
+  /// TCP has connected. It need not be said of an extra stream. A `round_trip` that the kernel has
+  /// measured is free of our own delays, and of a lost SYN's.
+  void handle_connected(OriginChannel& channel, Instant now,
+                        Duration round_trip = Duration::max()) {
+    dialer_.handle_connected(channel, now, round_trip);
   }
   /// For each lane, just before handle_timeout(), while it is_in_doubt().
   void handle_news(LaneId lane, const PortNews& news, Instant now) {

@@ -32,6 +32,7 @@ class OutboundConnection final : public Connection {
   Turn take_turn(std::uint32_t events) override;
   void detach() override;
   void trim() override;
+  bool is_cancelled() override;
 
   // Establishing it: outbound_dial.cpp.
   [[nodiscard]] Step establish(std::uint32_t events, Turn& turn);

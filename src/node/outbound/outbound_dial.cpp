@@ -106,7 +106,8 @@ bool OutboundConnection::dial() {
   }
   // Nobody looks at it before the welcome, which this task reads.
   channel_.route = route_of(departure, dialled_);
-  auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device);
+  auto socket =
+      lanes::Socket::dial(departure.from, dialled_, departure.device, /*speaks_first=*/true);
   if (!socket) {
     if (channel_.is_extra()) return false;
     access().note_lane_error(channel_.lane, socket.error().message());
@@ -138,11 +139,19 @@ bool OutboundConnection::is_held_back() {
   return held && !channel_.is_closed();
 }
 
+bool OutboundConnection::is_cancelled() {
+  if (!connecting_) return false;
+  const auto origin = access();
+  return channel_.is_closed();
+}
+
 void OutboundConnection::note_connected() {
   const auto origin = access();
   const Instant now = clock_now();
-  origin->handle_connected(channel_, now);
-  origin.peer().ports().connected(dialled_, now - channel_.dial.began_at(), now);
+  const Duration took = now - channel_.dial.began_at();
+  origin->handle_connected(
+      channel_, now, took < protocol::kFabricGrace ? took : link_->stream().socket().round_trip());
+  origin.peer().ports().connected(dialled_, took, now);
 }
 
 // A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a

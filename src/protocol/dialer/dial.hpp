@@ -75,6 +75,8 @@ class Dial {
   Instant began_at_{};
   Instant greeted_at_ = kNever;
   Duration took_{};
+  // How long the next step of its handshake may take, going by the last.
+  std::chrono::duration<std::uint16_t, std::milli> step_timeout_{};
   Need need_ = Need::usual;
   Turn turn_ = Turn::none;
   bool spare_ : 1 = false;
@@ -84,6 +86,7 @@ class Dial {
   // The driver reads those without the lock, so these must not share their byte.
   bool : 0;
   bool relief_ : 1 = false;
+  bool leads_ : 1 = false;  // No other lane is dialled while its handshake advances.
   bool returning_ : 1 = false;
   bool in_backlog_ : 1 = false;
   bool unread_ : 1 = false;  // At the last tick, the target's word was waiting for our thread.

@@ -67,12 +67,14 @@ Instant Dialer::tend(const Times& times) {
 
 void Dialer::tend_freely(const Times& times) {
   const Instant now = times.now;
-  if (!wide_ && one_lane_will_do(times)) {
+  end_race_if_won();
+  if (!is_wide() && one_lane_will_do(times)) {
     STILE_RARE("lanes: one lane will do");
     tend_lane(*first_lane(), now);
     return choose_carriers(now);
   }
-  const bool fell_silent = !std::exchange(wide_, true) && fabric_works();
+  const bool fell_silent = !is_wide() && fabric_works();
+  width_ = std::max(width_, Width::racing);
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
     if (fell_silent && lane.current != nullptr) lane.current->dial.relief_ = true;
@@ -110,7 +112,7 @@ bool Dialer::one_lane_will_do(const Times& times) const {
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
   if (flight.bytes > wire::kMaxInlineBytes && !paths_[channel.lane].fallback)
     fabric_on_probation_ = false;
-  if (!wide_ && ++deliveries_ == kSteadyUse) widen();
+  if (!needs_every_lane() && ++deliveries_ == kSteadyUse) widen();
 }
 
 void Dialer::tend_lane(Path& lane, Instant now) {
@@ -122,7 +124,7 @@ void Dialer::tend_lane(Path& lane, Instant now) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now)) return;
+  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now) || now < is_led_until()) return;
   if (lane.current == nullptr) {
     lane.current = dial(lane, now);
     return;
@@ -172,7 +174,7 @@ Duration Dialer::longest_timeout() const {
 
 bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   const Instant since = lane.current->mute_since();
-  if (since == kNever || waits_in_backlog(lane)) return false;
+  if (since == kNever || waits_in_backlog(lane) || now < advances_until(lane)) return false;
   const bool heard = hears_the_peer(now);
   // It is to lose its work first, or each new connection might take that, and lose it as well.
   if (heard && lane.works()) return false;
@@ -276,6 +278,8 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
   } else if (path.rival != nullptr) {
     paths_.hang_up(*path.rival);
   }
+  note_step(channel, now - std::min(now, channel.last_step()), false, now);
+  wait_for_first_answer(channel, now);
   channel.state = State::up;
   channel.slow = path.poor_spells == 2;
   if (std::exchange(path.redials.lost_connection_, false)) {

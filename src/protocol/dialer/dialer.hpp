@@ -46,13 +46,15 @@ class Dialer {
   void observe_timer(Duration late, Instant now);
 
   // These take effect when it next tends.
-  void widen() { wide_ = true; }
+  void widen() { width_ = Width::every_lane; }
   /// Only with no connection, and no work.
   void narrow() {
-    wide_ = false;
+    width_ = Width::one_lane;
     deliveries_ = 0;
   }
-  [[nodiscard]] bool is_wide() const { return wide_; }
+  [[nodiscard]] bool is_wide() const { return width_ != Width::one_lane; }
+  /// And not just until one of them answers.
+  [[nodiscard]] bool needs_every_lane() const { return width_ == Width::every_lane; }
   /// As in Origin.
   [[nodiscard]] std::size_t preferred_lane() const;
   void set_redial_gap(Duration gap);
@@ -70,7 +72,7 @@ class Dialer {
 
   // The steps of a dial. The first three are as in Origin.
   void handle_dialling(OriginChannel& channel, bool held_back, bool work_waits, Instant now);
-  void handle_connected(OriginChannel& channel, Instant now);
+  void handle_connected(OriginChannel& channel, Instant now, Duration round_trip);
   void handle_news(LaneId id, const PortNews& news, Instant now);
   /// The target has spoken. False if the channel is not needed, and has been hung up.
   [[nodiscard]] bool handle_opening(OriginChannel& channel, Instant now);
@@ -108,6 +110,11 @@ class Dialer {
 
  private:
   using Turn = Dial::Turn;
+  enum class Width : std::uint8_t {
+    one_lane,
+    racing,  ///< One would do, but that was silent.
+    every_lane,
+  };
   /// When a lane was last dialled, and when a dial last got through to its port.
   struct Dials {
     Instant dialled_at{};
@@ -134,6 +141,19 @@ class Dialer {
   [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool hears_the_peer(Instant now) const;
 
+  // race.cpp: when every lane is late.
+  /// Its handshake has taken a step. `is_first` if none had got so far in this silence.
+  void note_step(OriginChannel& channel, Duration took, bool is_first, Instant now);
+  void follow(const OriginChannel& leader, Instant now);
+  [[nodiscard]] bool may_lead(const OriginChannel& channel) const;
+  [[nodiscard]] OriginChannel* leader() const;
+  [[nodiscard]] static Instant next_step_due(const OriginChannel& channel);
+  /// Until then a handshake on that lane is keeping its pace, and another would gain nothing.
+  [[nodiscard]] Instant advances_until(const Path& lane) const;
+  /// The same of the leader, whichever lane it is on.
+  [[nodiscard]] Instant is_led_until() const;
+  void end_race_if_won();
+
   // fallback.cpp: when the fabric will not do.
   [[nodiscard]] bool needs_fallback(const Times& times) const;
   void judge_fabric(Instant now, Instant waiting_since);
@@ -146,11 +166,14 @@ class Dialer {
   /// Those that are due. Returns when the next will be, or never.
   [[nodiscard]] Instant send_scouts(Instant now);
   void recall_scouts(Instant now);
+  /// From then on they go, whatever else is under way.
+  [[nodiscard]] Instant last_scouts_from(const Path& lane) const;
   [[nodiscard]] Instant next_scout_at(const Path& lane) const;
   [[nodiscard]] bool is_first_sign(const Path& lane, Instant now) const;
   [[nodiscard]] bool any_beckons() const;
   [[nodiscard]] bool find_place(OriginChannel& scout);
   void wait_for(const OriginChannel& channel, Instant until, Duration round_trip, Instant now);
+  void wait_for_first_answer(const OriginChannel& welcomed, Instant now);
 
   // saturated.cpp: short of thread time.
   [[nodiscard]] bool is_saturated() const { return history_ && history_->saturation.lag > 0ns; }
@@ -207,7 +230,7 @@ class Dialer {
   std::chrono::duration<std::uint16_t, std::milli> redial_gap_{};
   const std::uint8_t seed_;
   std::uint8_t deliveries_ = 0;  // By its one lane.
-  bool wide_ = false;
+  Width width_ = Width::one_lane;
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
   bool last_chance_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.

@@ -28,6 +28,10 @@ Duration time_to_connect(const OriginChannel& channel) {
 
 }  // namespace
 
+Instant Dialer::last_scouts_from(const Path& lane) const {
+  return clock_.due_at() - 2 * lane.rtt.least_ever() - kSlowestTick;
+}
+
 // The target speaks two round trips after a dial. If the round trip is unknown, halving the time
 // that is left makes sure, whatever it is, that TCP connects before the deadline.
 Instant Dialer::next_scout_at(const Path& lane) const {
@@ -35,7 +39,9 @@ Instant Dialer::next_scout_at(const Path& lane) const {
   const Instant last_moment = clock_.due_at() - 2 * trip;
   const Duration gap = last_moment - dials(lane).dialled_at;
   if (gap < kCloseEnough) return kNever;
-  const Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
+  Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
+  const Instant needless_until = std::max(advances_until(lane), is_led_until());
+  due = std::max(due, std::min(needless_until, last_scouts_from(lane)));
   if (!lane.is_up()) return due;
   const Instant since = lane.current->mute_since();
   return since == kNever ? kNever : std::max(due, since + with_margin(trip));
@@ -65,7 +71,8 @@ void Dialer::recall_scouts(Instant now) {
                               : std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);
     const bool too_old =
         now - channel->last_step() >= (channel->dial.returning_ ? wait + kLapse : wait);
-    if (too_old || (channel->dial.held_back_ && channel->dial.began_at_ < dials(lane).dialled_at))
+    if ((too_old && now >= next_step_due(*channel)) ||
+        (channel->dial.held_back_ && channel->dial.began_at_ < dials(lane).dialled_at))
       paths_.hang_up(*channel);
   }
 }
@@ -84,6 +91,14 @@ void Dialer::wait_for(const OriginChannel& channel, Instant until, Duration roun
   clock_.wait_for_handshake(until, std::max(needed, kUsualOvertime), now);
 }
 
+// The queue may have grown since the target spoke. But one slow step alone may have been a stall.
+void Dialer::wait_for_first_answer(const OriginChannel& welcomed, Instant now) {
+  const Dial& dial = welcomed.dial;
+  if (!dial.returning_ || dial.greeted_at_ > now) return;
+  const Duration trip = std::min(dial.greeted_at_ - dial.began_at_, now - dial.greeted_at_);
+  clock_.wait_for_handshake(now + 3 * trip, kUsualOvertime, now);
+}
+
 void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_waits, Instant now) {
   const bool released = std::exchange(channel.dial.held_back_, held_back) && !held_back;
   if (work_waits && channel.dial.returning_ && !held_back) {
@@ -94,19 +109,17 @@ void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_w
   if (released || (waited && channel.dial.turn_ == Turn::glance)) channel.dial.began_at_ = now;
 }
 
-void Dialer::handle_connected(OriginChannel& channel, Instant now) {
+void Dialer::handle_connected(OriginChannel& channel, Instant now, Duration round_trip) {
   if (channel.state != State::dialling) return;
   Path& lane = paths_[channel.lane];
   channel.heard_at = now;
   channel.dial.returning_ |= is_first_sign(lane, now);
-  // Nothing told the last moment of such a lane. The kernel of a process that is stopped would have
-  // connected before.
-  if (!lane.is_measured() && std::ranges::all_of(paths_.lanes(), [&](const Path& each) {
-        return dials(each).reached_at <= clock_.since();
-      })) {
-    const Duration trip = time_to_connect(channel);
-    clock_.wait_for_handshake(now + with_margin(trip) + kUsualLag, kUsualOvertime, now);
-  }
+  const bool is_first = std::ranges::all_of(
+      paths_.lanes(), [&](const Path& each) { return dials(each).reached_at <= clock_.since(); });
+  note_step(channel, std::min(time_to_connect(channel), round_trip), is_first, now);
+  // The lane may be longer than we know, if only by the queue that follows an outage. The kernel of
+  // a process that is stopped would have connected before.
+  if (is_first) clock_.wait_for_handshake(now + kUsualOvertime, kUsualOvertime, now);
   note_dials(lane).reached_at = now;
 }
 
@@ -116,7 +129,8 @@ bool Dialer::handle_opening(OriginChannel& channel, Instant now) {
   channel.dial.returning_ |= is_first_sign(lane, now);
   channel.dial.in_backlog_ = false;
   note_dials(lane).reached_at = now;
-  history_->spoke_at = now;
+  const bool is_first = std::exchange(history_->spoke_at, now) <= clock_.since();
+  note_step(channel, now - channel.last_step(), is_first, now);
   // Either step may have been held up, and a relay connects at once however far off the target is.
   Duration trip{};
   Duration most = Duration::max();

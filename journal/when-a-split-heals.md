@@ -1,0 +1,64 @@
+# When a split heals
+
+**Problem.** [On 64 machines](a-fleet-of-4096.md#on-separate-machines), 394 trains failed that had met less than two seconds of a split. A burst of dials was suspected.
+
+## What the records said
+
+- Beacons were late after each heal, by up to 0.7 s, and none was lost. So the tunnels had a deep queue, and something had filled it.
+- Half of those trains failed at 2,000 ms exactly, so the target had not spoken to them in time.
+- A node had only two or three endpoints waiting. Its budget of dials, which begins at eight, played no part.
+- A train took 12.7 control frames, where one lane needs 4. With a round trip of 3 ms nearly every cold endpoint had dialled all four lanes, before any fault.
+
+## Shown twice
+
+**On sockets.** Four namespaces of 48 nodes run `scenario fleet --scale 0.08 --block-bytes 4096`. The link into each passes 5,000 packets a second (`tbf`, with `stab overhead` so that all cost alike), of which the load takes 15%. There is a split of 1.5 s, and later one of 3 s.
+The old code never recovered from the first: from a second after the heal, most trains failed until the load ended. So it was a congestion collapse.
+
+**In a model.** `tests/protocol/bottleneck_test.cpp` puts real origins and targets behind one such queue, with every packet of TCP's handshake. It collapses at the same 15%, in a tenth of a second.
+
+**Cause.** A cold train is 14 packets, and each further lane's handshake is 12 more. A late endpoint completed four. After 150 ms it dialled each lane again, *though the first handshakes were advancing*, and in its last 300 ms seven more times.
+So the longer the queue, the more each train put into it.
+
+## Options
+
+The table gives the busiest link, in steps of 5% or 10%, whose queue does not run away in the model. Each row includes those above it, unless it says "instead".
+
+| | After 1.5 s | After 3 s |
+|---|---|---|
+| Before | 15% | 10% |
+| No redial of a lane whose handshake keeps its pace | 15% | 15% |
+| Instead: the first dial to connect leads, and the others are cancelled; not in the last 600 ms | 25% | 15% |
+| Both | 25% | 20% |
+| Each step may take three times the last, or a sixteenth of the outage | 35% | 20% |
+| A leader is followed in the last 600 ms too | 35% | 25% |
+| A step may take up to 1 s, not 300 ms | 40% | 30% |
+| A node that has seen slow handshakes redials all its peers less often | 50% | 40% |
+| Instead of those two, each lane is still dialled every 400 ms, and no young dial or scout is cancelled | 30% | 15% |
+| **Chosen: steps of up to 300 ms, and each lane is tried in its last 20 ms regardless** | 40% | 25% |
+
+The two rows that do better make recovery slower where there is no queue: a leader that stalls would hold the others up for a second, and one distant peer would delay the search for a near one.
+The cautious row was written first as the final one, and collapsed on sockets after the longer split.
+
+A leader is followed only if it took 10 ms, by the kernel's own measure, or comes after 150 ms of silence. So a dark or refusing lane fails over exactly as before, and so does any on a prompt network.
+**One case is slower:** every lane is late, and the first to answer then stalls. That costs three times its last step, 300 ms at most, and a new handshake.
+
+## The rest
+
+| Change | By itself |
+|---|---|
+| `TCP_QUICKACK` off, so that a handshake's ACKs ride on its messages | A quarter fewer packets for a cold train. On sockets, 62 false failures became 19 |
+| The first TCP connection of a silence earns the whole 250 ms of overtime, and a cancelled dial sends no opening | 19 became 0, in one run on busier cores. In the model the overtime alone did harm, 13 to 21 at 25%: it kept doomed endpoints in the queue |
+| A slow welcome earns time for the first answer, within the same 250 ms | In the model at 20%, 6 became 1. Nearly all that still failed had been welcomed |
+
+## Result
+
+On sockets, old and new side by side on eight quiet cores. There were 4,224 trains, of which about 185 wait out the longer split.
+
+| | Failed without cause | CPU, s | Packets from one host |
+|---|---|---|---|
+| Before | 1,852; 1,853; 1,835 | 53; 52; 54 | 86,000 |
+| After | 1; 3; 0 | 20; 19; 20 | 21,000 |
+
+With no limit on the links, and 256 nodes that fill four cores, neither fails a peer without cause. The median train was back under 20 ms in the second or third second after the longer split, against the fourth or later, for 36 s of CPU against 41 and 44 (two runs each).
+
+[What is left](bugs/healed-split-overloads-a-link.md) is a known issue.

@@ -1,0 +1,188 @@
+// Many cold endpoints behind one link that passes only so many packets a second. Their dials must
+// not feed the queue that makes them late (journal/when-a-split-heals.md).
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+/// Each endpoint has a peer of its own, and one add for it. Every packet of TCP's and of the
+/// handshake takes its turn on the link. One that is lost is sent again only if it is a SYN.
+class Bottleneck {
+ public:
+  static constexpr Duration kBetweenEndpoints = 10ms;
+  /// Toward the target, for an endpoint that needs one connection.
+  static constexpr int kUsualPackets = 7;
+
+  explicit Bottleneck(int percent_busy)
+      : packet_time_(kBetweenEndpoints * percent_busy / 100 / kUsualPackets) {}
+
+  /// New endpoints keep beginning meanwhile.
+  void run(Duration time) {
+    for (const Instant until = now_ + time; now_ < until;) {
+      begin(pairs_.emplace_back());
+      advance(kBetweenEndpoints);
+    }
+  }
+  /// The same, while every other one is cut off from its peer.
+  void split(Duration time) {
+    is_split_ = true;
+    run(time);
+    is_split_ = false;
+    healed_at_ = now_;
+  }
+  void advance(Duration time) {
+    const Instant until = now_ + time;
+    while (!events_.empty() && events_.begin()->first <= until) {
+      const auto event = events_.extract(events_.begin());
+      const auto& [pair, action] = event.mapped();
+      pair->from.now = pair->to.now = now_ = event.key();
+      action();
+      follow_up(*pair);
+    }
+    now_ = until;
+  }
+
+  /// Those that failed though the split had ended so long before their two seconds.
+  [[nodiscard]] std::ptrdiff_t failed_with(Duration to_spare) const {
+    return std::ranges::count_if(pairs_, [&](const Pair& pair) {
+      return pair.from.origin.failure() && pair.began_at + kPeerDeadline >= healed_at_ + to_spare;
+    });
+  }
+  [[nodiscard]] Duration queue_time() const { return std::max(free_at_[0], now_) - now_; }
+  [[nodiscard]] bool each_success_was_applied_once() const {
+    return std::ranges::all_of(pairs_, [](const Pair& pair) {
+      return pair.from.origin.idle() && (pair.from.origin.failure() || pair.to.counter() == 1);
+    });
+  }
+
+ private:
+  static constexpr Duration kDelay = 100us;
+  enum class Way : std::uint8_t { out, back };
+  struct Connection {
+    TargetEnd* far = nullptr;
+    bool is_open = false;  // At the origin's end.
+  };
+  struct Pair {
+    OriginRig from;
+    TargetRig to;
+    std::deque<Connection> connections;  // One for each of from.ends.
+    Instant began_at{};
+    Instant timer = kNever;
+    bool is_across = false;
+  };
+  using Action = std::function<void()>;
+
+  void at(Instant time, Pair& pair, Action action) {
+    events_.emplace(time, std::pair(&pair, std::move(action)));
+  }
+  void send(Pair& pair, Way way, int count, Action on_arrival) {
+    if (is_split_ && pair.is_across) return;
+    Instant& free_at = free_at_.at(raw(way));
+    free_at = std::max(free_at, now_ - kUsualPackets * packet_time_) + count * packet_time_;
+    at(std::max(free_at, now_) + kDelay, pair, std::move(on_arrival));
+  }
+
+  void begin(Pair& pair) {
+    pair.began_at = now_;
+    pair.is_across = pairs_.size() % 2 == 0;
+    pair.from.dials_every_lane = pair.from.challenged = false;
+    at(now_, pair, [&pair] {
+      pair.from.add(1);
+      pair.from.send();
+    });
+  }
+
+  void send_syn(Pair& pair, OriginEnd& near, Connection& connection) {
+    if (near.is_closed() || connection.is_open) return;
+    at(now_ + 1s, pair, [&, this] { send_syn(pair, near, connection); });
+    send(pair, Way::out, 1, [&, this] {
+      send(pair, Way::back, 1, [&, this] { handle_syn_ack(pair, near, connection); });
+    });
+  }
+  void handle_syn_ack(Pair& pair, OriginEnd& near, Connection& connection) {
+    if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
+    connection.is_open = true;
+    pair.from.origin.handle_connected(*near.channel, now_);
+    send(pair, Way::out, 2, [&, this] {
+      send(pair, Way::back, 2, [&] {
+        near.challenged = true;
+        pair.from.run(&near);
+      });
+    });
+  }
+
+  void follow_up(Pair& pair) {
+    pair.from.run();
+    for (std::size_t index = 0; index < pair.from.ends.size(); ++index) {
+      OriginEnd& near = pair.from.ends[index];
+      if (index == pair.connections.size()) send_syn(pair, near, pair.connections.emplace_back());
+      carry(pair, near, pair.connections[index]);
+    }
+    if (pair.from.origin.deadline() >= pair.timer) return;
+    pair.timer = pair.from.origin.deadline();
+    at(pair.timer, pair, [&, this] {
+      if (now_ >= pair.timer) pair.timer = kNever;
+      pair.from.origin.handle_timeout(now_);
+    });
+  }
+  void carry(Pair& pair, OriginEnd& near, Connection& connection) {
+    TargetEnd*& far = connection.far;
+    if (!near.written.empty()) {
+      send(pair, Way::out, 2, [&, bytes = std::exchange(near.written, {})] {
+        if (far == nullptr) {
+          far = &pair.to.greet(Transcript(bytes).hellos.at(0));
+        } else if (!far->is_closed()) {
+          pair.to.tell(*far, bytes);
+        }
+      });
+    }
+    if (far != nullptr && !far->written.empty()) {
+      send(pair, Way::back, 1,
+           [&, bytes = std::exchange(far->written, {})] { pair.from.tell(near, bytes); });
+    }
+    if (near.is_closed() && std::exchange(connection.is_open, false)) {
+      send(pair, Way::out, 1, [&] {
+        if (far != nullptr && !far->is_closed()) pair.to.kill(*far);
+      });
+    }
+  }
+
+  const Duration packet_time_;
+  Instant now_ = Instant{} + 1h;
+  Instant healed_at_{};
+  std::array<Instant, 2> free_at_{};  // By Way.
+  bool is_split_ = false;
+  std::deque<Pair> pairs_;
+  std::multimap<Instant, std::pair<Pair*, Action>> events_;
+};
+
+void expect_to_recover(int percent_busy, Duration split) {
+  Bottleneck link(percent_busy);
+  link.run(100ms);
+  link.split(split);
+  link.run(2s);
+  EXPECT_LT(link.queue_time(), 20ms);
+  link.advance(3s);
+  EXPECT_EQ(link.failed_with(100ms), 0);
+  EXPECT_TRUE(link.each_success_was_applied_once());
+}
+
+TEST(ASplitThatHeals, FailsNobodyIfItWasShort) {
+  expect_to_recover(30, 1500ms);
+}
+
+TEST(ASplitThatHeals, FailsOnlyThoseWhoWaitedItOutIfItWasLong) {
+  expect_to_recover(15, 3s);
+}
+
+// See journal/bugs/healed-split-overloads-a-link.md.
+TEST(ASplitThatHeals, KnownIssueOnABusierLinkItsBacklogKeepsTheQueueFull) {
+  Bottleneck link(40);
+  link.split(2s);
+  link.run(1s);
+  EXPECT_GT(link.queue_time(), 500ms);
+  EXPECT_GT(link.failed_with(100ms), 0);
+}
+
+}  // namespace
+}  // namespace stile::protocol
