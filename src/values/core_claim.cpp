@@ -2,11 +2,16 @@
 
 #include <array>
 #include <atomic>
+#include <cstdint>
+#include <span>
+#include <utility>
 
 namespace stile::values {
 namespace {
 
-std::array<std::atomic<bool>, CPU_SETSIZE> claimed;
+using Marks = std::array<std::atomic<bool>, CPU_SETSIZE>;
+Marks claimed_cores;
+Marks claimed_groups;  // By their first cores. Apart, since a group leaves most of its cores idle.
 thread_local CoreClaim* of_this_thread = nullptr;
 
 }  // namespace
@@ -20,25 +25,36 @@ CoreClaim::~CoreClaim() {
   of_this_thread = nullptr;
 }
 
-bool CoreClaim::take() {
+bool CoreClaim::take(std::size_t width) {
   const int current = ::sched_getcpu();
-  if (held_ || current < 0) return held_;
+  if (is_held() || current < 0) return is_held();
   allowed_ = Cores::allowed();
-  for (unsigned step = 0; step < CPU_SETSIZE; ++step) {
-    core_ = (current + step) % CPU_SETSIZE;
-    if (!allowed_.contains(core_) || claimed[core_].exchange(true)) continue;
-    Cores::only(core_).confine_this_thread();
-    held_ = Cores::allowed() == Cores::only(core_);
-    if (!held_) claimed[core_] = false;
+  std::array<std::uint16_t, CPU_SETSIZE> cores{};
+  std::size_t count = 0;
+  std::size_t nearest = 0;
+  for (std::uint16_t core = 0; core < CPU_SETSIZE; ++core) {
+    if (core == current) nearest = count / width;
+    if (allowed_.contains(core)) cores[count++] = core;
+  }
+  const std::size_t groups = count / width;
+  for (std::size_t step = 0; step < groups; ++step) {
+    const auto group = std::span(cores).subspan((nearest + step) % groups * width, width);
+    std::atomic<bool>& mark = (width == 1 ? claimed_cores : claimed_groups)[group.front()];
+    if (mark.exchange(true)) continue;
+    mark_ = &mark;
+    for (const unsigned core : group) held_.add(core);
+    held_.confine_this_thread();
+    if (Cores::allowed() != held_) release();
     break;
   }
-  return held_;
+  return is_held();
 }
 
 void CoreClaim::release() {
-  if (!held_) return;
-  if (Cores::allowed() == Cores::only(core_)) allowed_.confine_this_thread();
-  claimed[core_] = held_ = false;
+  if (!is_held()) return;
+  if (Cores::allowed() == held_) allowed_.confine_this_thread();
+  held_ = {};
+  *std::exchange(mark_, nullptr) = false;
 }
 
 void CoreClaim::release_this_threads() {

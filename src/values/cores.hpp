@@ -14,17 +14,13 @@ class Cores {
  public:
   /// A list as Linux writes them, such as "0-7,16-23".
   [[nodiscard]] static std::optional<Cores> parse(std::string_view list);
-  [[nodiscard]] static Cores only(unsigned core) {
-    Cores cores;
-    cores.bits_.set(core);
-    return cores;
-  }
   /// Those that the calling thread may run on.
   [[nodiscard]] static Cores allowed();
   /// Those of the card's NUMA node. None if the system does not say, as for a virtual card.
   [[nodiscard]] static Cores near(std::string_view interface,
                                   const std::filesystem::path& root = "/");
 
+  void add(unsigned core) { bits_.set(core); }
   [[nodiscard]] bool empty() const { return bits_.none(); }
   [[nodiscard]] bool contains(unsigned core) const { return bits_[core]; }
   [[nodiscard]] std::size_t size() const { return bits_.count(); }

@@ -158,6 +158,53 @@ TEST_F(Scheduling, ALanesTasksKeepToItsCoresThoughAnotherLanesThreadIsIdle) {
   EXPECT_EQ(scheduler_.started_threads(), 2U) << "a core has no use for a second thread";
 }
 
+/// It says that each run has copied so much, and notes the first cores that it is confined to.
+struct Copier final : node::Task {
+  Copier(unsigned lane, std::size_t bytes_a_run) : bytes(bytes_a_run) { set_lane(lane); }
+
+  Next run(std::uint32_t /*events*/) override {
+    if (!confined && Cores::allowed() != cores) {
+      cores = Cores::allowed();
+      confined = true;
+    }
+    // A thread looks at its claim once in a millisecond.
+    return {.bulk_bytes = bytes, .at = ++runs < 3 ? clock_now() + 2ms : kNever};
+  }
+
+  const std::size_t bytes;
+  Cores cores = Cores::allowed();
+  bool confined = false;
+  std::atomic<int> runs = 0;
+};
+
+class TheThreadsOfTwoLanes : public Scheduling {
+ protected:
+  void SetUp() override {
+    if (Cores::allowed().size() < 4) GTEST_SKIP() << "it takes four cores";
+    start(2, 2);
+  }
+
+  Cores after_copying(unsigned lane, std::size_t bytes) {
+    const auto copier = std::make_shared<Copier>(lane, bytes);
+    scheduler_.adopt(copier);
+    await("it has had its runs", [&] { return copier->runs >= 3; });
+    return copier->cores;
+  }
+};
+
+TEST_F(TheThreadsOfTwoLanes, KeepToSeveralCoresEachAndShareNoneOnceTheyCopyBlocks) {
+  // In this order, since the first thread lets its cores go to start the second.
+  const Cores second = after_copying(1, 1024 * kKiB);
+  const Cores first = after_copying(0, 1024 * kKiB);
+  EXPECT_GT(first.size(), 1U);
+  EXPECT_EQ(second.size(), first.size());
+  EXPECT_TRUE((first & second).empty());
+}
+
+TEST_F(TheThreadsOfTwoLanes, MayRunAnywhereWhileTheyCopyLess) {
+  for (const unsigned lane : {0, 1}) EXPECT_EQ(after_copying(lane, 128 * kKiB), Cores::allowed());
+}
+
 /// No thread is started for load while other tests take the cores.
 class SchedulingTimed : public Scheduling {};
 

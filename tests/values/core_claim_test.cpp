@@ -19,12 +19,12 @@ class ACoreClaim : public testing::Test {
   void TearDown() override { allowed_.confine_this_thread(); }
 
   /// What another thread may run on, once it has tried to claim one of these.
-  static Cores claimed_among(const Cores& cores, bool succeeds) {
+  static Cores claimed_among(const Cores& cores, bool succeeds, std::size_t width = 1) {
     Cores got;
     std::jthread([&] {
       cores.confine_this_thread();
       CoreClaim claim;
-      EXPECT_EQ(claim.take(), succeeds);
+      EXPECT_EQ(claim.take(width), succeeds);
       got = Cores::allowed();
     }).join();
     return got;
@@ -55,6 +55,30 @@ TEST_F(ACoreClaim, LeavesAThreadWhereSomeoneElseHasPutItMeanwhile) {
   other.confine_this_thread();
   claim_.release();
   EXPECT_EQ(Cores::allowed(), other);
+}
+
+TEST(AClaimOfSeveralCores, FailsAndConfinesNothingIfTheThreadMayUseFewer) {
+  const Cores allowed = Cores::allowed();
+  CoreClaim claim;
+  EXPECT_FALSE(claim.take(allowed.size() + 1));
+  EXPECT_EQ(claim.width(), 0U);
+  EXPECT_EQ(Cores::allowed(), allowed);
+}
+
+TEST_F(ACoreClaim, OfSeveralCoresSharesNoneWithItsLikeButLeavesEachToBeClaimedAlone) {
+  claim_.release();
+  ASSERT_TRUE(claim_.take(2));
+  const Cores ours = Cores::allowed();
+  EXPECT_EQ((ours & allowed_).size(), 2U);
+  claimed_among(ours, false, 2);
+  claimed_among(ours, true, 1);
+  if (allowed_.size() >= 4) {
+    EXPECT_TRUE((claimed_among(allowed_, true, 2) & ours).empty());
+  }
+
+  claim_.release();
+  EXPECT_EQ(Cores::allowed(), allowed_);
+  claimed_among(ours, true, 2);
 }
 
 }  // namespace

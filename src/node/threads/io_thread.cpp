@@ -50,13 +50,20 @@ constexpr std::chrono::milliseconds kLongestInBulkLine{400};
 constexpr std::chrono::milliseconds kClaimLasts{100};
 /// It loses it by waiting there for this much of its time.
 constexpr float kContestedShare = 0.15F;
+/// A thread that copies so much in one run has a share of a block.
+constexpr std::size_t kShareBytes = 192 << 10;
+/// It keeps apart for so long after that, which spans its last timer. So it sleeps on its own cores
+/// until the next block, however late that is.
+constexpr std::chrono::seconds kApartLasts{2};
+constexpr std::size_t kGroupCores = 4;
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
 struct Figures {
   Survey survey;
   WorkLog work_log;
-  values::CoreClaim core;
+  values::CoreClaim claim;
+  std::size_t cores = values::Cores::allowed().size();
 };
 thread_local Figures* figures = nullptr;
 
@@ -257,7 +264,7 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began, load_.at(began));
-    keep_to_a_core(began);
+    keep_to_own_cores(began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }
@@ -282,6 +289,7 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.extra && next.bulk_bytes > 0 && worked_at_ - scheduler_.wide_at_.load() >= kSurveyEvery)
     scheduler_.wide_at_ = worked_at_;
+  if (next.bulk_bytes >= kShareBytes) apart_until_ = worked_at_ + kApartLasts;
   if (next.finished) return finish(task);
   if (hand_over(task, wanted_place(task, next))) return;
 
@@ -369,18 +377,30 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
   return true;
 }
 
-// While extra streams are at work, each thread that copies has a core of its own, unless another
-// process turns out to want that one.
-void IoThread::keep_to_a_core(Instant now) {
-  values::CoreClaim& core = figures->core;
-  const bool wanted = now - scheduler_.wide_at_.load() < kClaimLasts;
-  if (core.is_held() && (!wanted || core_wait_.share() > kContestedShare)) {
-    core.release();
-    if (wanted) may_claim_at_ = now + kClaimLasts;
-  } else if (!core.is_held() && wanted && in_bulk_ && now >= may_claim_at_) {
-    if (core.take()) return core_wait_.forget(now);
-    may_claim_at_ = now + kClaimLasts;
+// While extra streams are at work, each thread that copies has a core of its own. Otherwise the
+// lanes' threads keep apart, since a block takes as long as its slowest share. They have several
+// cores each, so that the kernel can still step aside for others (journal/a-lone-block.md).
+std::size_t IoThread::cores_to_claim(Instant now) const {
+  if (now - scheduler_.wide_at_.load() < kClaimLasts) return 1;
+  if (now >= apart_until_ || scheduler_.home_count_ < 2) return 0;
+  const std::size_t width = std::min(figures->cores / scheduler_.home_count_, kGroupCores);
+  return width > 1 ? width : 0;
+}
+
+// A claim is given up if another process turns out to want those cores.
+void IoThread::keep_to_own_cores(Instant now) {
+  values::CoreClaim& claim = figures->claim;
+  const std::size_t width = cores_to_claim(now);
+  const bool contested = core_wait_.share() > kContestedShare;
+  if (claim.width() != width) claim.release();
+  if (claim.is_held()) {
+    if (!contested) return;
+    claim.release();
+  } else {
+    if (width == 0 || !in_bulk_ || now < may_claim_at_ || (width > 1 && contested)) return;
+    if (claim.take(width)) return width == 1 ? core_wait_.forget(now) : void();
   }
+  may_claim_at_ = now + kClaimLasts;
 }
 
 // Where small work has been coming back sooner than a thread can sleep and wake, staying awake for
