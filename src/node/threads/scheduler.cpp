@@ -16,8 +16,6 @@ constexpr std::uint8_t kRunsInAHandshake = 4;
 constexpr float kLightLoad = 0.25F;
 /// Below this, it has had nothing to do for some milliseconds.
 constexpr float kIdleShare = 0.05F;
-/// Threads that wait for a core for this much of their time would only be joined there by more.
-constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
 
 }  // namespace
@@ -155,7 +153,10 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
     if (least < light) break;
   }
   if (least + 1 >= load) best = nullptr;
-  if (line == Line::bulk && least >= light && !survey(now).starved) {
+  const auto has_cores = [&] {
+    return std::isinf(load) ? !survey(now).swamped : !survey(now).starved;
+  };
+  if (line == Line::bulk && least >= light && has_cores()) {
     if (IoThread* const fresh = recruit(cores)) best = fresh;
   }
   if (best != nullptr) best->load_.shift(1, now);
@@ -207,7 +208,7 @@ Survey Scheduler::survey(Instant now) const {
   survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
-  survey.starved = starving > kStarvedShare * working;
+  survey.note_core_wait(working > 0 ? starving / working : 0);
   return survey;
 }
 
