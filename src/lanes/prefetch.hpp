@@ -8,8 +8,11 @@
 
 namespace stile::lanes {
 
-/// A page is asked for while the one so many before it is copied.
-inline constexpr std::size_t kPagesAhead = 2;
+/// Pages of this size are asked for while the one so many before them is copied. Short ones are
+/// copied in far less time than memory takes to answer.
+[[nodiscard]] constexpr std::size_t pages_ahead(std::size_t page_bytes) {
+  return page_bytes <= 512 ? 8 : 2;
+}
 
 /// It asks for the rest of the `page`, and then for a `later` one, a little at a time as it goes.
 /// Asked for much at once, the processor would stand still until most of that had come.

@@ -32,7 +32,7 @@ bool is_short(Bytes slice) {
 Bytes pack(SliceCursor<Bytes>& from, std::size_t wanted_bytes, MutableBytes room) {
   std::size_t size = 0;
   do {
-    const Bytes later = from.peek(kPagesAhead);
+    const Bytes later = from.peek(pages_ahead(from.peek().size()));
     const Bytes slice = from.take(kMaxChunkBytes);
     copy_cold_page(slice, &room[size], later);
     size += slice.size();

@@ -19,7 +19,7 @@ using protocol::wire::Opcode;
 // waiting for each other if there are many. So those of a long batch go as bulk.
 bool is_page(const Request& request, std::size_t batch_size) {
   constexpr std::size_t kLeastPages = 16;
-  constexpr std::size_t kLeastPageBytes = 256;
+  constexpr std::size_t kLeastPageBytes = 64;
   return request.opcode == Opcode::put && batch_size >= kLeastPages &&
          request.length >= kLeastPageBytes && request.length <= protocol::wire::kMaxInlineBytes;
 }

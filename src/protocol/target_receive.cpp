@@ -61,8 +61,8 @@ void Target::plan_read(TargetChannel& channel) {
         if (to.error != Errc::ok) break;
         put.place_at(to.at).for_each_slice(0, aim_at);
       }
-      // What comes next is more slices, which would be copied from there under the session's lock.
-      if (channel.slices.size() > count)
+      // What comes next is more pages, which would be copied from there under the session's lock.
+      if (channel.slices.size() > count || count == kMaxPayloadSlices)
         lookahead_bytes = count < rest.size() ? 1 : kShortLookahead;
       writing = {rest.front().sequence, rest.front().sequence + count};
     } else if (first.kind == Destination::Kind::device) {

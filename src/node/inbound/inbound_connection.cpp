@@ -291,7 +291,7 @@ void InboundConnection::note_channel(const Session::Access& target) {
 
 void InboundConnection::fill_replies(std::span<const protocol::Copy> copies) {
   for (std::size_t at = 0; at < copies.size(); ++at) {
-    const std::size_t ahead = at + lanes::kPagesAhead;
+    const std::size_t ahead = at + lanes::pages_ahead(copies[at].from.size());
     lanes::copy_cold_page(copies[at].from, copies[at].to,
                           ahead < copies.size() ? copies[ahead].from : Bytes());
   }
