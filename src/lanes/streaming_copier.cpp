@@ -10,6 +10,25 @@
 #endif
 
 namespace stile::lanes {
+namespace {
+
+bool has_whole_lines(Bytes place) {
+  return (reinterpret_cast<std::uintptr_t>(place.data()) | place.size()) % kCacheLineBytes == 0;
+}
+
+/// A short one too, if it has whole lines: an ordinary store would first wait to read each.
+bool is_streamed(Bytes place) {
+  return place.size() >= (has_whole_lines(place) ? 2 : 16) * kCacheLineBytes;
+}
+
+}  // namespace
+
+void StreamingCopier::prefetch(Bytes place) {
+  if (place.empty() || (is_streamed(place) && has_whole_lines(place))) return;
+  const std::size_t step = is_streamed(place) ? place.size() : kCacheLineBytes;
+  for (std::size_t at = 0; at < place.size(); at += step) __builtin_prefetch(&place[at], 1);
+  __builtin_prefetch(&place.back(), 1);
+}
 
 StreamingCopier::~StreamingCopier() {
 #if defined(__x86_64__)
@@ -19,10 +38,7 @@ StreamingCopier::~StreamingCopier() {
 
 void StreamingCopier::copy(Bytes from, std::byte* to) {
 #if defined(__x86_64__)
-  // A short one too, if it has whole lines: an ordinary store would first wait to read each.
-  const bool is_aligned =
-      (reinterpret_cast<std::uintptr_t>(to) | from.size()) % kCacheLineBytes == 0;
-  if (from.size() >= (is_aligned ? 2 : 16) * kCacheLineBytes) {
+  if (is_streamed({to, from.size()})) {
     const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
     const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
     std::copy_n(from.data(), head, to);

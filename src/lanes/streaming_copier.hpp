@@ -18,6 +18,11 @@ class StreamingCopier {
   StreamingCopier& operator=(const StreamingCopier&) = delete;
   ~StreamingCopier();
 
+  /// Call it for a place when the one so many before it is copied to. It fetches the lines that
+  /// cannot be stored past the caches, each of which would otherwise be waited for.
+  static constexpr std::size_t kPlacesAhead = 16;
+  static void prefetch(Bytes place);
+
   void copy(Bytes from, std::byte* to);
 
  private:

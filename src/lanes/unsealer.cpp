@@ -25,6 +25,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   const auto pass_on = [&](Bytes from) {
     const MutableBytes to = cursor.take(from.size());
     if (result.bytes < for_good_bytes) {
+      StreamingCopier::prefetch(cursor.peek(StreamingCopier::kPlacesAhead));
       for_good.copy(from.first(to.size()), to.data());
     } else {
       std::memcpy(to.data(), from.data(), to.size());

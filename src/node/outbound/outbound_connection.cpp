@@ -127,7 +127,13 @@ void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answ
 void OutboundConnection::land_replies() {
   {
     lanes::StreamingCopier copier;
-    for (const protocol::Copy& copy : channel_.copies) copier.copy(copy.from, copy.to);
+    const std::span<const protocol::Copy> copies(channel_.copies);
+    for (std::size_t at = 0; at < copies.size(); ++at) {
+      if (const std::size_t later = at + lanes::StreamingCopier::kPlacesAhead;
+          later < copies.size())
+        lanes::StreamingCopier::prefetch({copies[later].to, copies[later].from.size()});
+      copier.copy(copies[at].from, copies[at].to);
+    }
   }
   const auto origin = access();
   origin->end_copy(channel_, clock_now());
