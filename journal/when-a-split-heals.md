@@ -62,3 +62,8 @@ On sockets, old and new side by side on eight quiet cores. There were 4,224 trai
 With no limit on the links, and 256 nodes that fill four cores, neither fails a peer without cause. The median train was back under 20 ms in the second or third second after the longer split, against the fourth or later, for 36 s of CPU against 41 and 44 (two runs each).
 
 [What is left](bugs/healed-split-overloads-a-link.md) is a known issue.
+
+## On separate machines
+
+**The question.** The rig above imitates the tunnels of the 64 machines by a limit on packets. Does following one handshake also cure what those machines showed: live peers failed after splits of 1.2 s and 3 s, at 4,096 nodes and 40,000 handoffs a second?
+One machine cannot carry that many nodes through a split. The same 64 machines of 8 cores will run the code before and after, in turn.
