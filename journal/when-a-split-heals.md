@@ -67,3 +67,19 @@ With no limit on the links, and 256 nodes that fill four cores, neither fails a 
 
 **The question.** The rig above imitates the tunnels of the 64 machines by a limit on packets. Does following one handshake also cure what those machines showed: live peers failed after splits of 1.2 s and 3 s, at 4,096 nodes and 40,000 handoffs a second?
 One machine cannot carry that many nodes through a split. The same 64 machines of 8 cores will run the code before and after, in turn.
+
+They were other machines than before, taken as they came, with a least round trip of 2 ms. Blocks were of 4 KiB, ports failed throughout, and each run lasted 36 s. In the order of running:
+
+| Code | The splits, as the beacons measured them | Trains failed in the short one | In all | Without cause |
+|---|---|---|---|---|
+| After (42ce57ad) | 1.34 and 3.06 s | 0 | 5,090 | 0 |
+| Before (9b161a36) | 1.32 and 3.14 s | 0 | 5,764 | 156 |
+| After | 1.30 and 3.34 s | 0 | 6,460 | 0 |
+| Before | 1.34 and 3.14 s | 0 | 5,757 | 173 |
+| After, and a machine loses power first | 1.33 and 3.33 s | 0 | 10,521 | 0 |
+
+No block was wrong. The last failure came after 2.04 s, where it had taken up to 2.60.
+
+With only port faults, the same 64 then held 79,500 and 158,600 handoffs a second from cold for 8 s, in one run each, with no failure. The second took half their cores, and a train took 38 ms at the median.
+
+**The next question** is therefore whether 128 such machines now hold the 320,000 [under which they collapsed](a-fleet-of-4096.md#on-separate-machines), from cold and then through the same outages.
