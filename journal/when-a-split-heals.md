@@ -83,3 +83,16 @@ No block was wrong. The last failure came after 2.04 s, where it had taken up to
 With only port faults, the same 64 then held 79,500 and 158,600 handoffs a second from cold for 8 s, in one run each, with no failure. The second took half their cores, and a train took 38 ms at the median.
 
 **The next question** is therefore whether 128 such machines now hold the 320,000 [under which they collapsed](a-fleet-of-4096.md#on-separate-machines), from cold and then through the same outages.
+
+They do, until the network splits. Both runs are of 42ce57ad, with 32 nodes on each machine, and neither had a wrong block or a late write.
+
+| | |
+|---|---|
+| From cold, 10 s, with port faults | 315,900 handoffs a second, on 47% of the cores. A train took 43 ms at the median and 230 ms at p99. One of 798,720 failed, between machines whose beacons had also stopped; one machine had begun 1.8 s late |
+| From cold, 60 s. In the first 9 | The same rate. Five trains failed without cause, all within 4.1 s |
+| A machine loses power | The others kept their rate. The 0.8% of trains that went to it failed |
+| The split of 1.2 s, which lasted 1.9 s and up to 2.5 | **It did not recover.** A quarter of all handoffs failed from then on, and the busiest machines stayed full |
+| The split of 3 s, which lasted 3.5 s | Nearly two fifths failed until the load ended. Some failures took up to 26 s to come, and 116,952 handoffs of 19 million had no outcome when the run was ended |
+
+That is [what the model had predicted](bugs/healed-split-overloads-a-link.md) for a load of over 30% of the capacity. The records overflowed, so only half of the million failed trains were judged: 422,504 of those had no cause.
+The machines' beacons stopped 270,000 times meanwhile, so the tunnels were overloaded, but by our own dials. We did not try to cure it after this run.
