@@ -11,9 +11,17 @@ Whether a cut was quick depended on whether some other process had just freed me
 | The pause, ms: 20 cuts each, in turn, on eight cores of a Zen 5 guest | Best | Median | Worst |
 |---|---|---|---|
 | Huge pages | 4.2 | 22 | 43 |
-| **Small pages** | 5.8 | 7.8 | 14 |
+| Small pages | 5.8 | 7.8 | 14 |
 | ...each slot's faulted in by one call (ten cuts) | 6.5 | 8.1 | 21 |
 
-So huge pages are still a millisecond or two better where they are at hand. A node now asks the kernel whether it reports free pages, and uses small ones only if so. Nothing changes on other machines.
+So for a while a node asked the kernel whether it reports free pages, and used small ones if so (42ce57ad). **That was a wrong guess:** a second guest, freshly started, gave the opposite.
+
+| The pause, ms: 12 cuts each, in turn, on 32 cores of a Zen 3 guest | Best | Median | Worst |
+|---|---|---|---|
+| **Huge pages** | 4.2 | 7.3 | 31 |
+| Small pages | 10.5 | 15.7 | 37 |
+
+Its faults may be dearer, or it may have had few broken-up blocks. We did not look whether it reports free pages, though it has the same image. No failover may get slower, so the change was taken out.
+**On such a guest the first failover after a quiet second can still take tens of milliseconds.**
 
 **Not built.** To keep 6 MB warm would cost every node that much for ever, and a wide train stages four times as much. A probe that passes parked puts needs another connection.

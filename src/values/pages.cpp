@@ -3,22 +3,8 @@
 #include <sys/mman.h>
 
 #include <cstdint>
-#include <string>
-
-#include "values/file.hpp"
-#include "values/text.hpp"
 
 namespace stile {
-
-bool host_takes_free_huge_pages(std::string_view root) {
-  // The smallest blocks that the kernel reports as free. With nobody to tell, it is -1 or UINT_MAX.
-  constexpr unsigned kLargestOrder = 10;
-  const std::string file =
-      std::string(root) + "/sys/module/page_reporting/parameters/page_reporting_order";
-  const std::string text = values::read_small_file(file, 16).value_or("");
-  const auto order = values::parse_digits<unsigned>(text.substr(0, text.find('\n')));
-  return order && *order <= kLargestOrder;
-}
 
 MappedPages::MappedPages(std::size_t bytes, bool huge) {
   const std::size_t mapped_bytes = bytes + kHugePageBytes;

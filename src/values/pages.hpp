@@ -3,17 +3,12 @@
 #pragma once
 
 #include <cstddef>
-#include <string_view>
 
 #include "values/bytes.hpp"
 
 namespace stile {
 
 inline constexpr std::size_t kHugePageBytes = 2 << 20;
-
-/// Whether this is a virtual machine that gives its host the huge pages that are free (free page
-/// reporting). A fresh one can then take 10 ms. Small pages come from scraps that it has kept.
-[[nodiscard]] bool host_takes_free_huge_pages(std::string_view root = "/");
 
 class MappedPages {
  public:

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "support/scratch_directory.hpp"
-#include "values/pages.hpp"
 
 namespace stile::values {
 namespace {
@@ -50,16 +49,6 @@ TEST_F(MadeUpSystem, ACardIsNearTheCoresOfItsNumaNodeAndAVirtualOneNearNone) {
   EXPECT_EQ(Cores::near("eth1", root_.path()), Cores::parse("4-7"));
   for (const char* card : {"eth2", "veth0", "missing"}) {
     EXPECT_TRUE(Cores::near(card, root_.path()).empty()) << card;
-  }
-}
-
-TEST_F(MadeUpSystem, ItsHostTakesFreeHugePagesOnlyIfTheKernelReportsThem) {
-  EXPECT_FALSE(host_takes_free_huge_pages(root_.path().native()));
-  for (const auto& [order, reports] :
-       {std::pair("9", true), std::pair("0", true), std::pair("-1", false),
-        std::pair("4294967295", false), std::pair("", false)}) {
-    write("sys/module/page_reporting/parameters/page_reporting_order", order);
-    EXPECT_EQ(host_takes_free_huge_pages(root_.path().native()), reports) << order;
   }
 }
 

@@ -49,7 +49,7 @@ void StagingArea::Share::repay(std::size_t bytes) {
 
 std::byte* StagingArea::take_slot() {
   const std::lock_guard lock(mutex_);
-  if (!pages_) pages_.emplace(kBytes, huge_);
+  if (!pages_) pages_.emplace(kBytes, true);
   while (first_free_ < kSlots && taken_[first_free_]) ++first_free_;
   if (first_free_ == kSlots || pages_->bytes().empty() || releasing_) return nullptr;
 

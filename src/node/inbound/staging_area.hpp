@@ -1,8 +1,7 @@
 // What the node holds, over all its origins, for operations that came early.
 //
 // That is nothing until a lane stalls, and then a whole window at once, while a train
-// waits. So large pieces go into huge pages, which are kept for as long as they are used. But not
-// where those are slow to come (journal/staging-on-a-virtual-machine.md).
+// waits. So large pieces go into huge pages, which are kept for as long as they are used.
 //
 // A peer, over all its endpoints, may take no more than it leaves free. So one that takes
 // all it can gets half, and the others still find room. (This is the "dynamic threshold"
@@ -75,7 +74,6 @@ class StagingArea final : public Task {
 
   void release_all_but(const Slots& kept) const;
 
-  const bool huge_ = !host_takes_free_huge_pages();
   std::atomic<std::size_t> borrowed_bytes_{0};  // The sum of the accounts.
 
   Mutex mutex_;
