@@ -25,7 +25,8 @@ MutableBytes Shelf::make_room() {
   const MutableBytes whole = store_->pages.bytes();
   const std::size_t shift = (front - whole.data()) / kCacheLineBytes * kCacheLineBytes;
   if (shift > kept().size()) {
-    std::ranges::copy(kept(), &whole[front - whole.data() - shift]);
+    // Not std::ranges::copy, which in GCC's library takes constant bytes one at a time.
+    std::copy_n(front, kept().size(), &whole[front - whole.data() - shift]);
     for (Bytes& chunk : opened) chunk = {chunk.data() - shift, chunk.size()};
     held = {held.data() - shift, held.size()};
     front -= shift;
