@@ -33,3 +33,34 @@ The p99 is a cold train's, whose data leaves two round trips later than plain so
 **Overload.** When every machine is late, each cold endpoint widened after 1 ms, and made 2.5 connections a train. A node now keeps one estimate of how long its hellos take to be answered, and gives a cold endpoint's one lane
 as long, up to 50 ms. Its gain in a large fleet has not been measured. At first it held for connected endpoints too. The p99 behind a failing port was then worse in three pairs of three (180, 218 and 384 ms against 169, 203 and 236).
 For cold ones alone it is the same (183, 222 and 173 against 186, 215 and 177), on eight cores of a busy machine.
+
+## What limits it
+
+Measured again at 42ce57ad, on 32 quiet cores, in turn. Nothing here was kept.
+
+| | CPU, s | p50, µs | p99, µs |
+|---|---|---|---|
+| Plain sockets | 4.75, 4.17, 4.50 | 262, 240, 252 | 588, 456, 526 |
+| Stile | 6.78, 6.49, 6.90 | 638, 608, 648 | 1,397, 1,313, 1,441 |
+| ...with one I/O thread, for warmer caches | 6.44, 6.13, 6.33 | 604, 585, 603 | 1,424, 1,270, 1,324 |
+
+So the ratios are 1.43 to 1.56 for CPU time and 2.4 to 2.9 for p99. One thread would give 1.36 to 1.47. To have that by default, a connection would have to reach its lane's thread with its first block,
+which puts a move in the way of every cold block, for 6% of a light load. Not built.
+
+**The p99 cannot reach 1.5 with this handshake.** Plain sockets connect before the clock starts, and a train is one crossing. A cold train of ours is seven: TCP's round trip, the key's, the hello's, and the data.
+The 0.85 ms between the two p99s is about 0.14 ms for each of the six more, and 1.5 times leaves room for two. That would take data in the first flight, before the peer has proved who it is.
+
+A wrong guess: unmapping scratch buffers and page faults were 9% of a whole run's profile, but most of that is the benchmark's lookups, before the clock starts. While trains run, sleeping and waking are 30%.
+
+**`cores`**, with blocks of 2 MiB, is flat too. These are samples of one profile of each on four cores, scaled so that checking the blocks costs the same, in hundredths of plain sockets' total:
+
+| | Plain sockets | Stile |
+|---|---|---|
+| The harness's own code | 23 | 23 |
+| The kernel's copy into the socket, which signing has warmed | 17 | 4 |
+| The rest of the kernel | 59 | 75 |
+| Signing and checking | | 16 |
+| The copy from checked bytes to the region | | 3 |
+| Our other code, and libraries | 1 | 16 |
+
+The key's two passes and the last copy cannot go. The rest is probably shorter reads and writes, and more wakeups, on three connections for one. Stile fell behind in that run and so worked in larger batches, which flatters its 1.38.

@@ -53,6 +53,7 @@ No block was wrong. The last row also had a rule for peers that refuse, which ha
 There are two states. In one a train costs 1.7 to 2.4 ms and four control frames. In the other, late trains probe and widen, cost 3.1 to 3.9 ms and ten frames, and so keep the rest late.
 Each machine's first run fell into that. The guess is that its memory is touched for the first time, which a hypervisor makes slow; that was not traced, and the last row never went first.
 In B's second run, which failed a peer after 6.2 s, the cores waited 88 s for their host.
+Later code (42ce57ad) has since run once, as the first fleet on its machine: p50 25 ms, p99 1,872 ms and 248 s of CPU, with no peer failed.
 
 ## Outages, rehearsed
 

@@ -40,3 +40,22 @@ On the busy machine, where etcd served only 2,700 requests a second, the old cla
 With the random wait all were claimed, but the half did not come back within the run's 55 s. So two cores have little to spare.
 
 Mooncake's names make twice the requests, and were not measured. Nor was https.
+
+## The default lease, again
+
+**Can a holder ask less?** Ten of its twelve requests are renewals, and their interval is what a successor's three seconds and a restore's two renewals are counted in. The other two keep the promise that an entry changed by hand is noticed in half a lease.
+So at most a sixth could go, and only with a promise. Names that share a process could share a request, but real ones do not. A stream that stays open needs gRPC or WebSockets, and another design for leaving a member that hangs. None was built.
+
+**A wrong guess** was that the collapse comes from unsure holders, which also read at each renewal. Each holder has one request open at a time, so the wait is the number of holders over etcd's rate, whatever they ask.
+Etcd served 2,900 a second in the first row below, and the renewals alone are 4,096.
+
+**Much of etcd's time is garbage collection.** Go collects whenever the heap has doubled, and the gateway makes much garbage. One run a row, at the default lease, with no change to Stile:
+
+| Etcd's environment | Machine | All first claimed, s | Cores to hold them | Half back after, s | Failed claims and renewals | Etcd's peak memory |
+|---|---|---|---|---|---|---|
+| Default | Busy | not in 40 | saturated | | 694 and 1,869 | |
+| `GOGC=800` | Busy | 11.6 | 1.72 | 8.6 | 0 and 0 | |
+| `GOGC=800` | Quiet | 5.6 | 1.35 | 8.6 | 0 and 0 | 1.3 GiB |
+| Default, but a lease of 20 s | Quiet | 8.2 | 0.99 | 12.4 | 0 and 0 | 0.4 GiB |
+
+So Stile's defaults meet the target with one setting of etcd's, and **still miss it with etcd as it comes**. The lease of 20 s missed the 10 s this time.
