@@ -50,7 +50,7 @@ A lane is waited for as long as its copy would take, at the best *proven* rate. 
 
 That gains about 4 ms, and the median hedge came after 9. Earlier probes gain nothing more.
 The first row already meets both targets. But the same code, as a new machine's first run and with the default rounds, was 19 ms late, with the p99 met. Which of those two makes the difference was not found,
-nor whether other work on threads and staging since 9b161a36 has helped. So the backlog's target has not been shown to hold in the default scenario.
+nor whether other work since 9b161a36 has helped (42ce57ad had [small staging pages](staging-on-a-virtual-machine.md), which have gone again). So the backlog's target has not been shown to hold in the default scenario.
 
 What the quicker hedge costs: nothing that showed in `cores` (7.74, 7.31, 7.33 s of CPU, then 7.73, 7.33, 7.22). Behind links of 3 Gbit/s with port faults, on eight cores, p99 was 277, 191, 161 ms and then 271, 157, 179, with 0.9% resent in both.
 In 30,000 simulated seeds, congested links resent 0.23% and not 0.20%, and slow threads alone caused a resend in 14 of 1,317 and not 10 of 1,312.
