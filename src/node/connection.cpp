@@ -86,13 +86,13 @@ void Connection::report_damage(LaneChange where) const {
 
 std::int8_t Connection::spare_threads() const {
   const Survey survey = IoThread::survey();
-  if (survey.swamped) return -1;
+  if (survey.starved) return -1;
   return static_cast<std::int8_t>(
       std::min<std::size_t>({survey.free_threads, context_.cap->room(), INT8_MAX}));
 }
 
 std::uint8_t Connection::thread_load() {
-  const float load = std::min(IoThread::survey().own_demand(), 1.0F);
+  const float load = std::min(IoThread::survey().own_load, 1.0F);
   return static_cast<std::uint8_t>(std::lround(load * protocol::wire::kFullLoad));
 }
 

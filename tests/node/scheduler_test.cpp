@@ -414,19 +414,5 @@ TEST_F(Scheduling, NoWakeOrTimerIsLostWhileTasksMoveAndFinish) {
   EXPECT_GE(scheduler_.started_threads(), Wanderer::kLanes);
 }
 
-TEST(ASurvey, CountsWaitsForACoreAsDemandUnlessTheyAreSlightOrOverwhelming) {
-  node::Survey survey{.own_load = 0.4F};
-  survey.note_core_wait(0.2F);
-  EXPECT_FALSE(survey.starved);
-  EXPECT_FLOAT_EQ(survey.own_demand(), 0.4F);
-  survey.note_core_wait(0.5F);
-  EXPECT_TRUE(survey.starved);
-  EXPECT_FALSE(survey.swamped);
-  EXPECT_FLOAT_EQ(survey.own_demand(), 0.8F);
-  survey.note_core_wait(1);
-  EXPECT_TRUE(survey.swamped);
-  EXPECT_FLOAT_EQ(survey.own_demand(), 0.4F);
-}
-
 }  // namespace
 }  // namespace stile::test

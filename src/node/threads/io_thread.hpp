@@ -31,28 +31,13 @@ struct Survey {
   std::size_t waiting_in_bulk = 0;  ///< Those of them that are in that line.
   unsigned free_threads = 0;        ///< That have little to do, or have yet to be started.
   bool starved = false;             ///< Those that work are kept waiting for cores.
-  bool swamped = false;             ///< So much that another would do next to nothing.
   bool own_run_is_bulk = false;     ///< The task that it is running has come from that line.
   float own_load = 0;               ///< Its own Load.
-  float stretch = 1;                ///< How much longer work takes for want of cores.
 
   /// Those with which that task competes. Bulk work does not wait for a crowd in another line.
   [[nodiscard]] std::size_t waiting_alike() const {
     return own_run_is_bulk ? waiting_in_bulk : waiting_tasks;
   }
-
-  /// For this `share` of the time for which they want a core, they have none.
-  void note_core_wait(float share) {
-    constexpr float kStarvedShare = 0.25F;
-    // A thread that spins on every core, as OpenMP's do, makes it a half. It is two thirds where
-    // the kernel also puts a thread on the core of the one that woke it.
-    constexpr float kSwampedShare = 0.7F;
-    starved = share > kStarvedShare;
-    swamped = share > kSwampedShare;
-    stretch = starved && !swamped ? 1 / (1 - share) : 1;
-  }
-  /// Its Load, which does not count the time from being woken to getting a core, with that time.
-  [[nodiscard]] float own_demand() const { return own_load * stretch; }
 };
 
 class IoThread {

@@ -16,6 +16,8 @@ constexpr std::uint8_t kRunsInAHandshake = 4;
 constexpr float kLightLoad = 0.25F;
 /// Below this, it has had nothing to do for some milliseconds.
 constexpr float kIdleShare = 0.05F;
+/// Threads that wait for a core for this much of their time would only be joined there by more.
+constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
 
 }  // namespace
@@ -153,10 +155,7 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
     if (least < light) break;
   }
   if (least + 1 >= load) best = nullptr;
-  const auto has_cores = [&] {
-    return std::isinf(load) ? !survey(now).swamped : !survey(now).starved;
-  };
-  if (line == Line::bulk && least >= light && has_cores()) {
+  if (line == Line::bulk && least >= light && !survey(now).starved) {
     if (IoThread* const fresh = recruit(cores)) best = fresh;
   }
   if (best != nullptr) best->load_.shift(1, now);
@@ -208,7 +207,7 @@ Survey Scheduler::survey(Instant now) const {
   survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
-  survey.note_core_wait(working > 0 ? starving / working : 0);
+  survey.starved = starving > kStarvedShare * working;
   return survey;
 }
 
