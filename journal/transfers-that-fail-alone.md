@@ -29,7 +29,7 @@ so the window follows the delay. These were reasoned and unit-tested, not measur
 It could ride with the last batch, as `put_then_call` allows, and save a round trip. But if that batch's
 answer is lost, the peer may have been told, and have reused the pages, when we come to resend them. And a
 transfer of several batches must wait for the earlier ones anyway. So it is sent when the last page is
-confirmed, and no page is ever sent after it.
+confirmed, and no page is ever sent after it. (That of a short push [now rides](sizes-nobody-tuned-to.md) after all.)
 
 A reset clears what a session knows of its calls, so a notification in doubt could neither be repeated
 nor be given up by a transfer that is to ride out the outage. Options:
