@@ -149,12 +149,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Instant put_off_timer(Instant at) noexcept override;
 
  private:
-  /// Enough for several lanes, and little enough to be cut up in a few microseconds. Of a longer
-  /// batch only the start is looked at, since only its first page is then taken in.
+  /// Enough for several lanes, and little enough to be cut up in a few microseconds.
   template <typename Make>
   [[nodiscard]] static bool is_a_block(std::size_t count, const Make& make) {
+    if (count > 256) return false;
     std::uint64_t bytes = 0;
-    for (std::size_t at = 0; at < std::min<std::size_t>(count, 256); ++at)
+    for (std::size_t at = 0; at < count; ++at)
       bytes += std::min<std::uint64_t>(make(at).length, 1U << 30U);
     return bytes >= 512 << 10 && bytes <= 16 << 20;
   }
