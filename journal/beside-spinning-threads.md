@@ -44,4 +44,5 @@ The replay is the job that Stile is for, and it took a fifth more CPU time for n
 The wait for a core does not tell a spinner, whose time is worth nothing, from a thread that is doing work.
 
 **So the commit was reverted.** The manual tells those who run LMCache's benchmark to let OpenMP's threads sleep.
+With `OMP_WAIT_POLICY=passive`, measured as above, it writes 5.6 GB/s (5.0-6.0) and reads 5.4 (4.1-6.0) by NIXL's API. By Mooncake's it writes 6.1 (3.9-6.9) and reads 6.0 (5.9-6.3).
 A cure would keep streams on a starved node only if its rate rose with them. That is [the search](extra-streams.md) that load replaced, and it was not built again.

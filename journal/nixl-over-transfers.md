@@ -82,3 +82,18 @@ That is 2.5 and 3.0 times at 32 KiB, and 8.6 and 9.1 times at 4 KiB. **Five time
 UCX did not gain from the fourth core or the quiet, so more cores may show it. That has not been run.
 
 In a profile, `stile::nixl` had 0.2% as many samples as the transport's threads, and the thread of transfers 1.6%. The tags took 15%. So nothing is left to gain in this layer.
+
+### Again, for the release
+
+The same at commit 12578b6a, on four cores a side while the rest of the machine was busy. These are medians of three alternating runs, with the range at 32 KiB. Every byte was right.
+
+| | 32 KiB, write | Read | 4 KiB, write | Read |
+|---|---|---|---|---|
+| NIXL with UCX, at the better of two settings | 154 (140-168) | 197 (196-213) | 91 | 93 |
+| NIXL with STILE | 49 (45-83) | 49 (43-50) | 9.4 | 9.2 |
+| Stile's own endpoint | 52 (44-55) | 41 (41-45) | 9.1 | 8.0 |
+| Plain sockets on four threads | 25 (25-26) | 27 (25-27) | 4.7 | 4.0 |
+
+That is 3.1 and 4.0 times at 32 KiB, and ten times at 4 KiB. **The aim of five is still missed, and the better ratio is no gain of ours:** STILE took as long as before, and UCX longer.
+Plain sockets now reach six and seven times, so the claim above that five is beyond these cores did not hold. On four cores Stile copies on three threads, one for each lane, where the sockets have four, and it also signs.
+In four runs at a slightly earlier commit, two of the plugin's writes took 170 ms. In those, and in the one of 83, the host withheld a tenth of the cores' time. That was not traced.

@@ -32,16 +32,17 @@ Whole pages have been pushed at 13 on another such machine, so the first column 
 
 ## NIXL
 
-`bench/python_nixl.py` lists 524,288 pages, and transfers 120,000 of them. These are medians of three runs, on an idle AMD EPYC with 32 cores.
+`bench/python_nixl.py` lists 524,288 pages, and transfers 120,000 of them. These are medians of three runs. Those with no key are from an idle AMD EPYC with 32 cores.
+Those with a cluster key are of commit 5d73e78a, on eight cores of a busy one, so the difference is not the key's alone.
 
-| Call | Takes, ms | Longest hold on Python's lock in any run, ms |
-|---|---|---|
-| `get_xfer_descs`, from tuples | 28 | 1.8 |
-| `get_xfer_descs`, from an array | 5.9 | 0.3 |
-| `prep_xfer_dlist` | 3.5 | 0.3 |
-| `make_prepped_xfer`, from lists | 5.4 | 1.5 |
-| `make_prepped_xfer`, from arrays | 3.6 | 0.3 |
-| `transfer` | 0.3 | 0.5 |
+| Call | With no key: takes, ms | Longest hold on Python's lock in any run, ms | With a key: takes, ms | Longest hold, ms |
+|---|---|---|---|---|
+| `get_xfer_descs`, from tuples | 28 | 1.8 | 44 | 3.5 |
+| `get_xfer_descs`, from an array | 5.9 | 0.3 | 9.9 | 1.1 |
+| `prep_xfer_dlist` | 3.5 | 0.3 | 6.7 | 0.9 |
+| `make_prepped_xfer`, from lists | 5.4 | 1.5 | 8.4 | 1.0 |
+| `make_prepped_xfer`, from arrays | 3.6 | 0.3 | 6.2 | 0.6 |
+| `transfer` | 0.3 | 0.5 | 0.4 | 0.4 |
 
 `tests/nixl/run.py --module stile.nixl --time STILE` moves bursts of 256 MiB in scattered pages of 32 KiB, with a key, over three bridged `veth` links with an MTU of 1,500.
 With your NIXL and the plugin, `--time UCX STILE` compares the two.
