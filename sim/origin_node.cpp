@@ -247,7 +247,7 @@ class OriginNode::Outbound final : public Task {
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
     const bool progress = origin_.floor() > floor || was_reset;
     // A welcome is no answer. A whole report in the same read is one, as of when it was written.
-    const bool reported = channel_.is_up() && channel_.reports_read > 0;
+    const bool reported = channel_.is_up() && channel_.reports.is_used();
     if (any && (was_up || progress || reported)) {
       node_.deadline_checker_.heard(
           {.at = at,

@@ -219,7 +219,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
     const Instant quiet_since =
-        std::min(clock_.since(), std::max(channel->probe.wanted_at(), channel->heard_at));
+        std::min(clock_.since(), std::max(channel->probe.wanted_at(), channel->heard.at()));
     if (now - quiet_since < kLapse || !has_unread_bytes(*channel)) continue;
     handle_activity(*channel, now);
     unread = true;
@@ -284,7 +284,8 @@ bool Origin::is_unheard(Instant now) const {
 void Origin::excuse_delay_in_asking(Instant now) {
   if (!clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
   const auto is_asked = [](const Path& path) {
-    return path.works() && (path.current->blocked || path.current->owed_since() != kNever);
+    return path.works() &&
+           (path.current->output.is_blocked() || path.current->owed_since() != kNever);
   };
   const auto awaits_thread = [](const auto& each) { return each->dial.awaits_thread(); };
   const bool is_ours = std::ranges::any_of(paths_.lanes(), &Path::works)
@@ -374,7 +375,7 @@ Usage Origin::usage() const {
     if (!channel->is_up()) continue;
     ++usage.established;
     const Instant up_at = channel->dial.began_at() + channel->dial.took();
-    if (channel->answered && progress_at_ > up_at)
+    if (channel->heard.an_answer() && progress_at_ > up_at)
       usage.served_since = std::min(usage.served_since, up_at);
   }
   return usage;
@@ -395,12 +396,9 @@ void Origin::trim() {
 
 void Origin::trim(OriginChannel& channel) {
   channel.flights.trim();
-  channel.payloads.trim();
   channel.output.trim();
   channel.input.trim();
-  channel.slices = std::vector<Bytes>();
   channel.copies.shrink_to_fit();
-  channel.read_bytes = 0;
 }
 
 void Origin::add_to(Snapshot& totals) const {

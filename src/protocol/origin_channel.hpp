@@ -6,24 +6,27 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/byte_queue.hpp"
 #include "protocol/channel/buffer_use.hpp"
+#include "protocol/channel/delivery_times.hpp"
 #include "protocol/channel/flights.hpp"
 #include "protocol/channel/frame_allowance.hpp"
+#include "protocol/channel/last_heard.hpp"
 #include "protocol/channel/pending_probe.hpp"
+#include "protocol/channel/receive_buffer.hpp"
+#include "protocol/channel/reply_meter.hpp"
+#include "protocol/channel/send_buffer.hpp"
 #include "protocol/channel/stream_progress.hpp"
 #include "protocol/channel/suspicion.hpp"
 #include "protocol/copy.hpp"
 #include "protocol/dialer/dial.hpp"
 #include "protocol/ids.hpp"
 #include "protocol/peer_clock.hpp"
-#include "protocol/ring.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol {
 
-/// Drivers read `lane`, `stream`, `generation`, `state`, `dial`, `welcomed` and `copies`, and own
+/// Each mechanism keeps its state in a class of its own, most of them in channel/. Drivers own
 /// `proved`, `own_wait`, `route` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
@@ -33,80 +36,61 @@ struct OriginChannel {
     closed,  ///< The driver is to hang up, and call Origin::handle_closed().
   };
 
-  /// A bulk put of the frame being written.
-  struct Payload {
-    Sequence sequence{};
-    Bytes unsent;
-  };
-
   LaneId lane{};
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
-  Generation generation{};
   State state = State::dialling;
   bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
+  Generation generation{};
   std::uint32_t debts_seen = 0;  ///< None of the node's first so many debts is unpaid on it.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
   std::uint32_t route = 0;
-  /// For so long, what the peer has said may have waited for our thread.
-  std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   Dial dial;
   void* driver = nullptr;
   Incarnation proved{};  ///< The one that its handshake has proved.
 
   // Health.
-  Instant heard_at{};  ///< At first, when TCP connected, if the driver has said.
+  [[no_unique_address]] LastHeard heard;
+  ReportQuota reports;
+  /// For so long, what the peer has said may have waited for our thread.
+  std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   PeerClock::Arrivals arrivals;
-  Instant advanced_at{};        ///< When the target last had bytes from it, or sent it a reply.
-  Instant drained_at{};         ///< When its socket, having been full, last took more.
-  Instant kept_pace_at{};       ///< Until when its deliveries have kept up with its siblings'.
-  Instant delivered_sent_at{};  ///< When the latest thing that it has delivered had left.
+  DeliveryTimes delivery;
   PendingProbe probe;
   Suspicion suspicion;
-  bool replies_in_vain = false;  ///< Its last reply had been overtaken by a twin.
-  bool answered = false;         ///< It has brought more than its welcome.
-  bool slow = false;             ///< It has long had far less than its share.
+  bool slow = false;  ///< It has long had far less than its share.
 
   // Work.
-  bool invited = false;     ///< It may take from the queue until it finds nothing there.
-  bool blocked = false;     ///< Its socket is full.
-  bool holds_back = false;  ///< It has taken a bundle, which waits until its probe is answered.
+  bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool wakeup_queued = false;
   Flights flights;
   StreamProgress progress;
 
   // Bytes.
-  [[no_unique_address]] ByteQueue output;  ///< Goes before the payloads.
-  bool lending = false;         ///< The driver need not copy the payloads, the last of the slices.
-  bool reissuing = false;       ///< They have been sent before.
-  std::uint8_t lone_bytes = 0;  ///< While it holds back, so many of `output` may go all the same.
-  std::uint8_t reports_read = 0;  ///< In the last read, and not asked for.
-  Ring<Payload> payloads;         ///< Of the last frame in `output`.
-  std::vector<Bytes> slices;
+  SendBuffer output;
   BufferUse in_use;
-  [[no_unique_address]] ByteQueue input;
-  std::uint32_t read_bytes = 0;   ///< How much the last read asked for.
-  std::size_t replied_bytes = 0;  ///< Since the last report.
-  std::vector<Copy> copies;       ///< Under way, from replies in `input`.
+  ReceiveBuffer input;
+  ReplyMeter replies;
+  std::vector<Copy> copies;  ///< Under way, from replies in `input`.
   FrameAllowance allowance;
 
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
   /// As far as the driver has said.
   [[nodiscard]] bool has_connected() const {
-    return state != State::dialling || heard_at != Instant{};
+    return state != State::dialling || heard.at() != Instant{};
   }
   /// When it was dialled, connected or said hello. Each step is a round trip from the next.
   [[nodiscard]] Instant last_step() const {
-    return state != State::dialling ? dial.greeted_at() : std::max(dial.began_at(), heard_at);
+    return state != State::dialling ? dial.greeted_at() : std::max(dial.began_at(), heard.at());
   }
   /// Since when it has left a hello or a probe unanswered, or never. Until the socket has been
   /// offered the probe, or is full, the delay is our own.
   [[nodiscard]] Instant mute_since() const {
     if (!is_up()) return dial.began_at();
-    return std::max({blocked ? probe.wanted_at() : probe.sent_at(), heard_at, advanced_at});
+    return std::max({output.is_blocked() ? probe.wanted_at() : probe.sent_at(), heard.at(),
+                     delivery.advanced_at()});
   }
   [[nodiscard]] bool is_closed() const { return state == State::closed; }
-  [[nodiscard]] bool in_mid_frame() const { return !output.empty() || !payloads.empty(); }
   /// What operators are told of it while it is up.
   [[nodiscard]] LaneState health() const {
     if (slow) return LaneState::slow;
@@ -147,12 +131,14 @@ struct OriginChannel {
   }
   /// When the socket was offered the oldest bytes that have not arrived, or never.
   [[nodiscard]] Instant unarrived_since() const {
-    if (progress.arrived_bytes() >= progress.composed_bytes() && !blocked) return kNever;
+    if (progress.arrived_bytes() >= progress.composed_bytes() && !output.is_blocked())
+      return kNever;
     for (auto at = flights.head(); at != flights.tail(); ++at) {
       if (flights[at].end_bytes > progress.arrived_bytes()) return flights[at].sent_at;
     }
-    return blocked || progress.written_bytes() > progress.arrived_bytes() ? progress.written_at()
-                                                                          : kNever;
+    return output.is_blocked() || progress.written_bytes() > progress.arrived_bytes()
+               ? progress.written_at()
+               : kNever;
   }
   [[nodiscard]] const Flight* oldest_pull() const {
     for (auto at = flights.head(); at != flights.tail() && flights.reply_bytes() > 0; ++at) {
@@ -172,7 +158,7 @@ struct OriginChannel {
 
   /// What it has written has waited for our own thread until now, whatever reports have said.
   void excuse_lag(Instant now) {
-    kept_pace_at = now;
+    delivery.excuse_until(now);
     suspicion.clear();
   }
 

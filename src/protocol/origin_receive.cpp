@@ -8,34 +8,21 @@
 #include "protocol/origin.hpp"
 
 namespace stile::protocol {
-namespace {
-
-// Acknowledgements are small. The buffer grows only while reads fill it.
-constexpr std::uint32_t kSmallestRead = 256;
-constexpr std::uint32_t kLargeRead = 256 << 10;
-/// Each read takes the lock three times. So where many streams wait for that, a read takes more.
-constexpr std::uint32_t kLargestRead = 1 << 20;
-/// A report is dear to judge by, and one that was not asked for can be done without.
-constexpr std::uint8_t kReportsPerRead = 8;
-
-}  // namespace
 
 MutableBytes Origin::begin_read(OriginChannel& channel) {
-  channel.suspicion.begin_read(channel.blocked);
-  channel.read_bytes = std::max(channel.read_bytes, kSmallestRead);
-  return channel.input.room(channel.read_bytes);
+  channel.suspicion.begin_read(channel.output.is_blocked());
+  return channel.input.begin_read();
 }
 
 void Origin::handle_activity(OriginChannel& channel, Instant now) {
   STILE_RARE_IF(channel.is_suspect(), "origin: a suspect is cleared");
   channel.suspicion.clear();
-  channel.heard_at = now;
   // A welcome is no answer: a path can pass handshakes and nothing else.
+  channel.heard.note(channel.is_up(), now);
   if (channel.is_up()) clock_.handle_bytes(channel.arrivals, channel.own_wait, now);
-  // Every stream's thread reads these fields' neighbours, so a needless store is dear.
-  if (channel.answered == channel.is_up() && !channel.holds_back) return;
-  channel.answered = channel.is_up();
-  if (std::exchange(channel.holds_back, false)) paths_.wake(channel);
+  if (!channel.output.is_corked()) return;
+  channel.output.uncork();
+  paths_.wake(channel);
 }
 
 void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
@@ -44,19 +31,15 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
     if (channel.suspicion.hangs_on_this_read()) hedge(channel, now);
     return;
   }
-  const Duration gap = now - channel.heard_at;
+  const Duration gap = now - channel.heard.at();
   handle_activity(channel, now);
-  const bool cramped = count == channel.read_bytes && count < kLargeRead;
-  if (count == channel.read_bytes) {
-    channel.read_bytes =
-        std::min(4 * channel.read_bytes, streams_.carry() ? kLargestRead : kLargeRead);
-  }
-  channel.input.commit(count);
-  channel.reports_read = 0;
+  const bool cramped = channel.input.is_too_small_for(count);
+  channel.input.end_read(count, streams_.carry());
+  channel.reports.renew();
   const bool replies =
       channel.flights.reply_bytes() > 0 ||
       wire::peek_frame(channel.input.bytes()).header.type == wire::FrameType::reply;
-  if (replies && !channel.replies_in_vain) channel.replied_bytes += count;
+  if (replies) channel.replies.note_read(count);
   if (channel.flights.reply_bytes() > 0 && !cramped)
     detector_.handle_replies_read(channel, count, gap);
   take_frames(channel, now);
@@ -90,7 +73,7 @@ void Origin::end_copy(OriginChannel& channel, Instant now) {
   // consequences of every read, on all the streams, would keep the lock for most of the time.
   if (!has_news_ && is_one_run && run.begin > queue_.floor() && is_in_mid_flight(channel, run)) {
     STILE_RARE("origin: replies have no consequence yet");
-    channel.advanced_at = now;
+    channel.delivery.note_reply(now);
     return;
   }
   take_frames(channel, now);
@@ -110,7 +93,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   while (!channel.is_closed()) {
     const wire::Frame frame = wire::peek_frame(channel.input.bytes());
     // While its replies back up, the target reads nothing, and reports the connection as quiet.
-    if (frame.header.type == wire::FrameType::reply) channel.advanced_at = now;
+    if (frame.header.type == wire::FrameType::reply) channel.delivery.note_reply(now);
     if (frame.state == wire::Frame::State::incomplete) break;
     // A report must not find the lane still owing the replies that came ahead of it.
     if (frame.header.type != wire::FrameType::reply && !channel.copies.empty()) break;
@@ -195,7 +178,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
   if (const OriginChannel* old = paths_.other(channel); old != nullptr && old->is_up() && !busy) {
     cautious_until_ = unsent_;
   }
-  channel.arrivals = {.latest = now, .earlier = now};
+  channel.arrivals = PeerClock::Arrivals(now);
   dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting())
@@ -238,10 +221,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
     queue_.mark_begun(written);
   }
   if (ack.lanes == 0) return true;
-  if (ack.answers_probe == 0) {
-    if (channel.reports_read == kReportsPerRead) return true;
-    ++channel.reports_read;
-  }
+  if (ack.answers_probe == 0 && !channel.reports.take()) return true;
 
   // Lanes are judged only on what is still unacknowledged after this.
   settle(now);
@@ -281,7 +261,7 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   // The first copy to be here in full is the one that counts. It cannot stall on its way to the
   // buffer, so a twin need not wait to see whether it gets there.
   Operation* get = queue_.awaiting(reply.sequence);
-  channel.replies_in_vain = get == nullptr;
+  channel.replies.note_reply(get == nullptr);
   STILE_RARE_IF(get == nullptr, "origin: duplicate reply");
   STILE_RARE_IF(get != nullptr && get->landing, "origin: reply finds its twin landing");
   if (get == nullptr || get->landing || reply.sequence >= rejected_) return true;

@@ -97,15 +97,15 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
   const bool reissue = run.begin < unsent_;
-  channel.reissuing = reissue;
   // Pages that queue may be hedged, and changed by the caller, which costs the connection.
-  channel.lending =
+  const bool lend =
       stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
+  channel.output.begin_bundle(reissue, lend);
   STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
-  const std::size_t frame_at = channel.output.size();
+  ByteQueue& frames = channel.output.frames();
+  const std::size_t frame_at = frames.size();
   const wire::Bundle bundle{run.begin, queue_.floor(), lease_.grant(now)};
-  wire::append_frame(channel.output, wire::FrameType::bundle, bundle);
-
+  wire::append_frame(frames, wire::FrameType::bundle, bundle);
   Sequence end = run.begin;
   std::size_t payload_bytes = 0;
   std::size_t reply_bytes = 0;
@@ -124,16 +124,16 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     if (!reissue) unsent_bytes_ -= operation.length;
     ++end;
     // The add behind a block's last put should not need a bundle of its own, however late it came.
-  } while (channel.output.size() - frame_at < kFullTableBytes && more() &&
+  } while (frames.size() - frame_at < kFullTableBytes && more() &&
            (stripe_.range.empty() || end < stripe_.range.end || announces_a_block(queue_, end)) &&
            (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
-  const std::size_t frame_bytes = channel.output.size() - frame_at;
-  const bool pulls = reply_bytes > channel.output.size() + bulk_bytes + wire::kMaxInlineBytes;
-  const auto end_bytes = channel.progress.written_bytes() + channel.output.size() + bulk_bytes;
+  const std::size_t frame_bytes = frames.size() - frame_at;
+  const bool pulls = reply_bytes > frames.size() + bulk_bytes + wire::kMaxInlineBytes;
+  const auto end_bytes = channel.progress.written_bytes() + frames.size() + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
                       .reissue = reissue,
                       .bytes = frame_bytes + payload_bytes,
@@ -152,7 +152,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const bool flush = awaited || !more() || owes_flush();
   // A reissue's flush asks nothing about the later work that has left already.
   if (flush && !reissue) unflushed_bytes_ = 0;
-  channel.output.overwrite(
+  frames.overwrite(
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,
                    .flush = flush,
@@ -177,29 +177,30 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
   const Stride stride = operation.remote_stride();
   if (stride) whole = get ? Opcode::get_strided : Opcode::put_strided;
-  channel.output.append_value(
+  ByteQueue& frames = channel.output.frames();
+  frames.append_value(
       wire::Descriptor{.opcode = part ? as_part : whole,
                        .atomic = operation.atomic,
                        .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
                        .length = static_cast<std::uint32_t>(operation.length),
                        .key = operation.at.key,
                        .offset = operation.at.offset});
-  if (part) channel.output.append_value(std::array{operation.operand, operation.expected});
-  if (stride) channel.output.append_value(stride);
+  if (part) frames.append_value(std::array{operation.operand, operation.expected});
+  if (stride) frames.append_value(stride);
   if (operation.is_bulk()) {
     operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
-      channel.payloads.push({sequence, slice});
+      channel.output.add_payload(sequence, slice);
     });
     // A short page costs more to pin than to copy.
-    if (operation.page) channel.lending = false;
+    if (operation.page) channel.output.stop_lending();
   } else if (operation.opcode == Opcode::put) {
-    channel.output.append({operation.local, operation.length});
+    frames.append({operation.local, operation.length});
   } else if (wire::is_call(operation.opcode)) {
-    channel.output.append({operation.local, operation.length});
+    frames.append({operation.local, operation.length});
     if (operation.opcode == Opcode::notify && sequence >= unsent_) credit_.spend(operation.length);
   } else if (!get) {
-    channel.output.append_value(operation.operand);
-    if (operation.atomic == AtomicOp::compare_swap) channel.output.append_value(operation.expected);
+    frames.append_value(operation.operand);
+    if (operation.atomic == AtomicOp::compare_swap) frames.append_value(operation.expected);
   }
 }
 
@@ -207,7 +208,7 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
   channel.flights.push(flight);
   questions_ += static_cast<std::uint32_t>(flight.range.size());
   paths_[channel.lane].sent_bytes += payload_bytes;
-  if (!channel.payloads.empty())
+  if (channel.output.has_payloads())
     paths_[channel].pacer.handle_launched(payload_bytes, tuning_.piece_bytes);
   last_lane_ = channel.lane;
   if (flight.range.begin < unsent_) {
@@ -218,7 +219,7 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
     STILE_CHECK(flight.range.begin == unsent_);
     unsent_ = flight.range.end;
     counters_.payload_bytes += payload_bytes;
-    if (channel.lending && !channel.payloads.empty()) counters_.lent_bytes += payload_bytes;
+    if (channel.output.lendable_slices() > 0) counters_.lent_bytes += payload_bytes;
   }
 }
 

@@ -19,7 +19,7 @@ constexpr std::size_t kMostSmallPerStripe = 64;
 void Origin::invite_lanes(OriginChannel* running) {
   const Range run = next_run();
   const PathSet::Mask takers = run.empty() ? PathSet::Mask() : takers_of(run.begin);
-  if (running != nullptr && !running->blocked && !takers[paths_.place(*running)])
+  if (running != nullptr && !running->output.is_blocked() && !takers[paths_.place(*running)])
     running->invited = false;
   if (takers.none()) return;
   const auto lanes = paths_.all();
@@ -30,7 +30,7 @@ void Origin::invite_lanes(OriginChannel* running) {
   }
 
   const auto is_free = [&](const OriginChannel* channel) {
-    return channel != nullptr && takers[paths_.place(*channel)] && !channel->blocked;
+    return channel != nullptr && takers[paths_.place(*channel)] && !channel->output.is_blocked();
   };
   std::size_t invited = std::count_if(lanes.begin(), lanes.end(), [&](const auto& lane) {
     return is_free(lane.current) && lane.current->invited;
@@ -98,8 +98,9 @@ PathSet::Mask Origin::takers_beyond_window(Sequence next) const {
 // The lanes that may begin a bundle with this operation.
 PathSet::Mask Origin::takers_of(Sequence next) const {
   const PathSet::Mask able = able_to_take(next);
-  const PathSet::Mask free =
-      able & paths_.carriers_that([](const Path& each) { return !each.current->blocked; });
+  const PathSet::Mask free = able & paths_.carriers_that([](const Path& each) {
+    return !each.current->output.is_blocked();
+  });
   PathSet::Mask takers = able;
   if (const PathSet::Mask beyond = takers_beyond_window(next); beyond.any()) {
     takers = beyond;

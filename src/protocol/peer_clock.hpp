@@ -18,9 +18,20 @@ namespace stile::protocol {
 class PeerClock {
  public:
   /// What one connection has brought, in spells of kLapse.
-  struct Arrivals {
-    Instant latest{};  ///< When the latest spell began.
-    Instant earlier{};
+  class Arrivals {
+   public:
+    Arrivals() = default;
+    explicit Arrivals(Instant welcomed_at) : latest_(welcomed_at), earlier_(welcomed_at) {}
+
+    /// Returns when the spell before the latest began.
+    [[nodiscard]] Instant note(Instant now) {
+      if (now - latest_ >= kLapse) earlier_ = std::exchange(latest_, now);
+      return earlier_;
+    }
+
+   private:
+    Instant latest_{};
+    Instant earlier_{};
   };
 
   /// Work begins to wait, or has made progress.
@@ -32,8 +43,7 @@ class PeerClock {
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
   void handle_bytes(Arrivals& arrivals, Duration own_wait, Instant now) {
-    if (now - arrivals.latest >= kLapse) arrivals = {.latest = now, .earlier = arrivals.latest};
-    handle_proof(arrivals.earlier + own_wait, now);
+    handle_proof(arrivals.note(now) + own_wait, now);
   }
   /// The target's boot clock showed this after our hello had left.
   void handle_welcome(Duration boot_clock, Instant greeted_at, Instant now);

@@ -88,7 +88,7 @@ void NetworkRig::carry_out(OriginEnd& near, Connection& connection) {
   put_on_link(near.written, connection.far == nullptr ? kFastestLane : link.rate, link.delay,
               connection.out);
   near.room_bytes = socket_bytes - std::min(socket_bytes, near.written.size());
-  if (near.channel->blocked && near.room_bytes >= socket_bytes / 2) from.run(&near);
+  if (near.channel->output.is_blocked() && near.room_bytes >= socket_bytes / 2) from.run(&near);
 
   const Buffer bytes = land(connection.out);
   if (bytes.empty()) return;

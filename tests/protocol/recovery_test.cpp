@@ -56,7 +56,8 @@ class LongLanes : public NetworkRig {
       end.stalled |= link.stalled;
       const Duration age = from.now - end.channel->dial.began_at();
       if (end.stalled || age < 2 * link.delay) continue;
-      if (end.channel->heard_at == Instant{}) from.origin.handle_connected(*end.channel, from.now);
+      if (end.channel->heard.at() == Instant{})
+        from.origin.handle_connected(*end.channel, from.now);
       end.challenged = age >= 4 * link.delay;
       if (end.challenged) from.run(&end);
     }

@@ -75,7 +75,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
-      if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard_at);
+      if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
       if (outbound_.origin_.may_be_overtaken(channel)) return;  // The later dial will tell.

@@ -59,8 +59,8 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
 
   const std::size_t offered = total_size(slices);
   // A caller that changes a buffer too soon breaks its seal, and would every time.
-  const lanes::Handling handling{.lendable = channel_.lending ? channel_.payloads.size() : 0,
-                                 .snapshot = channel_.reissuing};
+  const lanes::Handling handling{.lendable = channel_.output.lendable_slices(),
+                                 .snapshot = channel_.output.is_reissue()};
   const std::size_t count = bursts_.write(*link_, slices, handling, rate,
                                           context_.trains.load(std::memory_order_relaxed));
   turn.bytes += count;

@@ -34,4 +34,23 @@ class FrameAllowance {
   std::uint32_t questions_seen_ = 0;
 };
 
+/// A report is dear to judge by, and one that was not asked for can be done without.
+class ReportQuota {
+ public:
+  /// With each read.
+  void renew() { taken_ = 0; }
+  /// False if the report is to be skipped.
+  [[nodiscard]] bool take() {
+    if (taken_ == kPerRead) return false;
+    ++taken_;
+    return true;
+  }
+  [[nodiscard]] bool is_used() const { return taken_ > 0; }
+
+ private:
+  static constexpr std::uint8_t kPerRead = 8;
+
+  std::uint8_t taken_ = 0;
+};
+
 }  // namespace stile::protocol

@@ -247,8 +247,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
   if (&channel == path.rival && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
-    path.current->heard_at = now;
-    path.current->answered = true;
+    path.current->heard.note(/*is_answer=*/true, now);
     paths_.hang_up(channel);
     return;
   }
@@ -349,7 +348,7 @@ bool Dialer::waits_in_backlog(const Path& lane) const {
 
 bool Dialer::hears_the_peer(Instant now) const {
   return std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
-    return lane.works() && now - lane.current->heard_at < kAskAgain;
+    return lane.works() && now - lane.current->heard.at() < kAskAgain;
   });
 }
 

@@ -7,8 +7,8 @@ namespace {
 
 /// A redial's welcome does not count, since a path can pass handshakes and nothing else.
 Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
-  if (!channel.answered && channel.dial.began_at() > waiting_since) return waiting_since;
-  return std::max(waiting_since, channel.heard_at);
+  if (!channel.heard.an_answer() && channel.dial.began_at() > waiting_since) return waiting_since;
+  return std::max(waiting_since, channel.heard.at());
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ Instant Dialer::is_led_until() const {
 
 void Dialer::end_race_if_won() {
   OriginChannel* const winner = leader();
-  if (winner == nullptr || !winner->answered) return;
+  if (winner == nullptr || !winner->heard.an_answer()) return;
   winner->dial.leads_ = false;
   const bool is_alone = std::ranges::all_of(paths_.channels(), [&](const auto& each) {
     return each.get() == winner || each->is_closed();

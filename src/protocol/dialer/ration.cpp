@@ -31,7 +31,7 @@ Duration time_for_a_trip(const Path& lane, Duration least) {
 bool is_promising(const Path& lane, Instant now) {
   if (!lane.works()) return false;
   const OriginChannel& channel = *lane.current;
-  return std::max({channel.probe.wanted_at(), channel.heard_at, channel.advanced_at}) >
+  return std::max({channel.probe.wanted_at(), channel.heard.at(), channel.delivery.advanced_at()}) >
          now - time_for_a_trip(lane, kLongestDoubt);
 }
 
@@ -58,8 +58,9 @@ Path* Dialer::first_lane() const {
 }
 
 const Path* Dialer::heard_lane(Kind kind, Instant now) const {
-  return best_lane(
-      kind, [&](const Path& lane) { return is_promising(lane, now) && lane.current->answered; });
+  return best_lane(kind, [&](const Path& lane) {
+    return is_promising(lane, now) && lane.current->heard.an_answer();
+  });
 }
 
 // No answer can come sooner than by the shortest lane.
@@ -214,12 +215,12 @@ Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times
   if (channel.dial.queued_ || channel.dial.in_backlog_) return kNever;
   const Path& lane = paths_[channel];
   const Duration turn = time_for_a_trip(lane, kTurn);
-  if (channel.answered) {
+  if (channel.heard.an_answer()) {
     const Instant asked_at = std::min({channel.owed_since(), channel.probe.wanted_at(), times.now});
-    return std::max(channel.heard_at, asked_at) + turn;
+    return std::max(channel.heard.at(), asked_at) + turn;
   }
   if (channel.has_connected()) {
-    const Instant step_at = std::max(channel.last_step(), channel.heard_at);
+    const Instant step_at = std::max(channel.last_step(), channel.heard.at());
     const Duration took = step_at - channel.dial.began_at_;
     const bool greeted = channel.dial.greeted_at_ != kNever;
     return step_at + std::clamp(greeted ? 2 * took : with_margin(took), turn, kTcpRecovery);
@@ -254,7 +255,7 @@ Instant Dialer::take_turns(std::size_t most, const OriginChannel* kept, Kind kin
   // They are in the order of dialling, so it is the oldest that are too many. But one that has
   // connected and is on its way to a first answer keeps its turn, if those that have not can go.
   const auto is_under_way = [&](const auto& channel) {
-    return takes_turns(channel) && channel->has_connected() && !channel->answered &&
+    return takes_turns(channel) && channel->has_connected() && !channel->heard.an_answer() &&
            is_of(kind, paths_[*channel]) && now < end_of_turn(*channel, kind, times);
   };
   const bool any_under_way = std::ranges::any_of(paths_.channels(), is_under_way);

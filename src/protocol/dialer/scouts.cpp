@@ -23,7 +23,7 @@ Duration round_trip(const Path& lane, Duration seen) {
 }
 
 Duration time_to_connect(const OriginChannel& channel) {
-  return channel.has_connected() ? channel.heard_at - channel.dial.began_at() : 0ns;
+  return channel.has_connected() ? channel.heard.at() - channel.dial.began_at() : 0ns;
 }
 
 }  // namespace
@@ -112,7 +112,7 @@ void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_w
 void Dialer::handle_connected(OriginChannel& channel, Instant now, Duration round_trip) {
   if (channel.state != State::dialling) return;
   Path& lane = paths_[channel.lane];
-  channel.heard_at = now;
+  channel.heard.note(/*is_answer=*/false, now);
   channel.dial.returning_ |= is_first_sign(lane, now);
   const bool is_first = std::ranges::all_of(
       paths_.lanes(), [&](const Path& each) { return dials(each).reached_at <= clock_.since(); });
@@ -135,14 +135,14 @@ bool Dialer::handle_opening(OriginChannel& channel, Instant now) {
   Duration trip{};
   Duration most = Duration::max();
   if (channel.has_connected()) {
-    const Duration shorter = std::min(time_to_connect(channel), now - channel.heard_at);
+    const Duration shorter = std::min(time_to_connect(channel), now - channel.heard.at());
     const auto seen =
         std::chrono::ceil<decltype(lane.redials.connects_in_)>(std::min(shorter, kStableAfter));
     // We may have been stopped in both.
     const bool telling = shorter < kLapse || clock_.since_but_for_stops() == clock_.since();
     if (telling && (lane.redials.connects_in_ == 0ns || seen < lane.redials.connects_in_))
       lane.redials.connects_in_ = seen;
-    trip = lane.is_measured() ? round_trip(lane, now - channel.heard_at) : shorter;
+    trip = lane.is_measured() ? round_trip(lane, now - channel.heard.at()) : shorter;
     // If our stops are enough to explain it, it says nothing, and the lane is given as long as any
     // that has never been measured. Or the wait would be four times as long as we were stopped.
     if (!lane.is_measured() && shorter <= clock_.since() - clock_.since_but_for_stops())
@@ -201,7 +201,7 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
     }
     // To dial again would be to go to the back of the line.
     channel->dial.in_backlog_ =
-        channel->has_connected() && backlog_moves && news.spoke_at > channel->heard_at &&
+        channel->has_connected() && backlog_moves && news.spoke_at > channel->heard.at() &&
         news.spoke_at - news.time_to_speak < channel->dial.began_at_ + kSlowestTick;
     if (news.spoke_at <= clock_.since()) continue;
     Instant from = news.spoke_at;

@@ -23,14 +23,13 @@ const wire::LaneReport& entry_for(const OriginChannel& channel, const wire::Repo
 /// replace those that have arrived.
 std::uint64_t queued_by(const OriginChannel& channel, Instant then) {
   const Flights& flights = channel.flights;
-  const bool kept_full = channel.blocked && !flights.empty() && flights.back().sent_at <= then;
+  const bool kept_full =
+      channel.output.is_blocked() && !flights.empty() && flights.back().sent_at <= then;
   return kept_full ? channel.progress.written_bytes() : channel.written_by(then);
 }
 
-/// Takes so much off its lag. It cannot get ahead of `now`.
 void make_up(OriginChannel& channel, Duration time, Instant now) {
-  const Instant since = std::max(channel.kept_pace_at, std::min(channel.owed_since(), now));
-  channel.kept_pace_at = std::max(since, std::min(now, since + time));
+  channel.delivery.make_up(time, channel.owed_since(), now);
 }
 
 }  // namespace
@@ -41,7 +40,7 @@ bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) cons
   return std::ranges::any_of(paths_.all(), [&](const Path& sibling) {
     const bool would_take = paths_.carries(sibling) || (sibling.fallback && sibling.works());
     return &sibling != &path && would_take &&
-           std::min(sibling.current->delivered_sent_at, reported_at_) >=
+           std::min(sibling.current->delivery.latest_sent_at(), reported_at_) >=
                since + timeout(path, sibling);
   });
 }
@@ -89,10 +88,10 @@ Instant LossDetector::lagging_since(const OriginChannel& channel,
   const Instant owed_since = channel.owed_since();
   if (entry.busy || owed_since == kNever) return kNever;
   // A target that is receiving says so. This path loses its answers, whatever else it delivers.
-  const Instant mute_since = std::max(channel.probe.sent_at(), channel.heard_at);
+  const Instant mute_since = std::max(channel.probe.sent_at(), channel.heard.at());
   if (mute_since <= reported_at_ - kTcpRecovery) return mute_since;
 
-  Instant since = std::max(owed_since, channel.kept_pace_at);
+  Instant since = std::max(owed_since, channel.delivery.kept_pace_at());
   // It owes only answers, which the target may have been slow to send.
   if (!channel.progress.is_behind()) since = std::max(since, reported_at_ - 1us * entry.quiet_us);
   return since;
@@ -154,7 +153,8 @@ bool LossDetector::needs_report(Instant now) const {
     if (path.is_up() && !path.works()) return now - reported_at_ >= kSlowestTick / 2;
     if (!paths_.carries(path)) return false;
     const OriginChannel& channel = *path.current;
-    return std::max(channel.owed_since(), channel.kept_pace_at) <= now - timeout - kSlowestTick;
+    return std::max(channel.owed_since(), channel.delivery.kept_pace_at()) <=
+           now - timeout - kSlowestTick;
   });
 }
 
@@ -216,7 +216,7 @@ bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
 void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
   Path& path = paths_[channel];
   const Instant asked_at = std::min(now, channel.probe.note_answer());
-  channel.delivered_sent_at = std::max(channel.delivered_sent_at, asked_at);
+  channel.delivery.note_delivered(asked_at);
   observe_rtt(path, now - asked_at, channel.flights.reply_bytes() == 0);
   STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
   channel.suspicion.note_answer();
@@ -275,7 +275,7 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
   if (when <= flight.composed_at) return;
   Path& path = paths_[channel];
   const Duration took = when - flight.composed_at;
-  channel.delivered_sent_at = std::max(channel.delivered_sent_at, flight.composed_at);
+  channel.delivery.note_delivered(flight.composed_at);
   if (flight.backlog_bytes >= tuning_.piece_bytes) {
     path[way].observe_delivery(flight.backlog_bytes, took, memory_bytes());
   }
@@ -310,7 +310,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   const std::size_t delivered = channel.progress.note_report(entry.arrived_bytes);
   const std::uint64_t arrived = channel.progress.reported_bytes();
   const Instant advanced_at = reported_at_ - 1us * entry.quiet_us;
-  channel.advanced_at = std::max(channel.advanced_at, advanced_at);
+  channel.delivery.note_arrival(advanced_at);
   if (const Flight* flight = channel.last_to_arrive(arrived); flight && !flight->pulls()) {
     observe_delivery(channel, *flight, now);
   }
@@ -331,7 +331,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   const bool behind = due > arrived && !held_back;
   const std::uint64_t was_due = channel.progress.note_overdue(behind ? due : 0);
   // Its socket has run dry, so we may have been slow to fill it.
-  if (was_due <= arrived) channel.kept_pace_at = std::max(channel.kept_pace_at, channel.drained_at);
+  if (was_due <= arrived) channel.delivery.excuse_until_drained();
   if (due <= arrived && delivered >= tuning_.piece_bytes) {
     estimator.observe_kept_up(delivered, elapsed, memory_bytes());
   }
@@ -347,12 +347,12 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
 
 void LossDetector::count_replies(Path& path, Instant now) {
   OriginChannel& channel = *path.current;
-  const std::size_t bytes = std::exchange(channel.replied_bytes, 0);
+  const std::size_t bytes = channel.replies.take_bytes();
   // On a slow link the first flight takes seconds, and until then a copy would seem to be free.
   if (path[Direction::in].proven() == Rate(0) && bytes > 0 && channel.unreplied_since() < now) {
     path[Direction::in].observe_delivery(bytes, now - channel.unreplied_since(), 0);
   }
-  credit(path, Direction::in, bytes, channel.heard_at);
+  credit(path, Direction::in, bytes, channel.heard.at());
 }
 
 }  // namespace stile::protocol

@@ -58,8 +58,8 @@ void SlowLaneAlarm::observe_block(PathSet& paths, const Striper& striper, std::s
     lane.poor_lead += poor ? 1 : -1;
     if (!spell_ends) continue;
     OriginChannel& channel = *lane.current;
-    const bool alive =
-        lane.works() || std::max(channel.advanced_at, channel.heard_at) >= spell_began_;
+    const bool alive = lane.works() ||
+                       std::max(channel.delivery.advanced_at(), channel.heard.at()) >= spell_began_;
     // Estimates will not do alone: siblings that are on trial make a sound lane look poor.
     if (std::exchange(lane.poor_lead, 0) <= 0 || 4 * spell_bytes(lane) > even_bytes) {
       // One that loses packets looks sound between losses. Only work clears its name.

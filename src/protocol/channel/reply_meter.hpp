@@ -1,0 +1,27 @@
+// How many bytes of replies a channel has brought since the last report.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace stile::protocol {
+
+/// Replies that a twin has overtaken are no goodput, and are not counted.
+class ReplyMeter {
+ public:
+  void note_reply(bool is_duplicate) { brings_duplicates_ = is_duplicate; }
+  void note_read(std::size_t count) {
+    if (!brings_duplicates_) bytes_ = (bytes_ + count) & INT64_MAX;
+  }
+  [[nodiscard]] std::size_t take_bytes() {
+    const std::size_t bytes = bytes_;
+    bytes_ = 0;
+    return bytes;
+  }
+
+ private:
+  std::uint64_t bytes_ : 63 = 0;
+  bool brings_duplicates_ : 1 = false;  // Going by its last reply.
+};
+
+}  // namespace stile::protocol
