@@ -107,11 +107,11 @@ TEST_F(ARaceOfLanes, GivesWayToBulkWhichNeedsThemAll) {
 }
 
 TEST_F(ARaceOfLanes, StillTriesEachLaneAtTheLastMoment) {
-  advance(kPeerDeadline - 60ms);
-  connect(lane(0));
-  advance(30ms);
-  ASSERT_EQ(open_ends(), 1);
-  advance(29ms);
+  OriginEnd& leader = next_dial_after(kPeerDeadline - 100ms);
+  connect(leader);
+  speak(leader);
+  ASSERT_TRUE(lane((leader.lane + 1) % kFallback).is_closed());
+  advance(began + kPeerDeadline - 1ms - now);
   for (unsigned index = 0; index <= kFallback; ++index) {
     ASSERT_FALSE(lane(index).is_closed());
     EXPECT_GT(lane(index).channel->dial.began_at(), began + kPeerDeadline - 10ms);
@@ -151,6 +151,59 @@ TEST_F(ARaceOfLanes, AndSoIsItsFirstAnswer) {
   EXPECT_FALSE(origin.failure());
   while (!origin.failure()) advance(kStep);
   EXPECT_LE(now - began, 2250ms);
+}
+
+/// A first contact in an outage. When that ends, one lane takes dials only so far.
+class AFalseLeader : public OriginRig {
+ public:
+  struct Scene {
+    Duration outage;
+    std::array<Duration, 4> round_trips;  ///< kProgressDeadline for a lane that stays dark.
+    bool speaks = false;                  ///< Lane 0 gets as far as the target's opening.
+  };
+
+  /// True if the target speaks on another lane before the endpoint has failed.
+  [[nodiscard]] bool finds_a_sound_lane(const Scene& scene) {
+    dials_every_lane = challenged = false;
+    const Instant back_at = now + scene.outage;
+    add(1);
+    for (send(); !origin.failure(); run()) {
+      now += 1ms;
+      for (std::size_t at = 0; now >= back_at && at < ends.size(); ++at) {
+        OriginEnd& end = ends[at];
+        if (end.is_closed() || end.channel->dial.began_at() < back_at) continue;
+        const auto trips = (now - end.channel->dial.began_at()) / scene.round_trips.at(end.lane);
+        if (trips >= 2 && end.lane != 0) return true;
+        if (trips >= 1 && !end.channel->has_connected()) origin.handle_connected(*end.channel, now);
+        end.challenged = trips >= 2 && scene.speaks;
+        run(&end);
+      }
+      origin.handle_timeout(now);
+    }
+    return false;
+  }
+};
+
+TEST(AFalseLeaderNearTheDeadline, HidesNoLaneThatDiallingThemAllWouldFind) {
+  constexpr Duration kDark = kProgressDeadline;
+  std::vector<AFalseLeader::Scene> scenes;
+  for (Duration outage = 1100ms; outage < 1900ms; outage += 47ms) {
+    for (const Duration trip : {1ms, 20ms, 50ms, 100ms, 200ms}) {
+      scenes.push_back({outage, {trip, trip, trip, trip}});
+      scenes.push_back({outage, {1ms, trip, kDark, kDark}});
+      scenes.push_back({outage, {trip, kDark, trip, kDark}, true});
+      scenes.push_back({outage, {1ms, kDark, kDark, trip}, true});
+    }
+  }
+  std::size_t compared = 0;
+  for (const auto& scene : scenes) {
+    AFalseLeader wide;
+    wide.origin.widen();
+    if (!wide.finds_a_sound_lane(scene)) continue;
+    ++compared;
+    EXPECT_TRUE(AFalseLeader().finds_a_sound_lane(scene)) << "scene " << &scene - scenes.data();
+  }
+  EXPECT_GT(compared, scenes.size() * 3 / 4);
 }
 
 }  // namespace

@@ -124,7 +124,8 @@ void Dialer::tend_lane(Path& lane, Instant now) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now) || now < is_led_until()) return;
+  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now) || now < is_led_until(lane))
+    return;
   if (lane.current == nullptr) {
     lane.current = dial(lane, now);
     return;
@@ -209,7 +210,7 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
 
 // The last few dials before the deadline go out however slow either end seems to be.
 void Dialer::observe_timer(Duration late, Instant now) {
-  last_chance_ = clock_.due_at() - now <= 4 * kAskAgain;
+  last_chance_ = clock_.due_at() - now <= kLastChance;
   excused_ = last_chance_ || late < kUsualLag ? 0ns : kLagsPerDial * late;
 }
 

@@ -123,6 +123,7 @@ class Dialer {
   struct History {
     std::array<Dials, kMaxLanes> lanes{};
     Instant spoke_at{};  ///< The target, in any handshake.
+    Instant lead_ends_at{};
     Saturation saturation;
   };
 
@@ -151,7 +152,9 @@ class Dialer {
   /// Until then a handshake on that lane is keeping its pace, and another would gain nothing.
   [[nodiscard]] Instant advances_until(const Path& lane) const;
   /// The same of the leader, whichever lane it is on.
-  [[nodiscard]] Instant is_led_until() const;
+  [[nodiscard]] Instant is_led_until(const Path& lane) const;
+  /// From then on that lane is dialled whatever the leader does, since the deadline is near.
+  [[nodiscard]] Instant may_wait_until(const Path& lane) const;
   void end_race_if_won();
 
   // fallback.cpp: when the fabric will not do.

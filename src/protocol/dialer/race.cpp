@@ -29,7 +29,14 @@ void Dialer::note_step(OriginChannel& channel, Duration took, bool is_first, Ins
 
   const bool is_late = took >= kFabricGrace || silence >= kAskAgain;
   const bool can_keep_pace = took < kLongestTimeout;
-  if (is_first && is_late && can_keep_pace && may_lead(channel)) follow(channel, now);
+  if (!is_first || !is_late || !can_keep_pace || !may_lead(channel)) return;
+  if (!history_) history_ = std::make_unique<History>();
+  // Should it stall, the other lanes must have time to start again. That TCP has connected says
+  // little of how long they need, since it may have reached only a relay.
+  Duration reserve = kTimeoutPerStep * took + kSlowestTick;
+  if (history_->spoke_at <= clock_.since()) reserve = std::max(reserve, kLastChance);
+  history_->lead_ends_at = clock_.due_at() - reserve;
+  follow(channel, now);
 }
 
 void Dialer::follow(const OriginChannel& leader, Instant now) {
@@ -38,7 +45,7 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
     channel->dial.leads_ = channel.get() == &leader;
     const bool is_behind = !channel->dial.leads_ && !channel->dial.renewal_ &&
                            channel->state == OriginChannel::State::dialling;
-    if (is_behind && now < last_scouts_from(paths_[*channel])) paths_.hang_up(*channel);
+    if (is_behind && now < may_wait_until(paths_[*channel])) paths_.hang_up(*channel);
   }
 }
 
@@ -71,9 +78,16 @@ Instant Dialer::advances_until(const Path& lane) const {
   return until;
 }
 
-Instant Dialer::is_led_until() const {
+// A fallback may be far longer than the leader's lane.
+Instant Dialer::may_wait_until(const Path& lane) const {
+  if (!history_) return {};
+  return std::min({history_->lead_ends_at, last_scouts_from(lane),
+                   lane.fallback ? clock_.due_at() - kLastChance : kNever});
+}
+
+Instant Dialer::is_led_until(const Path& lane) const {
   const OriginChannel* const channel = leader();
-  return channel != nullptr ? next_step_due(*channel) : Instant{};
+  return channel != nullptr ? std::min(next_step_due(*channel), may_wait_until(lane)) : Instant{};
 }
 
 void Dialer::end_race_if_won() {

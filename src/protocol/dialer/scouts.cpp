@@ -40,7 +40,7 @@ Instant Dialer::next_scout_at(const Path& lane) const {
   const Duration gap = last_moment - dials(lane).dialled_at;
   if (gap < kCloseEnough) return kNever;
   Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
-  const Instant needless_until = std::max(advances_until(lane), is_led_until());
+  const Instant needless_until = std::max(advances_until(lane), is_led_until(lane));
   due = std::max(due, std::min(needless_until, last_scouts_from(lane)));
   if (!lane.is_up()) return due;
   const Instant since = lane.current->mute_since();
