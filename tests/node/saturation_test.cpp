@@ -13,8 +13,9 @@ using node::clock_now;
 using node::Line;
 
 struct Hog final : node::Task {
-  Hog(Line its_line, const std::atomic<bool>& its_flag) : line(its_line), wanted(its_flag) {
-    set_standing({.overdue = line == Line::overdue, .follower = true});
+  Hog(Line its_line, const std::atomic<bool>& its_flag, bool follows)
+      : line(its_line), wanted(its_flag) {
+    set_standing({.overdue = line == Line::overdue, .follower = follows});
   }
   Next run(std::uint32_t /*events*/) override {
     for (const Instant until = clock_now() + 1ms; wanted && clock_now() < until;) continue;
@@ -37,9 +38,9 @@ class SaturationTimed : public testing::Test {
       ASSERT_EQ(next().code, Errc::ok);
     }
   }
-  void saturate(Line line, int hogs = 1500) {
+  void saturate(Line line, int hogs = 1500, bool follow = true) {
     for (int count = 0; count < hogs; ++count)
-      origin_->context->scheduler.adopt(std::make_shared<Hog>(line, busy_), line);
+      origin_->context->scheduler.adopt(std::make_shared<Hog>(line, busy_, follow), line);
   }
   void go_dark() { must(target_.inject({.action = FaultAction::stall})); }
   Instant issue(std::size_t at) {
@@ -103,6 +104,17 @@ TEST_F(SaturationTimed, NoneFailsInAnOutageThatEndsInTimeThoughAllMustDialAgain)
   for (std::size_t at = 0; at < kEndpoints; ++at) issue(at);
   saturate(Line::overdue, 800);
   for (std::size_t count = 0; count < kEndpoints; ++count) EXPECT_EQ(next().code, Errc::ok);
+}
+
+// Each endpoint is its own peer's speaker, so none goes ahead of the rest. See
+// journal/dialling-on-a-saturated-node.md.
+TEST_F(SaturationTimed, KnownIssueAmongThousandsOfOtherSilentPeersADeathIsReportedLate) {
+  connect(1);
+  go_dark();
+  const Instant issued = issue(0);
+  saturate(Line::overdue, 600, /*follow=*/false);
+  EXPECT_EQ(next().code, Errc::peer_failed);
+  EXPECT_GT(clock_now() - issued, 2500ms);
 }
 
 }  // namespace
