@@ -26,4 +26,8 @@ after 4.3 s in place of 3.4. A late error was preferred to a false one.
 
 **Cost.** While the thread lags, an endpoint regains its other lanes only once in 32 rounds. One that cannot get through where its siblings do fails after 30 s, not 2.
 
+**A shared core.** `SaturationTimed.NoneFailsInAnOutage...` [once failed](tests-that-failed-by-chance.md#running-them-crowded) when its thread also lacked a core. We could not make it do so again, with two to ten copies on a core or beside other suites:
+not in 110 runs of 9b161a36, nor in 167 since [a handshake's overtime changed](when-a-split-heals.md). So its cause is unknown.
+
 **Tests.** `OnASaturatedThread.*`, `ALagWatch.*` and `SaturationTimed.*`. The simulator has no model of endpoints that share a peer, so it does not reach these rules.
+The `KnownIssue` case has 600 tasks of 1 ms stand for other peers' endpoints. A death is then reported after 3.9 s, and with 1,300 after 8.1.

@@ -40,6 +40,24 @@ loads, which flatters them: against the mean, the last is 91%.
 But among 300 such peers, an independent test had living ones refuse for 1.3 s and then get one lane back, and some got `peer_failed`: in 9 outages of 48, against none of 24 before. That lane's turn might not come for 1.6 s, so all hung on one dial with 100 ms to succeed,
 among a thousand others. That is the likely cause; it was not traced. A false error is worse than a fifth of the rate, so the aim of a tenth is still missed.
 
+## What dead peers must cost
+
+Measured again on a busy machine, where the living peer fills the sender's two cores with 2,200 handoffs a second: it kept 49, 61, 56, 72 and 72% of its rate, at 3,750 dials a second. A profile of one more run says where the sender's time goes:
+
+| | Share of its CPU |
+|---|---|
+| `connect()`, which on loopback includes the refusal | 6.3% |
+| `socket()`, its options and `bind()` | 3.4% |
+| The rest, by difference: ticks 20 ms apart, closing, tasks and handshake state. None of it is over 1% | About 13% |
+
+To try 1,024 lanes every 400 ms takes 2,560 dials a second, and the first two rows would then be 6.6%. So a tenth needs everything else to be four times cheaper.
+Fewer dials or ticks would do it, as above, but a living peer among the dead would be found later. Connecting a refused socket again would save only the second row. Nothing was changed, and the aim is still missed.
+
+## A channel's fields
+
+`OriginChannel` had 19 loose fields left for its buffers and its health, written from a dozen files. They are now private to `SendBuffer`, `ReceiveBuffer`, `DeliveryTimes`, `LastHeard`, `ReplyMeter` and `ReportQuota`.
+What names it and what its driver owns stay public, as do `state`, `welcomed`, `slow`, `invited`, `wakeup_queued`, `debts_seen` and `copies`. It is still 408 bytes, and the traces of 900 seeds in six kinds of weather were the same, line for line.
+
 ## Tests renamed
 
 `APeerBoard.*` is `APeer.*`, with the same scenes and assertions. `RedialPace.AFewDialAtOnceAndTheRestTwoAMillisecond` is `TheDialBudget.LetsAFewSpareLanesDialAtOnceAndTheRestTwoAMillisecond`.

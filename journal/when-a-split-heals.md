@@ -34,7 +34,8 @@ The table gives the busiest link, in steps of 5% or 10%, whose queue does not ru
 | A step may take up to 1 s, not 300 ms | 40% | 30% |
 | A node that has seen slow handshakes redials all its peers less often | 50% | 40% |
 | Instead of those two, each lane is still dialled every 400 ms, and no young dial or scout is cancelled | 30% | 15% |
-| **Chosen: steps of up to 300 ms, and each lane is tried in its last 20 ms regardless** | 40% | 25% |
+| Instead: steps of up to 300 ms, and each lane is tried in its last 20 ms regardless | 40% | 25% |
+| **Chosen: that, but [the other lanes keep time to start again](#a-false-leader)** | 35% | 20% |
 
 The two rows that do better make recovery slower where there is no queue: a leader that stalls would hold the others up for a second, and one distant peer would delay the search for a near one.
 The cautious row was written first as the final one, and collapsed on sockets after the longer split.
@@ -96,3 +97,14 @@ They do, until the network splits. Both runs are of 42ce57ad, with 32 nodes on e
 
 That is [what the model had predicted](bugs/healed-split-overloads-a-link.md) for a load of over 30% of the capacity. The records overflowed, so only half of the million failed trains were judged: 422,504 of those had no cause.
 The machines' beacons stopped 270,000 times meanwhile, so the tunnels were overloaded, but by our own dials. We did not try to cure it after this run.
+
+## A false leader
+
+We had seen that a leader which passes nothing could hide a sound lane just before the deadline, and had judged that too rare to pay for. That was wrong: it broke promise 6, and an independent test showed it within a quarter of an hour.
+After an outage of 1.56 s, with one lane that only connects and a round trip of 100 ms, 5 first contacts of 8 failed. The simulator had passed 120,000 seeds.
+
+Now the other lanes wait only until three of the leader's round trips before the deadline. They wait only until 600 ms before it if the leader has merely connected, since that may be a relay, and so does a fallback in any case.
+None of 36 then failed. `AFalseLeaderNearTheDeadline.*` compares 360 such scenes with an endpoint that follows no leader.
+One case remains: in the last 600 ms a fabric lane comes back that passes handshakes and nothing else, and the only sound one is a much longer fabric lane.
+
+It costs some of the gain, as the first table's last row shows. On sockets, two runs had one failure without cause each, for 21 s of CPU. **The runs on separate machines were made before this change.**

@@ -9,7 +9,7 @@ If it grows past about 300 ms, new endpoints cannot tell it from another outage.
 
 **Fix, and what was tried.** See [when a split heals](../when-a-split-heals.md).
 
-**What is left.** In the model, after a split of 3 s, the first endpoint fails on a link that is usually 20% busy, and the queue stays full from 30%. After one of 1.5 s, two fail at 40%.
+**What is left.** In the model, after a split of 3 s, the first endpoint fails on a link that is usually 20% busy, and the queue stays full from 25%. After one of 1.5 s, none fails at 35%, and it stays full from 40%.
 A cure would let those near their deadline go first, which makes the others' recovery slower.
 
 **Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp. Its `KnownIssue` case shows what is left.
