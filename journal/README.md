@@ -7,6 +7,7 @@ Entries use the code's own terms, which [Architecture](../docs/internals/archite
 | | |
 |---|---|
 | The fence | [The flush follows operations](01-the-flush-follows-operations.md); [sending ahead](04-sending-ahead.md); [through the fence](through-the-fence.md); [awake at the fence](awake-at-the-fence.md); [streams by load](streams-by-load.md); [staging on a virtual machine](staging-on-a-virtual-machine.md); [beside spinning threads](beside-spinning-threads.md) |
+| The fence | [The flush follows operations](01-the-flush-follows-operations.md); [sending ahead](04-sending-ahead.md); [through the fence](through-the-fence.md); [awake at the fence](awake-at-the-fence.md); [a fenced train's timeline](a-fenced-trains-timeline.md); [streams by load](streams-by-load.md); [beside spinning threads](beside-spinning-threads.md) |
 | Wrong answers | [Checking every byte](checksums.md); [saying `damaged` only when it is certain](certain-damage.md); [who answered](who-answered.md); [who may answer](who-may-answer.md); [one wire version](one-wire-version.md); [writes that expire](writes-that-expire.md); [a call has no key](a-call-has-no-key.md) |
 | Sharing memory | [Grants](grants.md); [an inbox](an-inbox-on-calls-and-grants.md); [strides](strides.md); [tickets](tickets.md); [the Mooncake engine on transfers](the-engine-on-transfers.md); [what a host name means](what-a-host-name-means.md); [calls and notifications](calls-and-notifications.md) |
 | Failover | [What counts as an answer](what-counts-as-an-answer.md); [a saturated node](a-saturated-node.md); [dialling on one](dialling-on-a-saturated-node.md); [overdue endpoints go first](overdue-endpoints-go-first.md); [full sockets and the fallback](full-sockets-and-the-fallback.md); [lanes on their own cards](lanes-on-their-own-cards.md) |

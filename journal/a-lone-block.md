@@ -59,5 +59,6 @@ The rest is the slowest of three cores that have just left their sleep.
 | `port`, on eight cores of a busy machine | 242, 253, 184; 391, 245, 255 | 28.6 to 33.5; 31.5 to 31.8 |
 | `rails`, likewise | 287, 351, 304; 379, 281, 328 | 29.2 to 30.4; 27.8 to 32.4 |
 | `full`, likewise | 3,705, 4,333, 3,641; 3,510, 4,242, 3,695 | 22.4 to 23.5; 22.7 to 25.2 |
+| Four seconds of `cores`, likewise on four | 48, 71, 135; 40, 73, 198 | 11.7 to 12.4; 11.5 to 12.3 |
 
 But for the first row, "after" also had [small staging pages](staging-on-a-virtual-machine.md), which were taken out again. With fewer than two cores a lane there are no groups.
