@@ -45,7 +45,7 @@ A lane is waited for as long as its copy would take, at the best *proven* rate. 
 | Seven rounds a run, without the blocking variants between | The backlog ends later by, ms | Other peers' p99 within its target |
 |---|---|---|
 | 42ce57ad | 6.5, 4.5, 2.6, 3.4, 2.8 | 5 of 5 |
-| **Beside an idle sibling that is fast and has met no queue, a copy is reckoned at a core's rate** | -0.6, 3.5, 0.5, -1.5, -3.0 | 5 of 5 |
+| Beside an idle sibling that is fast and has met no queue, a copy is reckoned at a core's rate | -0.6, 3.5, 0.5, -1.5, -3.0 | 5 of 5 |
 | And such lanes are probed after 1 ms, whatever their jitter | -2.2, 7.1, -4.5, -1.3, 3.8 | 5 of 5 |
 
 That gains about 4 ms, and the median hedge came after 9. Earlier probes gain nothing more.
@@ -54,3 +54,5 @@ nor whether other work since 9b161a36 has helped (42ce57ad had [small staging pa
 
 What the quicker hedge costs: nothing that showed in `cores` (7.74, 7.31, 7.33 s of CPU, then 7.73, 7.33, 7.22). Behind links of 3 Gbit/s with port faults, on eight cores, p99 was 277, 191, 161 ms and then 271, 157, 179, with 0.9% resent in both.
 In 30,000 simulated seeds, congested links resent 0.23% and not 0.20%, and slow threads alone caused a resend in 14 of 1,317 and not 10 of 1,312.
+
+**It was taken out again.** In a million seeds that became 455 of 43,307, from 415, and the simulator allows 1%. Commit 86a88a1d has the code.

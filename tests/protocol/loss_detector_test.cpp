@@ -41,28 +41,6 @@ TEST(Hedge, OnAPathWithRoomAStallCostsAFewRoundTrips) {
   EXPECT_EQ(network.counters().reissued_bytes, network.sent_bytes(2) - before);
 }
 
-TEST(Hedge, FollowsTheFirstProbeBesideFastLanesThatHadOnlyWaitedForThreads) {
-  constexpr Duration kWaitForThread = 4ms;
-  NetworkRig network;
-  network.set_rates(kFastestLane);
-  for (int block = 0; block < 40; ++block) {
-    network.origin_reads = false;
-    network.hand_off();
-    network.advance(block == 0 ? 0ms : kWaitForThread);
-    network.origin_reads = true;
-    network.drain();
-  }
-  EXPECT_EQ(network.counters().hedges, 0U);
-
-  network.links[2].stalled = true;
-  network.hand_off();
-  const PendingProbe& probe = network.from.lane(2).channel->probe;
-  const Instant until = network.from.now + 1s;
-  while (probe.sent_at() == kNever && network.from.now < until) network.advance(kStep);
-  network.advance(4 * kStep);
-  EXPECT_EQ(network.counters().hedges, 1U);
-}
-
 TEST(Hedge, ALaneThatCrawlsLosesItsWorkThoughItIsNeverQuiet) {
   NetworkRig network;
   network.links[2].rate = NetworkRig::kUsualRate / 400;

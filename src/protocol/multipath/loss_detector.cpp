@@ -49,24 +49,14 @@ bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) cons
 // the path would have, had it kept going. Its jitter is added, but a poor path's must not excuse
 // it: one that has always lagged gets none, or each of its trials would leave the others idle.
 Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
-  return std::min((path.rtt.minimum() + wait_for(path, sibling)) * backoff_, kLongestTimeout);
-}
-
-Duration LossDetector::wait_for(const Path& path, const Path& sibling) const {
-  const Direction its_way =
-      path.current->flights.reply_bytes() > 0 ? Direction::in : Direction::out;
-  // What a fast sibling that has met no queue has proved is only its share of busy threads, and its
-  // round trips were spent waiting for those. Now that it stands idle, a copy would be far quicker.
-  if (its_way == Direction::out && sibling.current->is_idle() && is_fast(sibling[its_way])) {
-    return std::max({kFastestLane.time_for(path.current->owed_bytes(its_way)),
-                     sibling.rtt.minimum(), tuning_.reissue_after});
-  }
   Duration copy{};
   for (const Direction way : {Direction::out, Direction::in}) {
     Rate best(0);
     for (const Path& each : paths_.all()) best = std::max(best, each[way].proven());
     if (best > Rate(0)) copy += best.time_for(path.current->owed_bytes(way));
   }
+  const Direction its_way =
+      path.current->flights.reply_bytes() > 0 ? Direction::in : Direction::out;
   const bool poor = std::max(path[its_way].proven(), path[its_way].rate()) * kLagFactor <
                     sibling[its_way].proven();
   // Nor does one that reports have shown to stand still, beside a sibling that has met no queue. On
@@ -75,12 +65,8 @@ Duration LossDetector::wait_for(const Path& path, const Path& sibling) const {
                        !sibling[its_way].is_measured() && sibling.current->is_idle();
   const Duration jitter =
       poor || stalled ? 0ns : std::min(path.rtt.jitter(), sibling.rtt.timeout());
-  return jitter + std::max({copy, sibling.rtt.smoothed(), tuning_.reissue_after});
-}
-
-bool LossDetector::is_fast(const RateEstimator& estimator) const {
-  return !estimator.is_measured() &&
-         estimator.proven().time_for(tuning_.piece_bytes) < tuning_.reissue_after;
+  copy = std::max({copy, sibling.rtt.smoothed(), tuning_.reissue_after});
+  return std::min((path.rtt.minimum() + jitter + copy) * backoff_, kLongestTimeout);
 }
 
 Instant LossDetector::lagging_since(const OriginChannel& channel,
@@ -337,7 +323,8 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   // It shows its rate only if it cannot have run dry between two reports.
   // A fast path that is less than a piece short has no queue: the end of a chunk awaits our thread.
-  const bool loose_end = due < arrived + tuning_.piece_bytes && is_fast(estimator);
+  const bool loose_end = due < arrived + tuning_.piece_bytes && !estimator.is_measured() &&
+                         estimator.proven().time_for(tuning_.piece_bytes) < tuning_.reissue_after;
   if (behind && was_due > arrived && !loose_end) {
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());

@@ -52,10 +52,6 @@ class LossDetector {
   [[nodiscard]] Instant lagging_since(const OriginChannel& channel,
                                       const wire::LaneReport& entry) const;
   [[nodiscard]] Duration timeout(const Path& path, const Path& sibling) const;
-  /// Its part beyond the path's round trip.
-  [[nodiscard]] Duration wait_for(const Path& path, const Path& sibling) const;
-  /// Bytes have never queued for it, and it has been seen to deliver a piece in no time.
-  [[nodiscard]] bool is_fast(const RateEstimator& estimator) const;
   [[nodiscard]] bool shares_the_fault(const Path& path, const OriginChannel& late,
                                       const wire::Report& report) const;
   [[nodiscard]] bool is_late(const Path& path, const wire::LaneReport& entry) const;
