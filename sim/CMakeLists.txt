@@ -39,6 +39,7 @@ add_test(NAME sim.NoRoundIsInterruptedForAFallbackThatIsNotThere COMMAND stile-s
 add_test(NAME sim.ALaneAndAFallbackThatPassNoWorkLetOthersHaveATurn COMMAND stile-sim --weather rationed --first 849301 --seeds 1)
 add_test(NAME sim.SoDoSeveralLanesThatPassNoWork COMMAND stile-sim --weather rationed --first 1081447 --seeds 1)
 add_test(NAME sim.TrialsOfALaneThatCrawlsLeaveTheOthersBusy COMMAND stile-sim --first 688707 --seeds 1)
+add_test(NAME sim.ALaneThatNoLongerNeedsMemoryIsNotBlamed COMMAND stile-sim --first 808986 --seeds 1)
 # These two meet their shortage at the right moment only in the sanitized builds.
 add_test(NAME sim.APutThatWasNeverReadForWantOfMemoryHasNotBegun COMMAND stile-sim --weather rationed --first 7615 --seeds 1)
 add_test(NAME sim.NorHasAnother COMMAND stile-sim --weather rationed --first 2070941 --seeds 1)

@@ -241,6 +241,7 @@ class Target {
   [[nodiscard]] std::uint32_t first_written() const;
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
   [[nodiscard]] std::uint16_t rest_ms(const TargetChannel& channel, Instant now) const;
+  [[nodiscard]] bool needs_memory(const TargetChannel& channel) const;
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
   [[nodiscard]] bool earlier_era_uses_regions() const;
 

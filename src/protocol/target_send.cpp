@@ -138,8 +138,8 @@ std::uint32_t Target::first_written() const {
 
 // The socket of a channel that is being read is left alone: asking would wait for the copy.
 wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
-  const bool stuck = channel.wait == Wait::memory || channel.wait == Wait::output ||
-                     host_.sockets.is_neglected(channel);
+  const bool stuck =
+      needs_memory(channel) || channel.wait == Wait::output || host_.sockets.is_neglected(channel);
   const std::size_t unread = channel.reading || stuck ? 0 : host_.sockets.unread_bytes(channel);
   const std::uint64_t arrived = channel.read_bytes + unread;
   if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))
@@ -168,11 +168,19 @@ std::uint16_t Target::rest_ms(const TargetChannel& channel, Instant now) const {
   return static_cast<std::uint16_t>(crowd->rest_of(channel.member, now) / 1ms);
 }
 
+// Once the operation's turn has come it needs none, and waits only for our thread.
+bool Target::needs_memory(const TargetChannel& channel) const {
+  if (channel.wait != Wait::memory) return false;
+  if (channel.next >= channel.arrivals.size()) return true;
+  const Arrival& arrival = channel.arrivals[channel.next];
+  return !is_due(arrival) || twin_is_at_work(arrival);
+}
+
 // The lane has delivered bytes that we have yet to deal with, and we will. A
 // channel that waits for memory or for its origin may wait for ever, and is better
 // taken for silent: that is the way out.
 bool Target::is_busy(const TargetChannel& channel) const {
-  if (!channel.is_open() || channel.wait == Wait::memory) return false;
+  if (!channel.is_open() || needs_memory(channel)) return false;
   if (!channel.reading && host_.sockets.is_neglected(channel)) return false;
   if (channel.is_about_to_answer() || awaits_device(channel)) return true;
   if (channel.wait == Wait::output) return false;
