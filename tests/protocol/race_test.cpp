@@ -140,17 +140,15 @@ TEST_F(ARaceOfLanes, AHandshakeIsWaitedForThoughAQueueGrowsDuringIt) {
   EXPECT_LE(now - began, 2250ms);
 }
 
-TEST_F(ARaceOfLanes, AndSoIsItsFirstAnswer) {
+TEST_F(ARaceOfLanes, ButALateWelcomeEarnsNoOvertime) {
   OriginEnd& last = next_dial_after(1450ms);
   connect(last);
   advance(30ms);
   speak(last);
   advance(began + kPeerDeadline - 1ms - now);
   tell(last, forge::welcome());
-  advance(80ms);
-  EXPECT_FALSE(origin.failure());
   while (!origin.failure()) advance(kStep);
-  EXPECT_LE(now - began, 2250ms);
+  EXPECT_EQ(now - began, kPeerDeadline);
 }
 
 /// A first contact in an outage. When that ends, one lane takes dials only so far.

@@ -279,7 +279,6 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
     paths_.hang_up(*path.rival);
   }
   note_step(channel, now - std::min(now, channel.last_step()), false, now);
-  wait_for_first_answer(channel, now);
   channel.state = State::up;
   channel.slow = path.poor_spells == 2;
   if (std::exchange(path.redials.lost_connection_, false)) {

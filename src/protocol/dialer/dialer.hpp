@@ -176,7 +176,6 @@ class Dialer {
   [[nodiscard]] bool any_beckons() const;
   [[nodiscard]] bool find_place(OriginChannel& scout);
   void wait_for(const OriginChannel& channel, Instant until, Duration round_trip, Instant now);
-  void wait_for_first_answer(const OriginChannel& welcomed, Instant now);
 
   // saturated.cpp: short of thread time.
   [[nodiscard]] bool is_saturated() const { return history_ && history_->saturation.lag > 0ns; }

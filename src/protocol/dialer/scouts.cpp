@@ -91,14 +91,6 @@ void Dialer::wait_for(const OriginChannel& channel, Instant until, Duration roun
   clock_.wait_for_handshake(until, std::max(needed, kUsualOvertime), now);
 }
 
-// The queue may have grown since the target spoke. But one slow step alone may have been a stall.
-void Dialer::wait_for_first_answer(const OriginChannel& welcomed, Instant now) {
-  const Dial& dial = welcomed.dial;
-  if (!dial.returning_ || dial.greeted_at_ > now) return;
-  const Duration trip = std::min(dial.greeted_at_ - dial.began_at_, now - dial.greeted_at_);
-  clock_.wait_for_handshake(now + 3 * trip, kUsualOvertime, now);
-}
-
 void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_waits, Instant now) {
   const bool released = std::exchange(channel.dial.held_back_, held_back) && !held_back;
   if (work_waits && channel.dial.returning_ && !held_back) {
