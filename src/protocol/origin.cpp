@@ -203,11 +203,12 @@ void Origin::handle_timeout(Instant now, Duration worked,
   usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
   // A node that is starved only now and then does not put the deadline off.
   const bool starved = std::min(away, usually_away_) > kSlowestTick;
-  const Duration held_up = take_time_in_a_buffer(now);
-  if (away > kLapse || starved) {
+  const bool was_away = away > kLapse || starved;
+  const Duration held_up = take_time_in_a_buffer(was_away ? away : 0ns, now);
+  if (was_away) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    clock_.excuse(std::max(away, held_up), now);
+    clock_.excuse(away + held_up, now);
     progress_at_ = std::min(now, progress_at_ + away);
   } else if (held_up > 0ns) {
     clock_.excuse(held_up, now);
@@ -244,12 +245,12 @@ void Origin::handle_timeout(Instant now, Duration worked,
 
 // A driver that waits for a page of the caller's can neither ask nor listen, and its lane may be
 // the only one that works. Gives how long that has gone on since it was last told. A shorter wait
-// leaves time enough to ask.
-Duration Origin::take_time_in_a_buffer(Instant now) {
+// leaves time enough to ask. Time for which we were `away` is excused already.
+Duration Origin::take_time_in_a_buffer(Duration away, Instant now) {
   Duration longest{};
   for (const auto& channel : paths_.channels()) {
     if (!channel->is_up() || channel->in_use.oldest() == Sequence::none) continue;
-    longest = std::max(longest, channel->in_use.take_time(kPeerDeadline / 2, now));
+    longest = std::max(longest, channel->in_use.take_time(kPeerDeadline / 2, away, now));
   }
   return longest;
 }

@@ -276,7 +276,7 @@ class Origin {
   [[nodiscard]] Duration probe_timeout() const;
   [[nodiscard]] Dialer::Times times(Instant now, Duration late = {}) const;
   void excuse_delay_in_asking(Instant now);
-  [[nodiscard]] Duration take_time_in_a_buffer(Instant now);
+  [[nodiscard]] Duration take_time_in_a_buffer(Duration away, Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();

@@ -18,9 +18,9 @@ class BufferUse {
   void end() { *this = {}; }
 
   /// For a timer that finds it in use. Gives how long that has gone on since it was last told, once
-  /// that is over `least`.
-  [[nodiscard]] Duration take_time(Duration least, Instant now) {
-    found_at_ = std::min(found_at_, now);
+  /// that is over `least`. The time for which the process was `away` is left out.
+  [[nodiscard]] Duration take_time(Duration least, Duration away, Instant now) {
+    found_at_ = std::min(found_at_, now - away) + away;
     return now - found_at_ > least ? now - std::exchange(found_at_, now) : Duration();
   }
 
