@@ -49,7 +49,7 @@ A leader is followed only if it took 10 ms, by the kernel's own measure, or come
 |---|---|
 | `TCP_QUICKACK` off, so that a handshake's ACKs ride on its messages | A quarter fewer packets for a cold train. On sockets, 62 false failures became 19 |
 | The first TCP connection of a silence earns the whole 250 ms of overtime, and a cancelled dial sends no opening | 19 became 0, in one run on busier cores. In the model the overtime alone did harm, 13 to 21 at 25%: it kept doomed endpoints in the queue |
-| A slow welcome earns time for the first answer, within the same 250 ms | In the model at 20%, 6 became 1. Nearly all that still failed had been welcomed |
+| A slow welcome earns time for the first answer, within the same 250 ms | In the model at 20%, 6 became 1. Nearly all that still failed had been welcomed. **[Taken out again](#what-a-million-seeds-found)** |
 
 ## Result
 
@@ -108,3 +108,15 @@ None of 36 then failed. `AFalseLeaderNearTheDeadline.*` compares 360 such scenes
 One case remains: in the last 600 ms a fabric lane comes back that passes handshakes and nothing else, and the only sound one is a much longer fabric lane.
 
 It costs some of the gain, as the first table's last row shows. On sockets, two runs had one failure without cause each, for 21 s of CPU. **The runs on separate machines were made before this change.**
+
+## What a million seeds found
+
+In seven, `peer_failed` was overdue. The checker was left as it is.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 312741, 510634, 709834, 766770, 842450 | A handshake that had stalled twice earned time for its first answer | That rule is gone. `ARaceOfLanes.AndSoIsItsFirstAnswer` became `.ButALateWelcomeEarnsNoOvertime` |
+| 724501 | A stop made a short write look like a wait for the caller's page, and all of it was excused | Stops are left out of that wait |
+| 269082 | A probe left at the moment of the last answer, so the origin rightly dates reports by its answer. The checker stamps that last answer 2.6 ms later, after a slow thread, and so does not. The error came 2.054 s after the last progress | None in the origin. A rule against late answers to older probes was tried, and did not reach it |
+
+The last two causes are older, and other changes had only altered which seeds reach them. Without the first rule the model's figures are as they were.
