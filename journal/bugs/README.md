@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 10 are open, 32 fixed in part and 381 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 11 are open, 32 fixed in part and 381 fixed.
 [Known issues](../../docs/known-issues.md) has what is left. Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
