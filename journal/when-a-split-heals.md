@@ -111,12 +111,12 @@ It costs some of the gain, as the first table's last row shows. On sockets, two 
 
 ## What a million seeds found
 
-In seven, `peer_failed` was overdue. The checker was left as it is.
+In seven, `peer_failed` was overdue. The checker keeps its limits.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 312741, 510634, 709834, 766770, 842450 | A handshake that had stalled twice earned time for its first answer | That rule is gone. `ARaceOfLanes.AndSoIsItsFirstAnswer` became `.ButALateWelcomeEarnsNoOvertime` |
 | 724501 | A stop made a short write look like a wait for the caller's page, and all of it was excused | Stops are left out of that wait |
-| 269082 | A probe left at the moment of the last answer, so the origin rightly dates reports by its answer. The checker stamps that last answer 2.6 ms later, after a slow thread, and so does not. The error came 2.054 s after the last progress | None in the origin. A rule against late answers to older probes was tried, and did not reach it |
+| 269082 | A probe left at the moment of the last answer, so the origin rightly dates reports by its answer. The checker stamps that last answer 2.6 ms later, after a slow thread, and so does not. The error came 2.054 s after the last progress | None in the origin: the checker now stamps an answer with the time that the origin was given. A rule against late answers to older probes was tried, and did not reach it |
 
 The last two causes are older, and other changes had only altered which seeds reach them. Without the first rule the model's figures are as they were.

@@ -144,7 +144,11 @@ void DeadlineChecker::heard(const Arrival& arrival) {
   const Duration allowance = stale ? 0ns : uncertainty();
   const Instant latest =
       std::max(arrival.written_at + allowance, arrival.earlier_at) + kLongestWayBack;
-  if (arrival.progress || latest >= arrival.at) return perhaps_answered();
+  if (arrival.progress || latest >= arrival.at) {
+    perhaps_answered();
+    perhaps_answered_at_ = arrival.at;  // A slow thread tells the origin when it read its clock.
+    return;
+  }
   not_after_ = std::max(not_after_, latest + kDeadline);
 }
 
