@@ -127,4 +127,7 @@ all 35 planted bugs were caught.
 **Before release 0.3,** at bb192480, eight of the million failed, though 30,000 had passed after each change.
 Seven were deadlines that [following one handshake](when-a-split-heals.md) had put off by 10 to 19 ms. In the other, a target with no room to hold early work still reported a lane as stuck after that work's turn had come.
 The origin moved the work behind later work on the only other connection, and then only a timer could undo that. Such a lane is now reported as busy.
-Needless reissues were also over their limit of 1%, so [a quicker hedge](the-three-failures-again.md#the-stall) was taken out. They are still very close to it: 0.99% of the million's, and 1.04% in the first 200,000 seeds alone.
+Needless reissues were also over their limit of 1%, so [a quicker hedge](the-three-failures-again.md#the-stall) was taken out. That left 0.99% of the million's, and 22 of 2,191 in the first 50,000 seeds, which is one too many.
+Of twelve traces, three showed one cause: a report came while the origin's thread was held up inside a write, and the lane lost its work the moment that write returned. A lane that owes nothing older than that write is now cleared.
+
+The change to the checker's stamp of an answer was read by someone who had not written it. It uses the time that the checker already used for certain answers, and moves no limit.

@@ -37,6 +37,8 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   // bytes, any delay is ours and not the lane's.
   channel.probe.note_write(now);
   if (!channel.output.is_corked()) channel.flights.end_write(!channel.output.is_blocked(), now);
+  // All that it owes has only just left, so a report has caught our thread in mid-write.
+  if (count > 0 && channel.is_suspect() && channel.owed_since() >= now) channel.suspicion.clear();
   follow_up(&channel);
 }
 
