@@ -106,6 +106,7 @@ After an outage of 1.56 s, with one lane that only connects and a round trip of 
 Now the other lanes wait only until three of the leader's round trips before the deadline. They wait only until 600 ms before it if the leader has merely connected, since that may be a relay, and so does a fallback in any case.
 None of 36 then failed. `AFalseLeaderNearTheDeadline.*` compares 360 such scenes with an endpoint that follows no leader.
 One case remains: in the last 600 ms a fabric lane comes back that passes handshakes and nothing else, and the only sound one is a much longer fabric lane.
+That follows from the rule, but 156 scenes of that test's rig, whose false leader stops after the target's opening, did not show it.
 
 It costs some of the gain, as the first table's last row shows. On sockets, two runs had one failure without cause each, for 21 s of CPU. **The runs on separate machines were made before this change.**
 
