@@ -143,3 +143,20 @@ Commit 11ebdc34 with a cluster key, in turn with release 0.2.2, on 32 cores of a
 | ...reading them | 6.16 (6.03-7.27) | 10.0 (9.27-10.9) | 3.60 | 9.03 | 5.04 |
 | One 2 MiB block, µs | 543 (536-565) | 579 (509-610) | 172 | 208 | 179 |
 | Longest pause when a link is cut, in six runs, ms | 6.6-23.5 | 3.3-12.2 | | | |
+
+## Commit b60887cb
+
+With a cluster key, in turn with release 0.2.2, between two namespaces on 32 cores of an AMD EPYC (Zen 3 or 4). UCX is 1.13 and libfabric 1.17. Medians and ranges, of three runs of each Stile and six of the others.
+
+| | Stile | Stile 0.2.2 | Plain sockets | UCX | libfabric |
+|---|---|---|---|---|---|
+| A stream of 2 MiB blocks, GB/s | 18.8 (16.6-19.0) | 16.6 (15.5-19.5) | 18.7 (17.3-21.1) | 15.4 (14.9-15.7) | 17.5 (14.7-18.5) |
+| ...with a fence between blocks | 12.0 (11.7-12.1) | 9.73 (6.93-10.5) | | | |
+| CPU at both ends, s/GB | 1.15 (1.13-1.21) | 1.44 (1.19-1.46) | 1.05 (0.97-1.14) | 1.16 (1.14-1.16) | 1.05 (1.00-1.12) |
+| ...with a fence between blocks | 1.47 (1.46-1.51) | 1.68 (1.38-1.95) | | | |
+| Writing 8,192 scattered pages of 32 KiB, ms | 17.0 (15.6-19.4) | 36.5 (33.0-42.4) | 20.1 (18.4-21.5) | 22.5 (21.3-23.7) | 19.7 (17.6-20.8) |
+| ...reading them | 19.9 (19.8-23.7) | 51.5 (49.8-55.3) | 24.5 (22.8-27.2) | 26.2 (23.2-27.1) | 19.0 (18.3-20.4) |
+| Writing 8,192 pages of 4 KiB, ms | 4.67 (4.19-4.92) | 9.23 (8.18-9.96) | 2.95 (2.78-3.43) | 9.99 (9.74-11.3) | 4.13 (3.88-4.27) |
+| ...reading them | 5.50 (4.77-5.71) | 8.45 (7.67-12.2) | 3.63 (3.36-3.80) | 9.47 (9.01-10.2) | 4.91 (4.85-5.36) |
+| One 2 MiB block, µs | 593 (530-598) | 580 (555-595) | 174 (149-190) | 210 (198-231) | 177 (169-204) |
+| Longest pause when a link is cut, in six runs, ms | 3.4-8.0 | 4.2-8.3 | | | |
