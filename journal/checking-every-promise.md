@@ -11,9 +11,13 @@ Verdicts on tests are model-labelled.
 All that the table below names ran on **3104f7bf**, in 492 s on 16 cores: **31 of 32 parts held.** The histories of C++ and of transfers judged time too.
 
 The other part is the Python and Mooncake history. It kept all 16 of its rules, but says `Not judged`, since waits for a core excused 58% of a node's time. On eight cores of a shared machine, in place of four, that was 60%.
-So its limits on time are **not confirmed**.
+So that run did not confirm its limits on time.
 
 One change to the product followed, in ca05b7bc. The soaks of pushes and lone blocks, the scenes of dialling and that history ran again on it, with the same results.
+
+**After that last fix, the whole check ran again,** and 30 parts held. The guest's kernel crashed while booting for the RDMA history, which held when it was started again.
+The Python and Mooncake history was again not judged on eight cores. On sixteen, with the same seed, nothing was excused and it kept every rule, those on time too.
+On that code a million seeds passed, all 108 planted bugs were caught, and a long history kept every promise.
 
 ## The promises
 

@@ -12,15 +12,15 @@ Medians of each round's ratio to plain sockets, unless a unit is given. Where th
 |---|---|---|---|
 | `free`: p99 under faults | 0.5 | 0.77 | missed |
 | `free`: CPU | 1.5 | 2.20 | missed |
-| A fenced train's rate | 0.75 | 0.61; 0.63 | missed |
+| A fenced train's rate | 0.75 | 0.61; 0.71 | missed |
 | ...its CPU | 1.3 | 1.36; 1.40 | missed |
-| ...with a release | 0.95, ahead of every library | 0.88; 0.62 | missed |
+| ...with a release | 0.95, ahead of every library | 0.88; 0.74 | missed |
 | ...by an outbox | 0.95 | 0.94 of the rate with a release | missed |
-| 32 KiB pages: write | 1.15 | 0.98; 1.35 | met on Zen 3 only |
-| ...read | 1.15 | 0.89; 1.91 | met on Zen 3 only |
-| 4 KiB pages: write | 1.5 | 1.40; 1.61 | met on Zen 3 only |
-| ...read | 1.5 | 1.51; 3.17 | missed |
-| A lone block | 2.5 | 2.76; 3.41 | missed |
+| 32 KiB pages: write | 1.15 | 0.98; 1.34 | met on Zen 3 only |
+| ...read | 1.15 | 0.89; 1.73 | met on Zen 3 only |
+| 4 KiB pages: write | 1.5 | 1.40; 1.94 | met on Zen 3 only |
+| ...read | 1.5 | 1.51; 3.07 | missed |
+| A lone block | 2.5 | 2.76; 3.83 | missed |
 | `full`: CPU | 2.0 | 3.70 | missed |
 | Eight senders, blocks a second | 10,000 | 7,404, or 8,494 by outboxes | missed |
 | Encrypted, over signed | 0.75 | 0.92 | met |
@@ -32,7 +32,7 @@ Medians of each round's ratio to plain sockets, unless a unit is given. Where th
 | `cores`: keeps up, at this CPU | 1.35 | It keeps up, at 2.07 | missed |
 | A cold train's CPU | 2.5 ms | 1.9 ms a train among 4,096 nodes, with the warm ones averaged in | met on that measure |
 | 4,096 processes under port faults | 40,000 a second, no peer failed | 40,956, none | met |
-| An idle peer | 16 KiB | 30.6 KiB resident, in one run of `scenario idle`; a test holds the heap to 11,900 bytes | missed, and not explained |
+| An idle peer | 16 KiB | In `scenario idle`, 13.6 KiB resident among 256 nodes on 16 Zen 5 cores, twice. But 30.6 in one run among 512, which connected over three times as fast | missed in that run, which is not explained |
 | A node with 4,095 idle peers | 1% of a core | 0.008% with 511 | not measured at that size |
 | 256 dead peers leave living ones | 90% of their rate | [49 to 72%](one-object-for-a-peer.md#what-dead-peers-must-cost), not measured again | missed |
 | Half of 4,096 names are back in | 10 s | 7.3 s | met only with `GOGC=800`, or at the median with a longer lease |
@@ -42,10 +42,11 @@ Medians of each round's ratio to plain sockets, unless a unit is given. Where th
 
 ## What went wrong, and what was chosen
 
+- **Two series.** The first five rounds on the Zen 5, and three of a dying link, were noisy. So four more of each ran half an hour later, and the host took nothing from those. That all would be pooled was fixed beforehand.
 - **Noise.** On the Zen 5 an unfenced stream ran at 3.5 GB/s with 11% stolen, and at 19 to 27 with 2%. Twelve NIXL agents kept 14 GB/s or more with 12% stolen. Our guess is that their threads never wait for each other, while ours apply adds in order. That has not been tested.
-- **The picture** shows each system's run with the median pause, a rule fixed before the runs. The quietest round would have put Stile ahead, at 27 GB/s against NIXL's 20, and would not have been typical of the three.
+- **The picture** shows each system's run with the median pause, a rule fixed before the runs. Of the first three that was a ragged run at 8 GB/s. Of all seven it is a quiet one.
 - **NIXL's failover** needs a TCP user timeout, or it waits for the link. On eight cores, 100 ms gave a pause of 330 ms, and 30 ms one of 250: the kernel's least retransmission timeout is the floor. So a row with that lowered was added.
-- **Twelve NIXL agents first seemed to hang.** Standalone notifications in flight on the dead link were lost with no error, and the driver waited for them. It now looks at the block instead, and counts the loss. One agent, whose notifications are attached to its transfers, lost none.
+- **Twelve NIXL agents first seemed to hang.** Standalone notifications in flight on the dead link were lost with no error, and the driver waited for them. It now looks at the block instead, and counts the loss. One agent, whose notifications are attached to its transfers, lost none in six runs, and 29 in the seventh.
 - **Mooncake** with a 100 ms timeout and a caller that retries gave 88 wrong bytes in one trial, probably failed writes that landed late. Its documents say that such a write's outcome is unknown. So the README has its default. TENT was fastest with 48 connections: 14.6 GB/s, against 11.2 with 12 and 11.4 with 24, in one run each.
 - **`./dev bench pair` gave its wide rivals one thread.** It took the threads that an idle node had started for the number of cores. They now get as many as Stile starts for a train. Its targets were set against one thread, are unchanged, and were mostly missed in a run at toy sizes.
 - **Not explained:** `pair --via sockets --threads 12` moves only about 3,000 blocks a second on 32 cores, a third of what the other driver's sockets do. No ratio here uses it.
@@ -56,34 +57,34 @@ Commit ca05b7bc. Each cell has the runs in order.
 
 | | GB/s | CPU at both ends, s/GB | 32 KiB pages: write, ms | read | 4 KiB pages: write, ms | read | One block, µs | Stolen, % |
 |---|---|---|---|---|---|---|---|---|
-| Stile | 11.7 14.0 3.5 19.4 16.1 | 1.02 0.91 1.51 0.84 0.92 | | | | | | 5 4 11 2 6 |
-| Stile, fenced | 16.5 9.1 7.3 17.3 16.9 | 1.01 1.05 1.19 0.91 0.93 | 15.4 31.0 23.7 14.2 14.8 | 16.8 31.8 49.7 19.2 24.3 | 4.7 5.9 10.6 4.8 4.9 | 5.9 10.1 10.0 5.2 7.6 | 466 456 506 437 402 | 0 1 2 0 1 |
-| 0.2.2 | 7.9 6.5 9.4 18.5 13.2 | 1.45 1.38 1.36 1.20 1.19 | | | | | | 7 12 10 1 6 |
-| 0.2.2, fenced | 7.7 8.8 7.4 8.8 9.5 | 2.2 2.0 2.5 1.94 1.80 | 25.7 25.0 21.3 22.4 23.2 | 90.2 96.1 143 63.2 67.4 | 9.1 8.5 11.1 8.2 9.0 | 10.2 9.1 11.1 9.6 9.6 | 737 704 762 722 770 | 1 1 1 1 1 |
-| The baseline, fenced | 3.9 3.9 4.5 4.4 4.3 | 0.93 0.94 0.86 0.89 0.89 | 40.7 37.3 36.4 39.2 37.7 | 60.4 57.0 64.2 59.2 51.6 | 6.5 6.8 6.3 6.4 6.3 | 14.4 14.4 12.5 14.5 11.9 | 609 798 613 581 697 | 1 1 0 0 0 |
-| NIXL, one agent | 2.7 2.9 2.8 2.9 2.8 | 0.63 0.60 0.61 0.62 0.59 | 159 185 133 190 124 | 150 169 122 173 144 | 90.3 95.2 83.5 104 98.3 | 85.9 104 94.2 109 81.2 | 652 770 772 781 776 | 0 0 0 0 0 |
-| NIXL, 12 agents | 20.0 14.3 21.7 24.1 20.9 | 0.84 0.85 0.74 0.69 0.74 | 17.3 24.2 18.7 15.7 18.7 | 19.6 26.7 17.5 17.6 18.3 | 10.4 13.0 9.9 9.9 10.4 | 10.4 12.9 9.1 9.7 11.0 | 152 153 149 149 153 | 2 12 3 1 4 |
-| UCX | 21.7 21.4 23.4 22.1 23.7 | 0.78 0.78 0.71 0.72 0.70 | 19.8 25.0 16.4 17.4 19.6 | 22.9 27.6 22.0 18.1 21.4 | 13.9 17.2 13.8 9.8 23.7 | 11.0 11.4 11.8 10.8 22.7 | 142 146 135 141 136 | 2 5 1 4 4 |
-| libfabric | 22.7 22.3 24.7 24.7 23.7 | 0.75 0.72 0.67 0.68 0.71 | 13.8 12.0 12.0 14.7 12.6 | 13.7 12.5 12.5 13.8 12.7 | 3.7 3.6 3.4 3.9 3.4 | 4.3 4.2 4.1 4.8 3.9 | 128 131 126 117 157 | 1 7 1 1 1 |
-| Mooncake, classic | 7.1 4.0 9.8 9.6 6.6 | 1.17 1.33 1.08 1.02 1.16 | 361 384 352 365 291 | 350 291 231 293 215 | 301 254 199 213 203 | 259 231 189 178 167 | 1330 1260 1580 1550 1410 | 1 4 0 1 2 |
-| Mooncake, TENT | 7.0 5.3 15.4 16.3 12.0 | 1.43 1.53 1.06 1.04 1.13 | 218 172 188 146 152 | 424 168 162 104 145 | 453 155 152 150 148 | 341 149 145 144 146 | 5310 3110 1790 1650 2100 | 19 12 2 1 3 |
-| Multipath TCP | 14.9 14.3 18.4 17.3 18.3 | 0.94 0.98 0.90 0.90 0.89 | 22.9 41.9 15.0 17.4 26.5 | 58.4 34.7 27.5 25.3 30.0 | 5.9 4.9 2.6 2.8 3.7 | 10.1 5.7 4.7 4.0 4.8 | 174 174 159 181 146 | 12 12 0 6 6 |
-| Plain sockets | 15.7 23.8 26.6 27.3 26.1 | 0.75 0.74 0.67 0.70 0.66 | 18.1 13.9 11.0 12.9 11.0 | 14.0 12.4 11.6 14.8 12.7 | 3.8 3.6 2.1 3.4 2.6 | 2.7 3.2 1.95 3.4 2.2 | 7850 162 122 114 118 | 20 3 1 2 1 |
+| Stile | 11.7 14.0 3.5 19.4 16.1 28.9 32.1 30.4 29.2 | 1.02 0.91 1.51 0.84 0.92 0.81 0.67 0.75 0.75 | | | | | | 5 4 11 2 6 0 0 0 0 |
+| Stile, fenced | 16.5 9.1 7.3 17.3 16.9 22.8 23.4 23.3 21.6 | 1.01 1.05 1.19 0.91 0.93 0.81 0.79 0.81 0.86 | 15.4 31.0 23.7 14.2 14.8 13.2 12.6 12.6 13.6 | 16.8 31.8 49.7 19.2 24.3 16.5 13.4 18.7 18.4 | 4.7 5.9 10.6 4.8 4.9 4.5 3.7 4.2 4.3 | 5.9 10.1 10.0 5.2 7.6 5.6 4.6 5.1 5.7 | 466 456 506 437 402 400 400 391 387 | 0 1 2 0 1 0 0 0 0 |
+| 0.2.2 | 7.9 6.5 9.4 18.5 13.2 22.9 24.8 23.0 24.7 | 1.45 1.38 1.36 1.20 1.19 1.09 1.03 1.09 1.06 | | | | | | 7 12 10 1 6 0 0 0 0 |
+| 0.2.2, fenced | 7.7 8.8 7.4 8.8 9.5 12.3 13.1 12.8 11.9 | 2.2 2.0 2.5 1.94 1.80 1.69 1.43 1.46 1.87 | 25.7 25.0 21.3 22.4 23.2 21.4 20.2 21.5 19.2 | 90.2 96.1 143 63.2 67.4 77.2 73.4 62.4 81.8 | 9.1 8.5 11.1 8.2 9.0 8.4 8.1 8.6 8.1 | 10.2 9.1 11.1 9.6 9.6 8.9 8.7 8.6 8.8 | 737 704 762 722 770 682 667 559 683 | 1 1 1 1 1 0 0 0 0 |
+| The baseline, fenced | 3.9 3.9 4.5 4.4 4.3 4.9 5.1 5.2 5.0 | 0.93 0.94 0.86 0.89 0.89 0.80 0.76 0.76 0.80 | 40.7 37.3 36.4 39.2 37.7 38.3 35.5 32.9 34.9 | 60.4 57.0 64.2 59.2 51.6 47.9 54.2 55.3 50.8 | 6.5 6.8 6.3 6.4 6.3 5.9 5.7 5.5 5.4 | 14.4 14.4 12.5 14.5 11.9 11.4 11.9 12.1 12.2 | 609 798 613 581 697 531 521 502 522 | 1 1 0 0 0 0 0 0 0 |
+| NIXL, one agent | 2.7 2.9 2.8 2.9 2.8 3.7 3.2 4.3 3.1 | 0.63 0.60 0.61 0.62 0.59 0.48 0.53 0.44 0.55 | 159 185 133 190 124 108 145 151 115 | 150 169 122 173 144 104 140 139 126 | 90.3 95.2 83.5 104 98.3 75.1 89.0 77.4 68.2 | 85.9 104 94.2 109 81.2 75.7 98.8 79.7 74.7 | 652 770 772 781 776 617 708 689 725 | 0 0 0 0 0 0 0 0 0 |
+| NIXL, 12 agents | 20.0 14.3 21.7 24.1 20.9 25.8 28.9 26.4 27.9 | 0.84 0.85 0.74 0.69 0.74 0.65 0.60 0.62 0.59 | 17.3 24.2 18.7 15.7 18.7 15.1 14.2 14.4 14.1 | 19.6 26.7 17.5 17.6 18.3 16.7 16.2 16.2 16.1 | 10.4 13.0 9.9 9.9 10.4 9.5 9.2 9.3 9.4 | 10.4 12.9 9.1 9.7 11.0 8.6 8.5 8.8 8.4 | 152 153 149 149 153 132 134 131 122 | 2 12 3 1 4 0 0 0 0 |
+| UCX | 21.7 21.4 23.4 22.1 23.7 24.1 27.8 29.2 26.0 | 0.78 0.78 0.71 0.72 0.70 0.72 0.59 0.56 0.63 | 19.8 25.0 16.4 17.4 19.6 15.9 14.2 14.7 14.4 | 22.9 27.6 22.0 18.1 21.4 17.4 16.2 17.2 16.2 | 13.9 17.2 13.8 9.8 23.7 9.7 8.9 9.3 9.3 | 11.0 11.4 11.8 10.8 22.7 8.5 8.8 8.6 8.8 | 142 146 135 141 136 137 116 118 122 | 2 5 1 4 4 0 0 0 0 |
+| libfabric | 22.7 22.3 24.7 24.7 23.7 25.1 26.7 26.8 26.3 | 0.75 0.72 0.67 0.68 0.71 0.68 0.62 0.62 0.65 | 13.8 12.0 12.0 14.7 12.6 12.9 11.9 10.8 11.4 | 13.7 12.5 12.5 13.8 12.7 13.6 11.6 11.3 11.8 | 3.7 3.6 3.4 3.9 3.4 3.3 3.2 3.3 3.3 | 4.3 4.2 4.1 4.8 3.9 3.9 3.7 3.8 3.8 | 128 131 126 117 157 130 104 106 112 | 1 7 1 1 1 0 0 0 0 |
+| Mooncake, classic | 7.1 4.0 9.8 9.6 6.6 11.7 11.5 11.4 11.0 | 1.17 1.33 1.08 1.02 1.16 0.95 0.94 0.95 0.98 | 361 384 352 365 291 268 293 320 331 | 350 291 231 293 215 209 216 239 266 | 301 254 199 213 203 184 219 221 232 | 259 231 189 178 167 167 187 198 209 | 1330 1260 1580 1550 1410 1320 1270 1190 1350 | 1 4 0 1 2 0 0 0 0 |
+| Mooncake, TENT | 7.0 5.3 15.4 16.3 12.0 18.9 18.9 18.9 18.4 | 1.43 1.53 1.06 1.04 1.13 0.95 0.92 0.93 0.95 | 218 172 188 146 152 93.6 141 145 147 | 424 168 162 104 145 142 128 148 144 | 453 155 152 150 148 134 132 144 128 | 341 149 145 144 146 135 134 146 97.3 | 5310 3110 1790 1650 2100 1690 1740 1660 1700 | 19 12 2 1 3 0 0 0 0 |
+| Multipath TCP | 14.9 14.3 18.4 17.3 18.3 20.7 21.3 21.3 20.6 | 0.94 0.98 0.90 0.90 0.89 0.82 0.77 0.78 0.81 | 22.9 41.9 15.0 17.4 26.5 13.7 12.6 13.0 13.6 | 58.4 34.7 27.5 25.3 30.0 22.4 24.6 26.3 26.0 | 5.9 4.9 2.6 2.8 3.7 2.2 2.2 2.1 2.2 | 10.1 5.7 4.7 4.0 4.8 3.4 3.4 3.6 3.4 | 174 174 159 181 146 152 141 140 140 | 12 12 0 6 6 0 0 0 0 |
+| Plain sockets | 15.7 23.8 26.6 27.3 26.1 30.6 30.1 29.5 30.6 | 0.75 0.74 0.67 0.70 0.66 0.57 0.59 0.60 0.57 | 18.1 13.9 11.0 12.9 11.0 9.8 10.3 9.4 10.6 | 14.0 12.4 11.6 14.8 12.7 9.5 10.1 9.5 10.7 | 3.8 3.6 2.1 3.4 2.6 1.83 1.90 1.90 1.74 | 2.7 3.2 1.95 3.4 2.2 1.84 1.72 1.77 1.70 | 7850 162 122 114 118 103 103 109 101 | 20 3 1 2 1 0 0 0 0 |
 
 A link dies for 2 s under a stream:
 
 | | Longest pause, ms | ...of those that begin within 0.3 s | GB/s before | GB/s while it is dead | Stolen, % |
 |---|---|---|---|---|---|
-| Stile | 24.4 24.1 11.2 | 15.8 24.1 2.9 | 10.1 8.2 26.8 | 4.9 7.4 22.4 | 11 8 2 |
-| 0.2.2 | 20.9 27.4 10.5 | 5.1 9.8 4.0 | 13.5 11.1 21.7 | 10.2 7.6 22.6 | 9 9 2 |
-| Stile, fenced | 65.0 45.1 37.8 | 65.0 18.1 37.8 | 10.0 8.0 20.2 | 11.0 5.2 19.2 | 4 5 1 |
-| 0.2.2, fenced | 32.9 9.8 19.3 | 32.9 4.3 6.5 | 8.3 8.6 10.1 | 8.3 6.1 11.0 | 4 4 0 |
-| NIXL, one agent, failover on | 277 272 273 | 277 272 273 | 3.2 3.7 3.2 | 3.2 2.7 2.8 | 0 0 0 |
-| NIXL, 12 agents, failover on | 249 253 253 | 249 253 253 | 19.6 21.5 19.8 | 18.4 18.4 19.7 | 9 10 2 |
-| The same, and the kernel tuned | 38.0 42.3 40.1 | 38.0 42.3 40.1 | 19.6 17.5 20.3 | 20.7 19.9 20.5 | 7 11 2 |
-| Mooncake, TENT | 3930 3160 3130 | 3930 3160 3130 | 10.6 10.3 17.6 | 0.12 0.13 0.12 | 4 6 0 |
-| The same, and the caller retries | 149 126 123 | 149 126 123 | 10.8 10.6 17.5 | 1.84 1.98 1.94 | 8 9 1 |
-| Plain sockets | 3130 3170 3140 | 3130 3170 3140 | 23.8 10.9 26.9 | 0.42 0.45 0.34 | 10 15 3 |
+| Stile | 24.4 24.1 11.2 3.5 7.0 9.1 5.6 | 15.8 24.1 2.9 3.5 3.2 2.5 2.6 | 10.1 8.2 26.8 29.7 30.6 28.4 29.9 | 4.9 7.4 22.4 29.3 30.6 29.2 28.5 | 11 8 2 0 0 0 0 |
+| 0.2.2 | 20.9 27.4 10.5 94.4 4.0 12.5 4.0 | 5.1 9.8 4.0 94.4 3.1 12.5 4.0 | 13.5 11.1 21.7 23.5 25.6 25.3 25.6 | 10.2 7.6 22.6 23.3 24.3 22.5 24.8 | 9 9 2 0 0 0 0 |
+| Stile, fenced | 65.0 45.1 37.8 15.2 99.3 8.6 13.8 | 65.0 18.1 37.8 15.2 99.3 7.8 13.8 | 10.0 8.0 20.2 23.7 22.1 24.8 22.6 | 11.0 5.2 19.2 22.1 21.3 23.2 23.2 | 4 5 1 0 0 0 0 |
+| 0.2.2, fenced | 32.9 9.8 19.3 89.4 16.6 14.9 24.4 | 32.9 4.3 6.5 89.4 16.6 14.9 24.4 | 8.3 8.6 10.1 12.4 13.1 13.1 12.2 | 8.3 6.1 11.0 11.6 12.6 12.6 12.3 | 4 4 0 0 0 0 0 |
+| NIXL, one agent, failover on | 277 272 273 276 272 271 288 | 277 272 273 276 272 271 288 | 3.2 3.7 3.2 3.2 4.0 3.0 4.3 | 3.2 2.7 2.8 2.9 2.9 2.8 3.7 | 0 0 0 0 0 0 0 |
+| NIXL, 12 agents, failover on | 249 253 253 254 254 253 253 | 249 253 253 254 254 253 253 | 19.6 21.5 19.8 23.9 26.8 24.3 24.3 | 18.4 18.4 19.7 21.5 21.3 23.3 21.9 | 9 10 2 0 0 0 0 |
+| The same, and the kernel tuned | 38.0 42.3 40.1 39.1 39.3 38.1 41.3 | 38.0 42.3 40.1 39.1 39.3 38.1 41.3 | 19.6 17.5 20.3 24.7 24.4 27.6 24.5 | 20.7 19.9 20.5 24.6 25.1 26.8 25.0 | 7 11 2 0 0 0 0 |
+| Mooncake, TENT | 3930 3160 3130 3190 3130 3200 3170 | 3930 3160 3130 3190 3130 3200 3170 | 10.6 10.3 17.6 18.3 19.1 19.1 19.2 | 0.12 0.13 0.12 0.13 0.12 0.14 0.13 | 4 6 0 0 0 0 0 |
+| The same, and the caller retries | 149 126 123 93.5 122 155 125 | 149 126 123 62.2 122 94.1 93.4 | 10.8 10.6 17.5 18.5 19.2 18.3 18.8 | 1.84 1.98 1.94 1.93 1.89 1.52 1.91 | 8 9 1 0 0 0 0 |
+| Plain sockets | 3130 3170 3140 3140 3120 3130 3150 | 3130 3170 3140 3140 3120 3130 3150 | 23.8 10.9 26.9 30.6 30.8 29.6 29.3 | 0.42 0.45 0.34 0.28 0.30 0.28 0.28 | 10 15 3 0 0 0 0 |
 
 A link dies for 5 s during 1 GiB, with every byte checked. These runs overlap. None had an error or a wrong byte.
 

@@ -74,7 +74,7 @@ Once in 16 boots, with two guests of four processors on three busy cores, Linux 
 The tests of links destroy queue pairs under fire on purpose. So CI gives their guest one processor, where the two cannot overlap. `./dev rdma` has four, and can still meet it.
 
 Another boot panicked with `int3` in `secure_ipv4_port_ephemeral`, on two processors at once, as the nodes first dialled. The kernel patches that function after its first use, and QEMU seems to have run a stale translation of it.
-The guest now dials once while it is otherwise idle. That crash was seen only once, so the remedy is not proven.
+The guest now dials once while it is otherwise idle. That crash was seen only once, so the remedy is not proven. One boot has since panicked in the same way in `sched_clock_cpu`, before any program ran.
 
 ## Wrong guesses
 

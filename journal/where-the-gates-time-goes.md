@@ -37,3 +37,15 @@ The [tests of slow lanes](a-slow-thread-is-not-a-slow-lane.md) now claim the fou
 | Huge pages for its shadow | 10.8 s | No gain |
 | Fewer, larger test processes | CTest and a namespace cost 18 ms of CPU a test | Five seconds of the gate |
 | Simulated tests on the timed stage's idle cores | They are 2,600 core-seconds | Up to 80 s, but nothing else should run beside a deadline |
+
+## Filling the idle cores
+
+With warm caches the gate then took 1,069 s, and used 55% of its cores.
+
+| Change | Before, s | After |
+|---|---|---|
+| Simulated tests take the cycles that the untimed ones leave, and lint follows them | The untimed tests: 459 | 325 |
+| The guest and PyTorch run beside the known bugs | 54 and 51 | 53 |
+| Slow test files no longer hold a checkout's path, and the three builds list their tests together | Up to 31 for a file, and 23 | Not timed apart |
+
+No test or limit changed. Lint of a changed header still comes on top: after a change to most of the protocol it ended 217 s after the tests, and the gate took 1,119 s.
