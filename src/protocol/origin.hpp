@@ -74,6 +74,8 @@ class Origin {
   }
   /// If so, the two seconds end as handle_replaced() does, and not with peer_failed.
   void set_successor_answered(bool answered) { successor_answered_ = answered; }
+  /// One that could complete the reset was put off, so the peer's two seconds count from now.
+  void wait_for_successor(Instant now) { clock_.wait_for_own_turn(now); }
 
   /// Likewise. See Refusals::soft.
   void make_soft() { queue_.make_soft(); }

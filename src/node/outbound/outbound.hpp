@@ -182,6 +182,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void borrow_lanes();
   void turn_to(Layout layout);
   [[nodiscard]] PeerIdentity::Situation situation() const;
+  void note_candidates();
   /// Takes a Layout, or a whole PeerLanes.
   template <typename Lanes>
   void adopt(Lanes lanes);

@@ -70,6 +70,11 @@ PeerIdentity::Situation Outbound::situation() const {
           .now = now};
 }
 
+void Outbound::note_candidates() {
+  const PeerIdentity::Situation now = situation();
+  origin_.set_successor_answered(!now.takes_a_successor() && identity_.has_candidate(now));
+}
+
 lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
   return peer_lanes().sought(lane, outbound_.wanted());
 }
@@ -80,8 +85,10 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   const Match match = peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_new = who != outbound_.identity_.pin();
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
-  outbound_.origin_.set_successor_answered(
-      outbound_.identity_.has_candidate(outbound_.situation()));
+  outbound_.note_candidates();
+  if (verdict == Verdict::decline && match != Match::none &&
+      outbound_.identity_.keeps_candidate_waiting(outbound_.situation()))
+    outbound_.origin_.wait_for_successor(clock_now());
   if (verdict == Verdict::accept) {
     if (is_new && outbound_.identity_.is_presumed() && !peer_lanes().is_as_given(lane, answerer))
       outbound_.origin_.presume(who);
@@ -104,8 +111,7 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
 
 void Outbound::Access::note_refusal(protocol::LaneId lane) const {
   outbound_.identity_.note_refusal(lane, outbound_.situation());
-  outbound_.origin_.set_successor_answered(
-      outbound_.identity_.has_candidate(outbound_.situation()));
+  outbound_.note_candidates();
 }
 
 template <typename Lanes>

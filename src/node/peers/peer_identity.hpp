@@ -46,6 +46,11 @@ class PeerIdentity {
     Instant silent_since{};
     Duration excused_for{};  ///< By so much our own delays have put that off.
     Instant now{};
+
+    /// A restart cannot fail it, and only silence can.
+    [[nodiscard]] bool takes_a_successor() const {
+      return is_resetting && !is_patient && !is_bound;
+    }
   };
 
   enum class Verdict : std::uint8_t {
@@ -80,6 +85,11 @@ class PeerIdentity {
 
   /// A node that matches the address has been declined in the present silence.
   [[nodiscard]] bool has_candidate(const Situation& situation) const;
+  /// The endpoint's reset would take that node, but first waits for a silent lane.
+  [[nodiscard]] bool keeps_candidate_waiting(const Situation& situation) const {
+    return situation.takes_a_successor() && has_candidate(situation) &&
+           situation.now - situation.silent_since < kResetPrefersFor;
+  }
 
  private:
   /// Where a lane led when it was last dialled.
