@@ -82,9 +82,10 @@ Result<Address> Node::resolve(std::string_view host_port) {
           });
         });
   };
-  const auto address = ask();
+  auto address = ask();
   // Its successor will do as well.
-  return !address && address.error().code() == Errc::peer_restarted ? ask() : address;
+  if (!address && address.error().code() == Errc::peer_restarted) return ask();
+  return address;  // Moved: to copy a Result ends the process if memory runs out.
 }
 
 Result<Publications> Node::published(const Address& peer) {

@@ -178,6 +178,15 @@ TEST(ACallThatFindsNoMemory, PublishesNothingThenOrLater) {
   EXPECT_EQ(must(peer.lookup(node.address(), "slot")), "new");
 }
 
+TEST(ACallThatFindsNoMemory, ThrowsFromAnyStepOfResolving) {
+  Node node = must(Node::start({}));
+  const Node peer = must(Node::start({}));
+  const std::string port = peer.address().lanes.front().socket.to_string();
+  Address found;
+  fail_each_allocation([&] { found = must(node.resolve(port)); }, [] {});
+  EXPECT_EQ(found, peer.address());
+}
+
 TEST(ACallThatFindsNoMemory, LeavesNoEndpointBehindToKeepTheCallersQueue) {
   Node node = must(Node::start({}));
   const Node peer = must(Node::start({}));
