@@ -202,6 +202,7 @@ void warn_of_shared_cards(const Config& config, const Snapshot& ours, const Addr
 
 Status run_ping(Config config, std::string_view peer, unsigned count) {
   free_ports(config.lanes);
+  config.ports.clear();  // On a dead rank's port, it would answer itself.
   config.io_threads = 1;
   config.busy_poll = {};
   auto node = Node::start(config);

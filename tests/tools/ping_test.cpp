@@ -183,6 +183,16 @@ TEST_F(Ping, PaysNoHeedToTheCoresInTheFile) {
   EXPECT_THAT(run_stile({"ping", "-c", file, agent.address.to_string()}), ExitedCleanly());
 }
 
+TEST_F(Ping, TakesNoneOfThePortsOfTheRanksWhoseSettingsItHas) {
+  const ScratchDirectory settings;
+  const std::string port = lane(0).substr(lane(0).rfind(':') + 1);
+  const std::string host = lane(0).substr(0, lane(0).rfind(':'));
+  // The range's only port is taken, so a ping that listened there could not start.
+  const auto file = settings.write(
+      "ranks.toml", "ports = '" + port + "-" + port + "'\n[[lane]]\nlisten = '" + host + ":0'");
+  EXPECT_THAT(run_stile({"ping", "--config", file, lane(0)}), ExitedCleanly());
+}
+
 TEST_F(Ping, IsToldWhatIsWrongWithItsArguments) {
   EXPECT_THAT(run_stile({"ping"}), Complained(2, "peer"));
   EXPECT_THAT(run_stile({"ping", "-n", "0", lane(0)}), Complained(2, "--count"));
