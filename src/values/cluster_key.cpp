@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 
 #include "values/file.hpp"
@@ -41,7 +42,42 @@ std::string_view kind_of(char stray) {
                                      : "an invisible or non-ASCII character";
 }
 
+bool may_contain_a_key(std::string_view text) {
+  const auto is_digit = [](char each) { return kHexadecimal.find(each) != std::string_view::npos; };
+  return !std::ranges::search_n(text, kDigits, true, {}, is_digit).empty();
+}
+
+/// A key that was read from a file. The list only grows, and has no lock that a fork could strand.
+struct Sighting {
+  using Digest = std::array<std::uint8_t, crypto_auth_hmacsha256_BYTES>;
+  Digest digest;
+  const Sighting* earlier;
+};
+std::atomic<const Sighting*> last_sighting{nullptr};
+
+Sighting::Digest digest_of(const ClusterKey& key, const std::filesystem::path& file) {
+  std::error_code ignored;
+  const std::string name = absolute(file, ignored).lexically_normal();
+  Sighting::Digest digest{};
+  ::crypto_auth_hmacsha256(digest.data(), reinterpret_cast<const std::uint8_t*>(name.data()),
+                           name.size(), key.bytes.data());
+  return digest;
+}
+
+void note_read(const ClusterKey& key, const std::filesystem::path& file) {
+  if (values::was_read_from(key, file)) return;
+  auto* const sighting = new Sighting{digest_of(key, file), last_sighting.load()};
+  while (!last_sighting.compare_exchange_weak(sighting->earlier, sighting)) continue;
+}
+
 }  // namespace
+
+bool values::was_read_from(const ClusterKey& key, const std::filesystem::path& file) {
+  const Sighting::Digest digest = digest_of(key, file);
+  const Sighting* each = last_sighting.load();
+  while (each != nullptr && each->digest != digest) each = each->earlier;
+  return each != nullptr;
+}
 
 Result<std::vector<ClusterKey>> values::parse_keys(std::string_view text) {
   const auto bad = [](std::string_view cause) {
@@ -74,12 +110,17 @@ Result<std::vector<ClusterKey>> values::load_keys(const std::filesystem::path& f
   const Uncancellable uncancellable;
   auto text = read_small_file(file, kMaxFileBytes);
   // The usual message would print it.
-  if (!text && parse_keys(file.filename().native()))
-    return fail(Errc::invalid_argument, "expected the name of a key file, and not the key itself");
+  if (!text && may_contain_a_key(file.native()))
+    return fail(Errc::invalid_argument,
+                "expected the name of a key file, and not the key itself; no file of that name can "
+                "be read");
   if (!text) return tl::unexpected(text.error());
   auto keys = parse_keys(*text);
   ::sodium_memzero(text->data(), text->size());
-  if (keys) return keys;
+  if (keys) {
+    for (const ClusterKey& key : *keys) note_read(key, file);
+    return keys;
+  }
   return fail(Errc::invalid_argument,
               fmt::format("{} is not a cluster key: {}", file.native(), keys.error().message()));
 }

@@ -142,6 +142,25 @@ TEST_F(Keys, AKeyThatIsNotInTheFileOverridesIt) {
   EXPECT_THAT(must(Node::start(config)).keys().ids, ElementsAre(config.key->id()));
 }
 
+TEST_F(Keys, SettingsFromBeforeARotationDoNotBringTheOldKeyBack) {
+  write({old_key});
+  const Config config = must(Config::load(directory.write("node.toml", "key_file = 'keys'")));
+  write({new_key});
+  const Node node = must(Node::start(config));
+  EXPECT_THAT(node.keys().ids, ElementsAre(new_key.id()));
+  EXPECT_FALSE(admits(node, old_key));
+}
+
+TEST_F(Keys, AFileThatIsMissingAsTheNodeStartsIsFollowedOnceItIsBack) {
+  const auto file = write({old_key});
+  const Config config = must(Config::load(directory.write("node.toml", "key_file = 'keys'")));
+  std::filesystem::remove(file);
+  const Node node = must(Node::start(config));
+  write({new_key});
+  await("the new key", [&] { return node.keys() == KeysSnapshot{{new_key.id()}}; });
+  EXPECT_FALSE(admits(node, old_key));
+}
+
 TEST_F(Keys, TheVariableNamesTheFileOfANodeThatHasNoOtherKey) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no node is running at those times.
   ::setenv("STILE_KEY_FILE", write({old_key}).c_str(), 1);

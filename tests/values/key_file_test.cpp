@@ -47,9 +47,12 @@ TEST(KeyFile, ThatIsWrongGetsAMessageThatNamesTheCauseAndShowsNoKey) {
 }
 
 TEST(KeyFile, AKeyInPlaceOfItsNameIsNotPrinted) {
-  const auto key = ClusterKey::load(kFirst);
-  EXPECT_THAT(key, FailsWith(Errc::invalid_argument, "not the key itself"));
-  EXPECT_THAT(key, testing::Not(FailsWith(Errc::invalid_argument, "aaaa")));
+  const std::string digits(kFirst);
+  for (const auto& name : {digits, '"' + digits + '"', digits + " # made 2027/01/04\n"}) {
+    const auto key = ClusterKey::load(name);
+    EXPECT_THAT(key, FailsWith(Errc::invalid_argument, "not the key itself"));
+    EXPECT_THAT(key, testing::Not(FailsWith(Errc::invalid_argument, "aaaa")));
+  }
 }
 
 }  // namespace

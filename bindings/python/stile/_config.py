@@ -33,6 +33,8 @@ class ClusterKey:
     """The 32-byte secret that the nodes of one cluster share."""
 
     secret: bytes = field(repr=False)
+    # The `key_file` that a Config took it from. It goes with the Config to other processes.
+    _file: Path | None = field(default=None, repr=False, compare=False)
 
     @staticmethod
     def generate() -> ClusterKey:
@@ -104,8 +106,8 @@ class Config:
     Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
 
     A `key_file` has a key on each line. The node dials with the first, accepts them all, and
-    follows the file as it changes. A `key` that is not in the file overrides it. With neither, it
-    is the file that STILE_KEY_FILE names, if any.
+    follows the file as it changes. A `key` that did not come from the file overrides it. With
+    neither, it is the file that STILE_KEY_FILE names, if any.
     """
 
     lanes: Sequence[Lane] = _lanes_of(_DEFAULTS)
@@ -153,7 +155,7 @@ class Config:
 def _from_core(config: _core.Config) -> Config:
     return Config(
         lanes=_lanes_of(config),
-        key=ClusterKey(config.key) if config.key else None,
+        key=ClusterKey(config.key, config.key_file) if config.key else None,
         key_file=config.key_file,
         zero_copy=ZeroCopy(config.zero_copy),
         **{name: getattr(config, name) for name in _PLAIN_SETTINGS},
@@ -164,6 +166,10 @@ def key_to_core(key: ClusterKey) -> _core.Key:
     return _core.Key(expect(bytes, expect(ClusterKey, key).secret))
 
 
+def _can_be_read_again(key: ClusterKey, file: Path | None) -> bool:
+    return file is not None and expect(ClusterKey, key)._file == file and os.access(file, os.R_OK)
+
+
 def to_core(config: Config) -> _core.Config:
     expect(Config, config)
     result = _core.Config()
@@ -172,7 +178,7 @@ def to_core(config: Config) -> _core.Config:
         _core.Lane(at.listen, at.advertise, at.fallback, at.cores, at.rdma) for at in lanes
     ]
     result.zero_copy = expect(ZeroCopy, config.zero_copy).value
-    if config.key is not None:
+    if config.key is not None and not _can_be_read_again(config.key, config.key_file):
         result.key = expect(bytes, expect(ClusterKey, config.key).secret)
     if config.key_file is not None:
         result.key_file = config.key_file

@@ -1,11 +1,13 @@
 """Several cluster keys, key files and STILE_KEY_FILE."""
 
+import pickle
 from pathlib import Path
 
 import pytest
 
 import stile
 from stile import ClusterKey, Config
+from support import run_program
 
 
 def test_a_node_takes_every_key_of_its_file_and_can_be_given_others(tmp_path: Path) -> None:
@@ -28,3 +30,12 @@ def test_the_variable_gives_a_key_to_a_node_that_has_none(
     monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
     with stile.Node() as node:
         assert node.snapshot().keys == (key.id,)
+
+
+def test_settings_from_before_a_rotation_give_another_process_the_new_key(tmp_path: Path) -> None:
+    ClusterKey.generate().save(tmp_path / "key")
+    config = pickle.dumps(Config.parse("key_file = 'key'", tmp_path))
+    new = ClusterKey.generate()
+    (tmp_path / "key").write_text(new.secret.hex())
+    program = f"import pickle, stile\nprint(*stile.Node(pickle.loads({config!r})).snapshot().keys)"
+    assert run_program(program).split() == [new.id]

@@ -6,6 +6,8 @@ import shlex
 import subprocess
 from pathlib import Path
 
+import pytest
+
 import stile
 from support import PATIENCE_S, ROOT, eventually, run_program
 
@@ -39,9 +41,11 @@ def test_every_command_line_has_only_flags_that_exist() -> None:
         assert flags <= set(re.findall(r"-[\w-]+", usage)), name
 
 
-def test_the_steps_rotate_the_key_of_a_running_node(tmp_path: Path) -> None:
+@pytest.mark.parametrize("line_end", [b"\n", b"\r\n", b""])
+def test_the_steps_rotate_the_key_of_a_running_node(tmp_path: Path, line_end: bytes) -> None:
     for name in "cluster.key", "new.key":
         subprocess.check_call([COMMAND, "keygen", tmp_path / name])
+        (tmp_path / name).write_bytes((tmp_path / name).read_bytes().strip() + line_end)
     old, new = (stile.ClusterKey.load(tmp_path / name).id for name in ("cluster.key", "new.key"))
     steps = block_with("new.key", "sh").splitlines()
     with stile.Node(stile.Config(key_file=tmp_path / "cluster.key")) as node:

@@ -46,7 +46,9 @@ Result<std::vector<ClusterKey>> settle_keys(Config& config) {
       if (named == nullptr) return keys;
       return fail(keys.error().code(), fmt::format("{}: {}", kVariable, keys.error().message()));
     }
-    if (keys && (!config.key || has(*keys, *config.key))) {
+    // Settings that were read before a rotation have a copy of a key that is now withdrawn.
+    if (!config.key || values::was_read_from(*config.key, config.key_file)) {
+      if (!keys) keys = std::vector{*config.key};  // Until the file can be read.
       std::error_code ignored;
       config.key_file = absolute(config.key_file, ignored);
       config.key = keys->front();
