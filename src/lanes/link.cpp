@@ -36,6 +36,16 @@ void Link::check_key(const Keyring& keyring) {
     failure_ = std::make_unique<Error>(Errc::system, "its cluster key has been withdrawn");
 }
 
+void Link::check_user(const LocalUsers& users) {
+  if (users.trusts(stream_.socket())) return;
+  if (stream_.socket().has_ended()) {
+    checked({.error = ECONNRESET});
+  } else {
+    failure_ = std::make_unique<Error>(Errc::access_denied,
+                                       "it is another user's; give both nodes a cluster key");
+  }
+}
+
 void Link::shake_hands() {
   while (!failure_) {
     write_handshake();

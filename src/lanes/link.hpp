@@ -8,6 +8,7 @@
 
 #include "lanes/faulty_socket.hpp"
 #include "lanes/handshake.hpp"
+#include "lanes/local_users.hpp"
 #include "lanes/sealer.hpp"
 #include "lanes/unsealer.hpp"
 
@@ -36,6 +37,8 @@ class Link {
   void push();
   /// Makes it fail if the key that it was made with has been withdrawn.
   void check_key(const Keyring& keyring);
+  /// Before its first service(). It fails if its dialler is not trusted.
+  void check_user(const LocalUsers& users);
 
   /// As the Unsealer's and the Sealer's. Both give zero for "not now", and for a link that has
   /// failed.

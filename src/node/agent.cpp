@@ -117,6 +117,11 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   Context& context = *agent->context;
   if (auto started = agent->keys.start(std::move(*keys), config.key_file); !started)
     return tl::unexpected(started.error());
+  if (!config.key && !config.insecure && !context.local_users.emplace().can_tell()) {
+    return fail(Errc::system,
+                "this system does not say which user has made a connection, so a node needs a "
+                "cluster key (see `stile keygen`), or `insecure` to admit every user");
+  }
   context.editions.common.encrypt = config.encrypt;
   if (config.key && !lanes::AesGcm::is_wide())
     context.editions.common.offer.ciphers &= ~bit_of(lanes::Cipher::aes_gmac);

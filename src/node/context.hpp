@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "lanes/fault_table.hpp"
+#include "lanes/local_users.hpp"
 #include "node/calls/notification_queue.hpp"
 #include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
@@ -43,6 +44,7 @@ struct Context {
   std::stop_source stopping;  ///< Requested as the node begins to stop.
   lanes::ClaimedNames claimed;
   lanes::Keyring keyring;
+  std::optional<lanes::LocalUsers> local_users;  ///< Who is admitted, if there is no key to tell.
   Editions editions;
   PortTable ports;
   RdmaPorts rdma;

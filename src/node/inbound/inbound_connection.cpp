@@ -69,6 +69,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
 }
 
 bool InboundConnection::challenge() {
+  if (context_.local_users) link_->check_user(*context_.local_users);
   link_->service();
   link_->push();
   vouched_for_ = link_->vouched_for();
