@@ -70,6 +70,8 @@ bool is_rejection(Errc code) {
 }
 
 RemoteAddress remote_address(std::uint64_t key, std::uint64_t start, std::uint64_t bytes_on) {
+  // The lowest keys are those of every node's own regions. Zero is nobody's.
+  if (RegionKey{key} <= kNodeClock.key) key = 0;
   return {RegionKey{key}, start + std::min(bytes_on, UINT64_MAX - start)};
 }
 

@@ -4,13 +4,34 @@
 #include <utility>
 
 namespace stile::fabric {
+namespace {
+
+/// A node answers to any address whose first socket it has, so nobody need be asked about that.
+/// But nodes on two machines may both list a private socket, and their other hosts then differ.
+bool answers_to(const Address& node, const Address& address) {
+  const auto has_hosts_of = [](const Address& whole, const Address& part) {
+    return std::ranges::all_of(part.lanes, [&](const LaneAddress& lane) {
+      return std::ranges::any_of(
+          whole.lanes, [&](const LaneAddress& own) { return own.socket.ip == lane.socket.ip; });
+    });
+  };
+  return overlap(node, Address{{address.lanes.front()}}) &&
+         (has_hosts_of(node, address) || has_hosts_of(address, node));
+}
+
+}  // namespace
 
 tl::expected<Peer*, int> PeerTable::find(const AddressVector& vector, fi_addr_t index,
                                          bool is_fenced) {
   const tl::expected<Peer*, int> peer = resolve(vector, index);
-  if (!peer || !is_fenced || slots_[index].fences_edition >= vector.last_contest()) return peer;
+  if (!peer || !is_fenced) return peer;
+  for (const auto& [process, address] : failed_and_removed_) {
+    if (answers_to((*peer)->address(), address)) return tl::unexpected(-FI_ECONNRESET);
+  }
+  const std::uint64_t contests = vector.last_contest() + successions_;
+  if (slots_[index].contests_heeded == contests) return peer;
   if (const int refusal = heed_predecessors(vector, **peer)) return tl::unexpected(refusal);
-  slots_[index].fences_edition = vector.edition();
+  slots_[index].contests_heeded = contests;
   return peer;
 }
 
@@ -22,12 +43,16 @@ int PeerTable::heed_predecessors(const AddressVector& vector, const Peer& peer) 
     const Slot& slot = slots_[index];
     if (!slot.peer || slot.peer.get() == &peer || slot.peer->is_clear()) continue;
     const Address& address = vector.find(index)->address;
-    if (!slot.question && !vector.is_contested(address, slot.edition)) continue;
+    if (!slot.question && !slot.has_successor && !vector.is_contested(address, slot.edition))
+      continue;
     if (!overlap(address, peer.address())) continue;
     const tl::expected<Peer*, int> other = resolve(vector, index);
     if (other) continue;
     if (other.error() == -FI_EAGAIN) refusal = -FI_EAGAIN;
     if (other.error() == -FI_ECONNRESET && slot.question->process() == peer.process())
+      return other.error();
+    // The fence's own process has been silent, which shows nothing.
+    if (other.error() == -FI_EHOSTUNREACH && answers_to(peer.address(), address))
       return other.error();
   }
   return refusal;
@@ -41,7 +66,7 @@ tl::expected<Peer*, int> PeerTable::resolve(const AddressVector& vector, fi_addr
   const Address& address = spelling->address;
 
   if (!failed_and_removed_.empty() && !audience_.has_unread_error()) clear_removed_failures();
-  const bool is_contested = vector.is_contested(address, slot.edition);
+  const bool is_contested = slot.has_successor || vector.is_contested(address, slot.edition);
   if (!is_contested) slot.edition = vector.edition();
   if (!is_contested && !slot.question && slot.peer && !slot.peer->may_be_lost()) {
     return slot.peer.get();
@@ -78,6 +103,7 @@ tl::expected<Peer*, int> PeerTable::resolve(const AddressVector& vector, fi_addr
 void PeerTable::ask(Slot& slot, const Address& address, std::uint64_t edition) {
   slot.question = std::make_unique<Question>(domain_.node(), domain_.progress(), address);
   slot.edition = edition;
+  slot.has_successor = false;
   if (slot.peer) slot.peer->probe();
 }
 
@@ -99,7 +125,18 @@ int PeerTable::heed_answer(Slot& slot, const Spelling& spelling) {
   address.incarnation = question.process();
   // By itself, an endpoint learns only from a lone lane.
   attach(slot, address, spelling.is_partial ? nullptr : &question.endpoint());
+  note_successor(*slot.peer);
   return FI_SUCCESS;
+}
+
+// An answer can reveal a restart, just as an insertion can.
+void PeerTable::note_successor(const Peer& peer) {
+  for (Slot& slot : slots_) {
+    if (!slot.peer || slot.peer.get() == &peer || !answers_to(peer.address(), slot.peer->address()))
+      continue;
+    slot.has_successor = true;
+    ++successions_;
+  }
 }
 
 /// To the Peer of the address's incarnation. If this throws, the slot may have none.
@@ -120,7 +157,7 @@ void PeerTable::detach(Slot& slot) {
     Peer& peer = *slot.peer;
     domain_.progress().collect();
     std::ignore = is_following();
-    if (!peer.is_clear()) failed_and_removed_.insert(peer.process());
+    if (!peer.is_clear()) failed_and_removed_.emplace(peer.process(), peer.address());
     peer.retire();
     by_process_.erase(peer.process());
     follower_ = nullptr;

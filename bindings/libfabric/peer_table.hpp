@@ -14,7 +14,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "address_vector.hpp"
@@ -46,7 +45,8 @@ class PeerTable {
     std::shared_ptr<Peer> peer;            ///< Only slots have shares of it.
     std::unique_ptr<Question> question{};  ///< One that nobody answered stays until recover().
     std::uint64_t edition = 0;             ///< The vector's insertions up to this one are heeded.
-    std::uint64_t fences_edition = 0;      ///< Likewise by heed_predecessors().
+    std::uint64_t contests_heeded = 0;     ///< By heed_predecessors().
+    bool has_successor = false;  ///< Another index has met a process that answers to its address.
   };
 
   [[nodiscard]] tl::expected<Peer*, int> resolve(const AddressVector& vector, fi_addr_t index);
@@ -54,6 +54,7 @@ class PeerTable {
   void ask(Slot& slot, const Address& address, std::uint64_t edition);
   [[nodiscard]] int heed_answer(Slot& slot, const Spelling& spelling);
   void attach(Slot& slot, const Address& address, Endpoint* connected);
+  void note_successor(const Peer& peer);
   void detach(Slot& slot);
   void clear_removed_failures();
   [[nodiscard]] bool is_following();
@@ -63,7 +64,8 @@ class PeerTable {
   KeyTrials trials_;
   std::vector<Slot> slots_;
   std::map<std::uint64_t, std::weak_ptr<Peer>> by_process_;
-  std::set<std::uint64_t> failed_and_removed_;  // Until every error has been read.
+  std::uint64_t successions_ = 0;
+  std::map<std::uint64_t, Address> failed_and_removed_;  // Until every error has been read.
   Peer* follower_ = nullptr;  // The only Peer, while its process may differ from its key.
 };
 

@@ -875,6 +875,54 @@ TEST_F(Recovery, ABlockThatFailsWithADeadProcessStopsASignalByALaneOfItsSuccesso
   EXPECT_EQ(target.word(0), 0U);
 }
 
+class LostBlock : public Recovery {
+ protected:
+  /// The peer restarts, and a block by its old index fails. The error is left unread.
+  void lose_a_block() {
+    ASSERT_EQ(port.outcome(write(few, 8)), 0);
+    const std::uint64_t old_key = target.key;
+    target.restart(target.address());
+    ok(write_by(peer, 8, old_key));
+    await("it has failed", [&] { return fi_cntr_readerr(port.writes.get()) == 1; });
+  }
+};
+
+TEST_F(LostBlock, StopsASignalByTextThatWasInsertedBeforeTheRestart) {
+  const fi_addr_t text = insert(selection({0}));
+  lose_a_block();
+  peer = text;
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_ECONNRESET);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(LostBlock, StopsASignalThoughItsIndexHasBeenReplaced) {
+  lose_a_block();
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  peer = port.insert(target.name);
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_ECONNRESET);
+  EXPECT_EQ(target.word(0), 0U);
+  EXPECT_EQ(port.next().error, FI_ECONNRESET);
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+}
+
+TEST_F(LostBlock, StopsASignalThoughTheSuccessorIsSilent) {
+  lose_a_block();
+  target.process().stop();
+  peer = port.insert(target.name);
+  EXPECT_EQ(add_one(0, FI_FENCE), -FI_EHOSTUNREACH);
+  target.process().signal(SIGCONT);
+  EXPECT_EQ(target.word(0), 0U);
+}
+
+TEST_F(Recovery, TheKeysOfANodesOwnRegionsAreRejected) {
+  for (const std::uint64_t key : {1, 2}) {
+    std::uint64_t word = 0;
+    const auto read = [&] { return fi_read(port.ep(), &word, 8, nullptr, peer, 0, key, nullptr); };
+    EXPECT_EQ(port.outcome(retry(read)), FI_EKEYREJECTED);
+    ok(fi_enable(port.ep()));
+  }
+}
+
 TEST_F(Recovery, ASignalByANewNameDoesNotPassAWriteByTheOldOne) {
   Address lanes = target.address();
   for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
