@@ -46,6 +46,11 @@ int cuCtxSetCurrent(Device* context) {
   return kOk;
 }
 
+int cuCtxGetCurrent(Device** context) {
+  *context = ThisThread::get().context;
+  return kOk;
+}
+
 int cuCtxGetDevice(int* device) {
   const Call call(Needs::init);
   if (call.error) return call.error;

@@ -270,9 +270,12 @@ py::object error_of(const Request& request) {
   return to_exception(outcome.error());
 }
 
-std::optional<int> first_device(const Spans& spans) {
-  if (spans.local.empty()) return std::nullopt;
-  return must(device_of(Memory::at(spans.local.front(), 1).bytes));
+py::set devices_of(const Spans& spans) {
+  py::set devices;
+  for (const std::uintptr_t address : spans.local) {
+    if (const auto device = must(device_of(Memory::at(address, 1).bytes))) devices.add(*device);
+  }
+  return devices;
 }
 
 void bind_peers(py::module_& module) {
@@ -306,7 +309,7 @@ void bind_peers(py::module_& module) {
       .def(py::init([](py::handle local, py::handle remote, py::handle sizes_bytes) {
         return std::make_shared<Spans>(Spans::of(local, remote, sizes_bytes));
       }))
-      .def("device", &first_device)
+      .def("devices", &devices_of)
       .def_static("of_pages", [](py::handle local, py::handle remote, py::handle fields) {
         return std::make_shared<Spans>(Spans::of_pages(local, remote, fields));
       });

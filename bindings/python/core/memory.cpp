@@ -1,6 +1,7 @@
 #include "memory.hpp"
 
 #include <fmt/core.h>
+#include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
@@ -40,14 +41,47 @@ bool has_plain_data(pybind11::handle array) {
   return is_numpy_array(array.ptr()) && array.attr("dtype").attr("hasobject").ptr() == Py_False;
 }
 
+PyObject* base_of_view(PyObject* memoryview) {
+  Py_buffer view{};
+  if (!get_buffer(memoryview, view, PyBUF_FULL_RO)) return nullptr;  // It has been released.
+  PyBuffer_Release(&view);
+  return PyMemoryView_GET_BASE(memoryview);
+}
+
+bool is_any_numpy_array(PyObject* object) {
+  for (const PyTypeObject* type = Py_TYPE(object); type != nullptr; type = type->tp_base) {
+    if (std::string_view(type->tp_name) == "numpy.ndarray") return true;
+  }
+  return false;
+}
+
+/// The last NumPy array among those that the object is a view of, borrowed, or null.
+PyObject* array_under(PyObject* object) {
+  PyObject* array = nullptr;
+  while (object != nullptr && object != array) {
+    if (PyMemoryView_Check(object)) {
+      object = base_of_view(object);
+    } else if (is_any_numpy_array(object)) {
+      array = std::exchange(object, pybind11::detail::array_proxy(object)->base);
+    } else {
+      break;
+    }
+  }
+  return array;
+}
+
+/// NumPy does not count its exports, but it never resizes an array that has a weak reference.
+Memory with_size_locked(Memory memory, PyObject* object) {
+  PyObject* const array = array_under(object);
+  if (array == nullptr) return memory;
+  return memory.keeping(Memory().owned_by(pybind11::weakref(pybind11::handle(array)).ptr()));
+}
+
 }  // namespace
 
 bool is_plain_buffer(PyObject* object) {
   if (PyMemoryView_Check(object)) {
-    Py_buffer view{};
-    if (!get_buffer(object, view, PyBUF_FULL_RO)) return false;  // It has been released.
-    PyBuffer_Release(&view);
-    object = PyMemoryView_GET_BASE(object);
+    object = base_of_view(object);
     if (object == nullptr) return false;
   }
   if (PyBytes_CheckExact(object) || PyByteArray_CheckExact(object)) return true;
@@ -97,9 +131,11 @@ Memory Memory::of_buffer(PyObject* object, bool any_order) {
   if (holds_objects(view->format)) {
     throw Failure(Errc::invalid_argument, "the array holds Python objects, not plain data");
   }
-  return {{static_cast<std::byte*>(view->buf), static_cast<std::size_t>(view->len)},
-          view->readonly != 0,
-          view};
+  return with_size_locked(
+      {{static_cast<std::byte*>(view->buf), static_cast<std::size_t>(view->len)},
+       view->readonly != 0,
+       view},
+      object);
 }
 
 Memory Memory::mapped(std::uintptr_t hint, std::size_t size_bytes) {
@@ -148,7 +184,8 @@ bool Memory::begins_in(PyObject* object) const {
 Memory Memory::keeping(const Memory& other) const {
   // The second is let go of first, so that this one's finalizer may close what it rests on.
   using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
-  return {bytes, read_only, std::make_shared<Owners>(owner, other.owner), device};
+  return {bytes, read_only || other.read_only, std::make_shared<Owners>(owner, other.owner),
+          device};
 }
 
 std::span<std::byte> Memory::part(std::uint64_t offset, std::uint64_t size_bytes) const {

@@ -43,7 +43,7 @@ struct Memory {
   [[nodiscard]] bool ends_are_readable() const;
   /// Whether that object lends the first of these bytes.
   [[nodiscard]] bool begins_in(PyObject* object) const;
-  /// The same bytes, and `other` is kept for as long.
+  /// The same bytes, and `other` is kept for as long. They are read-only if either is.
   [[nodiscard]] Memory keeping(const Memory& other) const;
   /// Throws unless all of the part is inside.
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;

@@ -52,21 +52,27 @@ void list_no_instances(const py::module_& module) {
   }
 }
 
-/// pybind11 has one for all functions.
-PyCFunctionWithKeywords dispatch = nullptr;
+using AnyFunction = void (*)();
+/// pybind11 has one for all functions. Its calling convention depends on the version.
+AnyFunction dispatch = nullptr;
 
-PyObject* dispatch_with_storage(PyObject* self, PyObject* arguments, PyObject* keywords) {
-  return claim_thread_storage() ? dispatch(self, arguments, keywords) : PyErr_NoMemory();
+template <typename... Arguments>
+PyObject* dispatch_with_storage(PyObject* self, Arguments... arguments) {
+  if (!claim_thread_storage()) return PyErr_NoMemory();
+  return reinterpret_cast<PyObject* (*)(PyObject*, Arguments...)>(dispatch)(self, arguments...);
 }
 
 /// A thread that has no memory for its storage must not come to throw an exception.
 void claim_storage_before_calls(const py::handle& scope) {
   const auto guard = [](const py::handle& function) {
     if (PyCFunction_Check(function.ptr()) == 0) return;
-    PyCFunction& entry = reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml->ml_meth;
-    using Any = void (*)();
-    if (reinterpret_cast<Any>(entry) != reinterpret_cast<Any>(dispatch)) return;
-    entry = reinterpret_cast<PyCFunction>(reinterpret_cast<Any>(&dispatch_with_storage));
+    PyMethodDef& entry = *reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml;
+    if (reinterpret_cast<AnyFunction>(entry.ml_meth) != dispatch) return;
+    const auto by_tuple = &dispatch_with_storage<PyObject*, PyObject*>;
+    const auto by_vector = &dispatch_with_storage<PyObject* const*, Py_ssize_t, PyObject*>;
+    entry.ml_meth = reinterpret_cast<PyCFunction>((entry.ml_flags & METH_FASTCALL) != 0
+                                                      ? reinterpret_cast<AnyFunction>(by_vector)
+                                                      : reinterpret_cast<AnyFunction>(by_tuple));
   };
   for (const auto& [name, value] : py::dict(scope.attr("__dict__"))) {
     if (PyType_Check(value.ptr()) != 0) {
@@ -76,6 +82,25 @@ void claim_storage_before_calls(const py::handle& scope) {
     guard(value);
     for (const char* part : {"__func__", "fget", "fset"})
       guard(py::getattr(value, part, py::none()));
+  }
+}
+
+/// Has `call` made with each new instance of the first class, or of its subclasses, which follow.
+/// Audit events come before the object exists, and threads disturb counts of references.
+void after_new(const py::list& classes, py::object call) {
+  static const newfunc make = reinterpret_cast<PyTypeObject*>(classes[0].ptr())->tp_new;
+  static PyObject* callable = nullptr;
+  callable = call.release().ptr();
+  for (const py::handle each : classes) {
+    newfunc& slot = reinterpret_cast<PyTypeObject*>(each.ptr())->tp_new;
+    if (slot != make) continue;  // Its own __new__ calls its base's.
+    slot = [](PyTypeObject* type, PyObject* arguments, PyObject* keywords) {
+      PyObject* made = make(type, arguments, keywords);
+      if (made == nullptr || Py_IsInitialized() == 0) return made;
+      PyObject* const result = PyObject_CallOneArg(callable, made);
+      Py_DecRef(result == nullptr ? std::exchange(made, nullptr) : result);
+      return made;
+    };
   }
 }
 
@@ -132,6 +157,7 @@ PYBIND11_MODULE(_core, module) {
   using namespace stile::python;
   module.attr("VERSION") = STILE_VERSION;
 
+  module.def("after_new", &after_new);
   module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
   module.def("before_exec", &before_exec);
@@ -157,7 +183,6 @@ PYBIND11_MODULE(_core, module) {
   bind_mooncake(module);
   bind_nixl(module);
   list_no_instances(module);
-  dispatch = reinterpret_cast<PyCFunctionWithKeywords>(
-      reinterpret_cast<void (*)()>(PyCFunction_GetFunction(module.attr("new_alarm").ptr())));
+  dispatch = reinterpret_cast<AnyFunction>(PyCFunction_GetFunction(module.attr("new_alarm").ptr()));
   claim_storage_before_calls(module);
 }

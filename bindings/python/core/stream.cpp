@@ -138,9 +138,13 @@ void Stream::remember_cause(const std::optional<Error>& error) {
 Error Stream::explain(const Pending& pending, Errc code) {
   const std::optional<Error> stuck = pending.cause ? pending.cause : error();
   Error cause = stuck && stuck->code() != Errc::cancelled ? *stuck : Error(code);
+  const std::uint64_t resets = pending.outcome->resets;
+  // It alone says that a buffer may still be written, so no other error may take its place.
+  if (code == Errc::device_failed) device_failed_after_resets_ = resets;
+  if (device_failed_after_resets_ == resets && cause.code() != Errc::device_failed)
+    return Error(Errc::device_failed);
   if (!is_rejection(cause.code())) return cause;
 
-  const std::uint64_t resets = pending.outcome->resets;
   if (!rejection_ || rejection_->resets != resets) {
     rejection_ = Rejection{.resets = resets, .fences = pending.fences};
     if (is_rejection(code)) return cause;

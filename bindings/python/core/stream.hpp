@@ -110,6 +110,7 @@ class Stream {
   bool heard_ = false;
   std::optional<Loss> loss_;  // Never once `heard_`.
   std::optional<Rejection> rejection_;
+  std::optional<std::uint64_t> device_failed_after_resets_;
   std::array<Completion, 8> arrived_;
   std::span<const Completion> unsettled_;  // The end of `arrived_`.
   std::shared_ptr<Bell> bell_;

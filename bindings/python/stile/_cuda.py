@@ -2,18 +2,20 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import math
 import operator
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from . import _core
 from ._errors import DeviceFailed, InvalidArgument
 
 LEGACY_STREAM = 1
+_RELAXED_CAPTURE = 2
 _NOT_INITIALIZED, _NO_CONTEXT = 3, 201  # The process, or the thread, has never used CUDA.
 
 
@@ -41,17 +43,40 @@ def finish_stream(stream: int | None, device: int | None) -> None:
     """Waits for what a library other than torch has queued there, for memory on that device."""
     if stream is None or (cuda := driver()) is None:
         return
-    handle, context = ctypes.c_void_p(stream), ctypes.c_void_p()
-    code = cuda.cuStreamSynchronize(handle)
-    if code == _NO_CONTEXT and device is not None:  # Another thread may have queued it.
-        if (code := cuda.cuDevicePrimaryCtxRetain(ctypes.byref(context), device)) == 0:
-            code = cuda.cuCtxSetCurrent(context) or cuda.cuStreamSynchronize(handle)
-            cuda.cuCtxSetCurrent(None)
-            cuda.cuDevicePrimaryCtxRelease_v2(device)
-    elif code in (_NOT_INITIALIZED, _NO_CONTEXT) and stream == LEGACY_STREAM:
-        return
+    with _beside_captures(), _on(cuda, device):
+        code = cuda.cuStreamSynchronize(ctypes.c_void_p(stream))
+    if code not in (_NOT_INITIALIZED, _NO_CONTEXT) or stream != LEGACY_STREAM:
+        _check(code)
+
+
+def _check(code: int) -> None:
     if code != 0:
         raise DeviceFailed(f"the stream has failed with CUDA error {code}")
+
+
+@contextlib.contextmanager
+def _on(cuda: ctypes.CDLL, device: int | None) -> Iterator[None]:
+    """The handles of the default streams name those of the thread's current context."""
+    current, before, context = ctypes.c_int(-1), ctypes.c_void_p(), ctypes.c_void_p()
+    cuda.cuCtxGetDevice(ctypes.byref(current))
+    with contextlib.ExitStack() as undo:
+        if device not in (None, current.value):
+            _check(cuda.cuCtxGetCurrent(ctypes.byref(before)))
+            _check(cuda.cuDevicePrimaryCtxRetain(ctypes.byref(context), device))
+            undo.callback(cuda.cuDevicePrimaryCtxRelease_v2, device)
+            undo.callback(cuda.cuCtxSetCurrent, before)
+            _check(cuda.cuCtxSetCurrent(context))
+        yield
+
+
+@contextlib.contextmanager
+def _beside_captures() -> Iterator[None]:
+    """In a thread's usual mode, a wait spoils a graph that any other thread is capturing."""
+    mode = ctypes.byref(ctypes.c_int(_RELAXED_CAPTURE))
+    with contextlib.ExitStack() as undo:
+        if (cuda := driver()) and cuda.cuThreadExchangeStreamCaptureMode(mode) == 0:
+            undo.callback(cuda.cuThreadExchangeStreamCaptureMode, mode)
+        yield
 
 
 def _torch_stream(device: int) -> Any:
@@ -62,7 +87,8 @@ def _torch_stream(device: int) -> Any:
 def finish_torch(device: int) -> None:
     """Waits for what torch has queued on its current stream."""
     if (stream := _torch_stream(device)) is not None:
-        stream.synchronize()
+        with _beside_captures():
+            stream.synchronize()
 
 
 def event_after_torch(devices: Iterable[int]) -> object | None:

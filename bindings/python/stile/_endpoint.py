@@ -10,7 +10,7 @@ from typing import Any, Literal
 from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
-from ._memory import Buffer, borrow, borrow_from_host
+from ._memory import Buffer, borrow, borrow_from_host, lends_buffer
 from ._pages import chunks
 from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
@@ -266,6 +266,7 @@ def _parts(
     expect(RemoteAddress, remote)
     if any(getattr(each, "ndim", 1) > 1 for each in (local_offsets, remote_offsets, size_bytes)):
         raise TypeError("offsets and sizes must have one dimension; flatten them")
+    local_offsets, remote_offsets = _rereadable(local_offsets), _rereadable(remote_offsets)
     here, there = _integers(local_offsets), _integers(remote_offsets)
     size: Any = size_bytes
     is_one = isinstance(size, int) or getattr(size, "ndim", 1) == 0
@@ -284,15 +285,26 @@ def _parts(
 def _integers(numbers: Any) -> _core.Integers:
     dtype: Any = getattr(numbers, "dtype", None)
     is_plain = getattr(dtype, "kind", None) in ("i", "u") and dtype.isnative
-    if not (is_plain and _core.has_buffer(numbers)) and hasattr(numbers, "tolist"):
+    if not (is_plain and lends_buffer(numbers)) and hasattr(numbers, "tolist"):
         numbers = [number for chunk in chunks(numbers) for number in chunk]
     return _core.Integers(numbers, 1)
 
 
+def _rereadable(numbers: Any) -> Any:
+    return list(numbers) if hasattr(numbers, "__next__") else numbers
+
+
+def _bits_of_each(numbers: Any) -> int:
+    """The container knows best: many give their elements as Python's integers."""
+    for described in numbers, getattr(numbers, "dtype", None), getattr(numbers, "type", None):
+        if size := getattr(described, "itemsize", 0) or getattr(described, "byte_width", 0):
+            return 8 * int(size) if len(numbers) else 64
+    return 8 * int(getattr(next(iter(numbers), 0), "itemsize", 8))
+
+
 def _require_wide_enough(offsets: Sequence[int], memory_bytes: int) -> None:
     """Indices times a page's size wrap silently in their own type, and then name another page."""
-    first = next(iter(offsets[:1] if hasattr(offsets, "dtype") else offsets), 0)
-    bits = 8 * getattr(first, "itemsize", 8)
+    bits = _bits_of_each(offsets)
     if memory_bytes > 1 << bits:
         raise InvalidArgument(
             f"offsets of {bits} bits cannot reach all of this memory, and may have wrapped; "

@@ -39,31 +39,66 @@ def borrow(
     """The result keeps `buffer` alive.
 
     With `any_order` its axes may be permuted, which suits callers that go by offsets into memory.
-    With `wait`, the kernels that torch has queued for a tensor on a GPU are finished first.
+    With `wait`, the kernels that are queued for an array on a GPU are finished first.
     """
-    if _core.has_buffer(buffer):
-        memory = _core.Memory.of_buffer(buffer, any_order)
-        if not _core.is_plain_buffer(buffer):
-            if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
-                raise InvalidArgument("the array holds Python objects, not plain data")
-            memory = _with_its_owners(memory, buffer)
-    elif _tensors.is_tensor(buffer) and not _is_cuda_array(buffer):
-        memory = _borrow_tensor(buffer, any_order, wait)
-    elif _is_cuda_array(buffer):
-        memory = _on_its_device(_cuda.memory_of(buffer, any_order), buffer)
-        _cuda.finish_stream(buffer.__cuda_array_interface__.get("stream"), memory.device)
-    else:
-        raise TypeError(
-            "expected memory, such as bytes, a NumPy array or a tensor, "
-            f"not {type(buffer).__name__}"
-        )
+    memory = _find(buffer, any_order)
     if writable and memory.read_only:
         del memory  # A traceback must not keep the caller from closing it.
         raise InvalidArgument(
             f"this {type(buffer).__name__} is read-only, or does not say that it may be written: "
             "it can be the source of a put, or be registered with Rights.READ alone"
         )
+    if wait and memory.device is not None:
+        finish_kernels(buffer, memory.device)
     return memory
+
+
+def finish_kernels(array: Buffer, device: int) -> None:
+    """Waits for what is queued for the array now. Its stream may differ at each use."""
+    described = array.__cuda_array_interface__ if _is_cuda_array(array) else {}
+    if _tensors.is_torch_memory(array):
+        _cuda.finish_torch(device)
+    elif "stream" in described or described.get("version", 0) >= 3:
+        _cuda.finish_stream(described.get("stream"), device)
+    else:
+        if _tensors.is_tensor(array):
+            _tensors.export(array)  # Its maker puts the legacy stream behind its own.
+        _cuda.finish_stream(_cuda.LEGACY_STREAM, device)
+
+
+def _find(buffer: Buffer, any_order: bool) -> _core.Memory:
+    if _core.has_buffer(buffer) and (_core.is_plain_buffer(buffer) or not _lends_otherwise(buffer)):
+        return _borrow_buffer(buffer, any_order)
+    if _is_cuda_array(buffer):
+        return _on_its_device(_cuda.memory_of(buffer, any_order), buffer)
+    if _tensors.is_tensor(buffer):
+        return _borrow_tensor(buffer, any_order)
+    raise TypeError(
+        f"expected memory, such as bytes, a NumPy array or a tensor, not {type(buffer).__name__}"
+    )
+
+
+def _lends_otherwise(buffer: Buffer) -> bool:
+    has_other_ways = _tensors.is_tensor(buffer) or _is_cuda_array(buffer)
+    return has_other_ways and not _is_of_numpy(buffer) and not lends_buffer(buffer)
+
+
+def lends_buffer(buffer: Buffer) -> bool:
+    """The arrays of CuPy and JAX have the buffer protocol, and refuse it on a GPU."""
+    try:
+        memoryview(buffer).release()
+    except (BufferError, RuntimeError, TypeError, ValueError):
+        return False
+    return True
+
+
+def _borrow_buffer(buffer: Buffer, any_order: bool) -> _core.Memory:
+    memory = _core.Memory.of_buffer(buffer, any_order)
+    if _core.is_plain_buffer(buffer):
+        return memory
+    if _holds_objects(buffer.obj if isinstance(buffer, memoryview) else buffer):
+        raise InvalidArgument("the array holds Python objects, not plain data")
+    return _with_its_owners(memory, buffer)
 
 
 def _is_cuda_array(buffer: Buffer) -> bool:
@@ -154,17 +189,11 @@ def _on_its_device(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
     return memory
 
 
-def _borrow_tensor(tensor: Any, any_order: bool, wait: bool) -> _core.Memory:
+def _borrow_tensor(tensor: Any, any_order: bool) -> _core.Memory:
     capsule, is_cuda = _tensors.export(tensor)
-    of_torch = _tensors.is_of_torch(tensor) or _tensors.is_of_torch(tensor, "UntypedStorage")
+    of_torch = _tensors.is_torch_memory(tensor)
     if is_cuda:
-        memory = _on_its_device(_core.Memory.of_tensor(capsule, any_order, of_torch), tensor)
-        if not of_torch:
-            # Its maker has put that stream behind its own.
-            _cuda.finish_stream(_cuda.LEGACY_STREAM, memory.device)
-        elif wait and memory.device is not None:
-            _cuda.finish_torch(memory.device)
-        return memory
+        return _on_its_device(_core.Memory.of_tensor(capsule, any_order, of_torch), tensor)
     array = None if of_torch else _array_behind(capsule)
     # torch has no read-only tensors, and NumPy puts none in a capsule that cannot say so.
     memory = _core.Memory.of_tensor(capsule, any_order, of_torch or array is not None)

@@ -12,7 +12,7 @@ from typing import Any, SupportsIndex
 
 from . import _core
 from ._errors import InvalidArgument
-from ._memory import Buffer, borrow
+from ._memory import Buffer, borrow, lends_buffer
 from ._values import RegionHandle
 
 _NATIVE_ORDER = "@=" + ("<" if sys.byteorder == "little" else ">")
@@ -24,11 +24,12 @@ _CHUNK = 4096
 class Pages:
     """Some of a pool's pages, as `pool[indices]` gives them. Any number of transfers may use it."""
 
-    __slots__ = ("_pages", "_memory")
+    __slots__ = ("_pages", "_memory", "_array")
 
-    def __init__(self, pages: _core.Pages, memory: _core.Memory | None):
+    def __init__(self, pages: _core.Pages, memory: _core.Memory | None, source: Buffer):
         self._pages = pages
         self._memory = memory
+        self._array = source
 
     @property
     def size_bytes(self) -> int:
@@ -46,7 +47,7 @@ class PagePool:
     and there are as many as fit. A tensor's bytes count in the order that they have in memory.
     """
 
-    __slots__ = ("_pool", "_memory")
+    __slots__ = ("_pool", "_memory", "_array")
 
     def __init__(
         self,
@@ -72,6 +73,8 @@ class PagePool:
             else:
                 self._pool = _core.PagePool.local(whole, offset, size, page, stride)
             self._memory = None if isinstance(whole, RegionHandle) else whole
+            # Each transfer asks it for its stream.
+            self._array = memory if getattr(whole, "device", None) is not None else None
         finally:
             del whole  # A traceback must not keep the caller from closing it.
 
@@ -96,7 +99,7 @@ class PagePool:
     def __getitem__(self, indices: Iterable[SupportsIndex] | SupportsIndex) -> Pages:
         """Takes one integer or any number, of any type. Each is from 0 to `len(pool) - 1`."""
         with _as_array(indices) as view:
-            return Pages(self._pool.pages(view, view.format.islower()), self._memory)
+            return Pages(self._pool.pages(view, view.format.islower()), self._memory, self._array)
 
     def __repr__(self) -> str:
         return f"<stile.PagePool of {self._pool.size()} pages>"
@@ -113,7 +116,7 @@ def _as_array(indices: Any) -> memoryview:
         raise TypeError("indices must have one dimension; flatten them")
     if getattr(indices, "ndim", 1) == 0 or isinstance(indices, int):
         indices = [indices.item() if hasattr(indices, "item") else indices]
-    if _core.has_buffer(indices):
+    if _core.has_buffer(indices) and lends_buffer(indices):
         view = memoryview(indices)
         if view.ndim == 1 and view.format.lstrip(_NATIVE_ORDER) in _INTEGER_FORMATS:
             return view

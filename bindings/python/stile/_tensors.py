@@ -20,6 +20,10 @@ def is_of_torch(buffer: object, kind: str = "Tensor") -> bool:
     return isinstance(buffer, getattr(sys.modules.get("torch"), kind, ()))
 
 
+def is_torch_memory(buffer: object) -> bool:
+    return is_of_torch(buffer) or is_of_torch(buffer, "UntypedStorage")
+
+
 def export(tensor: Any) -> tuple[object, bool]:
     """Its capsule, and whether that is CUDA's. Raises unless it can be used in place."""
     try:
@@ -61,6 +65,8 @@ def _plain(tensor: Any) -> Any:
     if hasattr(tensor, "untyped_storage") and tensor.numel() > 0:
         if end_bytes > tensor.untyped_storage().nbytes() and not _is_broadcast(tensor):
             raise BufferError("its storage has been freed or shrunk")
+        if tensor.data_ptr() == tensor.storage_offset() * tensor.element_size():
+            raise BufferError("it has no storage; if it wraps another tensor, pass that")
     # A view of our own keeps the storage, even if `tensor.data` or `set_()` points the caller's
     # tensor elsewhere. Nor does it record gradients, which would keep torch from exporting it.
     return tensor.detach()

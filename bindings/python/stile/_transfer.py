@@ -10,9 +10,10 @@ from typing import Any, TypeAlias
 from . import _core, _cuda, _waiting
 from ._closing import Owner
 from ._errors import Timeout
-from ._memory import Buffer, borrow, borrow_from_host
+from ._memory import Buffer, borrow, borrow_from_host, finish_kernels
 from ._pages import Pages
 from ._parent import Parent
+from ._tensors import is_torch_memory
 from ._values import Address, RemoteAddress, expect
 from ._work import DroppableWork
 
@@ -136,6 +137,9 @@ def _after_adding_plain_ones(
     pages: PagePairs, pairs: _core.PagePairs, work: _TransferWork, *, writable: bool
 ) -> Iterator[tuple[Buffer | Pages, RemoteAddress | Pages]]:
     """Gives those that the core cannot take by itself, each when it is the next to be added."""
+    if type(pages) not in (list, tuple):  # Its next step may free what its last one gave.
+        yield from pages
+        return
     each = iter(pages)
     while chunk := list(itertools.islice(each, _CHUNK)):
         try:
@@ -145,6 +149,14 @@ def _after_adding_plain_ones(
             yield from chunk[count:]
         finally:
             chunk.clear()  # A traceback must not keep the caller from closing its memory.
+
+
+def _event_after_kernels(arrays: list[tuple[Buffer, int]]) -> object | None:
+    """Only torch gives an event, so other libraries' kernels are waited for here."""
+    for array, device in arrays:
+        if not is_torch_memory(array):
+            finish_kernels(array, device)
+    return _cuda.event_after_torch({device for _, device in arrays})
 
 
 def start(
@@ -163,7 +175,7 @@ def start(
     how = pull, notify, float(deadline)
     transfer = Transfer(node, peer)  # First, so that a MemoryError has started nothing.
     work, pairs = transfer._work, _core.PagePairs()
-    devices = set()
+    arrays: dict[int, tuple[Buffer, int]] = {}  # Those on a GPU, by id, with their devices.
     try:
         for local, remote in _after_adding_plain_ones(pages, pairs, work, writable=pull):
             there = remote._pages if isinstance(remote, Pages) else expect(RemoteAddress, remote)
@@ -174,9 +186,12 @@ def start(
                 work.held.append(memory := borrow(local, writable=pull, wait=False))
                 pairs.add(memory, there)
             if memory is not None and (device := memory.device) is not None:
-                devices.add(device)
-        if after is None and devices:
-            after = _cuda.event_after_torch(devices)
+                if not isinstance(local, Pages):
+                    arrays[id(local)] = local, device
+                elif local.size_bytes > 0:
+                    arrays[id(local._array)] = local._array, device
+        if after is None and arrays:
+            after = _event_after_kernels(list(arrays.values()))
         work.held.append(after)
         event = _cuda.handle_of(after)
         node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, event)

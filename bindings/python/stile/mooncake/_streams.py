@@ -77,7 +77,9 @@ class StreamCalls(ScatterCalls):
         def spans() -> _core.Spans:  # Inside the call, so that it keeps to its registrations.
             checked = _core.Spans(*ranges)
             check_numbers([stream])
-            _cuda.finish_stream(operator.index(stream) or _cuda.LEGACY_STREAM, checked.device())
+            devices: list[int | None] = [*checked.devices()]
+            for device in devices or [None]:
+                _cuda.finish_stream(operator.index(stream) or _cuda.LEGACY_STREAM, device)
             return checked
 
         try:

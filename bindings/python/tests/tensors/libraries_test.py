@@ -152,3 +152,8 @@ def test_a_tensor_over_a_released_block_keeps_its_bytes() -> None:
         assert tensor.tolist() == [1] * 8
         del tensor
         assert inbox.receive(10).data[0] == 2
+
+
+def test_a_slice_of_a_tensor_with_no_storage_is_refused(pair):
+    with pytest.raises(stile.InvalidArgument, match="will not lend"):
+        pair.peer.put(torch._efficientzerotensor((4, 16))[1], pair.at(0))

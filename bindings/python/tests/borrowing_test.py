@@ -1,0 +1,70 @@
+"""A buffer is borrowed before more of its owner's code runs, and stays where it is."""
+
+import array
+import gc
+import mmap
+
+import numpy as np
+import pytest
+import stile
+from support import noise
+
+
+@pytest.mark.parametrize("view", [lambda it: it, lambda it: it[8:], memoryview, np.asmatrix])
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_an_array_cannot_be_resized_under_its_region(pair, view):
+    values = np.zeros(4096, np.uint8)
+    region = pair.target.register(view(values))
+    with pytest.raises(ValueError, match="cannot resize"):
+        values.resize(1 << 20, refcheck=False)
+    region.revoke()
+    del region
+    values.resize(1 << 20, refcheck=False)
+
+
+def test_each_pair_of_a_generator_is_taken_before_its_next_step(pair):
+    there = bytearray(3)
+    region = pair.target.register(there)
+
+    def pairs():
+        reused = []
+        for at in range(3):
+            reused[:] = bytes([at + 1]), region.handle.at(at)
+            yield reused
+
+    pair.origin.push(pair.target.address, pairs()).wait(60)
+    assert there == b"\1\2\3"
+
+
+def nameless_view_of(mapping):
+    return stile.memory_at(np.frombuffer(mapping, np.uint8).ctypes.data, len(mapping))
+
+
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_new_mapping_is_found_whatever_else_has_changed(pair, frozen):
+    reference = [mmap.mmap]  # As another thread holds while it makes a mapping.
+    elsewhere = bytearray(8)
+    pair.target.register(nameless_view_of(elsewhere)).revoke()
+    mapping = reference.pop()(-1, 4096)
+    if frozen:
+        gc.freeze()
+    try:
+        region = pair.target.register(nameless_view_of(mapping))
+    finally:
+        gc.unfreeze()
+    with pytest.raises(BufferError):
+        mapping.close()
+    region.revoke()
+
+
+def test_nothing_is_got_into_a_mapping_that_is_read_only(pair):
+    mapping = mmap.mmap(-1, 64, access=mmap.ACCESS_READ)
+    with pytest.raises(stile.InvalidArgument, match="read-only"):
+        pair.peer.get(nameless_view_of(mapping), pair.at(0))
+
+
+@pytest.mark.parametrize("container", [memoryview, iter, lambda it: array.array("B", it)])
+def test_offsets_that_may_have_wrapped_are_refused_in_any_container(pair, container):
+    offsets = container(np.array([20], np.uint8) * np.uint8(16))
+    with pytest.raises(stile.InvalidArgument, match="8 bits"):
+        pair.peer.put_pages(noise(1024), pair.at(0), offsets, [0], 16)
