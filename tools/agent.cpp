@@ -164,6 +164,8 @@ int serve(const sigset_t& signals, const Node& node, AnnounceFile& file, const T
 
 Status run_until(const sigset_t& signals, const AgentSettings& settings) {
   const AgentLog agent_log(settings.log_level);
+  // Senders wait through the start and the stop, which are no proof that there is no inbox.
+  std::optional<InboxServer::Hold> hold(std::in_place);
   // They are destroyed in reverse: the region is revoked before its memory is unmapped.
   auto node = Node::start(settings.node);
   if (!node) return tl::unexpected(node.error());
@@ -194,7 +196,9 @@ Status run_until(const sigset_t& signals, const AgentSettings& settings) {
   AnnounceFile file(settings.announce_file);
   if (auto announced = announce(settings, *node, file, text()); !announced) return announced;
 
+  hold.reset();
   const int signal = serve(signals, *node, file, text);
+  hold.emplace();
   const Counters totals = node->snapshot().counters;
   spdlog::info("stopping on SIG{}, having applied {} operations and {} bytes",
                ::sigabbrev_np(signal), totals.applied_operations, totals.applied_bytes);

@@ -17,10 +17,23 @@ class BlockLender;
 
 /// Opens the node's inbox in shared memory, and from a thread of its own lends the blocks to
 /// programs that Inbox::attach() to its Unix socket. It answers only this user and root, and no
-/// program can make it wait. Destroying it closes the inbox, and removes its files.
+/// program can make it wait. Destroying it closes the inbox, and removes its files. But
+/// blocks that no program has received stay in the slots' file, however it ends, and the next
+/// server at that socket begins with them.
 class InboxServer {
  public:
-  /// The slots are in a SharedRegion, whose path is the socket's and ".slots".
+  /// While one exists, outboxes wait at every node of this process, with or without an inbox: no
+  /// block arrives, and none gets not_found. It covers a server's start, from before its node's.
+  class Hold {
+   public:
+    Hold();
+    Hold(const Hold&) = delete;
+    Hold& operator=(const Hold&) = delete;
+    ~Hold();
+  };
+
+  /// The slots' file has the socket's path and ".slots". It fails if the blocks that wait there do
+  /// not fit in the new slots.
   [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
                                                  std::size_t slots, std::size_t block_bytes);
 

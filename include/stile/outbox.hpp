@@ -80,7 +80,8 @@ class Outbox {
   [[nodiscard]] Result<Delivery> send(std::span<const std::byte> block, std::uint64_t id = 0);
 
   /// Sleeps until every block sent before it is done, or gives try_again. Otherwise it gives the
-  /// first failure that no earlier flush has given, not counting Delivery::cancel().
+  /// first failure among them that no flush had given when it began, not counting
+  /// Delivery::cancel().
   [[nodiscard]] Status flush(std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max());
 
   /// `held` while the inbox has no slot for it, and `done` while it has no block.

@@ -11,7 +11,15 @@ namespace {
 struct Losses {
   std::size_t count = 0;
   Error first{Errc::ok};
+  std::uint64_t oldest = 0;  ///< How many blocks were sent before the first of them.
+  std::uint64_t newest = 0;  ///< And before the last.
   bool is_orphaned = false;  ///< One of them has no Delivery left to tell of it.
+};
+
+/// A flush that has begun.
+struct Flush {
+  std::uint64_t count = 0;     ///< It speaks for so many of the oldest blocks.
+  std::optional<Error> error;  ///< Of one of those, which another flush has raised meanwhile.
 };
 
 /// One block. The caller makes it, so that nothing is left to allocate once it has been sent.
@@ -87,7 +95,11 @@ class OwnedOutbox {
       ++reaped_;
       const Status outcome = sent->is_heard || !sent->delivery ? Status() : sent->get().wait({});
       if (!outcome) {
-        if (losses_->count++ == 0) losses_->first = outcome.error();
+        losses_->newest = reaped_ - 1;
+        if (losses_->count++ == 0) {
+          losses_->first = outcome.error();
+          losses_->oldest = losses_->newest;
+        }
         sent->among = losses_;
       }
       sent->wait(0);
@@ -95,17 +107,35 @@ class OwnedOutbox {
     return !unreaped_.empty();
   }
 
-  /// Of the blocks that are done.
-  void raise_loss() {
-    const Losses losses = take_losses();
-    if (const std::optional<Error> earlier = std::exchange(logged_, {})) throw Failure(*earlier);
-    if (losses.count > 0) throw Failure(losses.first);
+  [[nodiscard]] std::shared_ptr<Flush> begin_flush() {
+    std::erase_if(flushes_, [](const auto& flush) { return flush.expired(); });
+    auto flush = std::make_shared<Flush>(Flush{sent(), {}});
+    flushes_.push_back(flush);
+    return flush;
+  }
+
+  /// Once its blocks are done. Every flush that waits for a block hears of its failure.
+  void raise_loss(const Flush& flush) {
+    if (bell_.inherited()) must(Status(Birth::refusal()));
+    for (const Losses* losses : {&logged_, losses_.get()}) {
+      for (const auto& each : flushes_) {
+        const auto begun = each.lock();
+        if (begun && !begun->error && losses->count > 0 && losses->oldest < begun->count) {
+          begun->error = losses->first;
+        }
+      }
+    }
+    // A later block's failure is for a later flush.
+    if (logged_.newest < flush.count) logged_ = {};
+    if (losses_->newest < flush.count) std::ignore = take_losses();
+    if (flush.error) throw Failure(*flush.error);
   }
 
   [[nodiscard]] std::optional<Complaint> loss_to_log() {
     const Losses losses = take_losses();
     if (losses.count == 0) return std::nullopt;
-    if (!logged_) logged_ = losses.first;
+    if (logged_.count == 0) logged_ = losses;
+    logged_.newest = losses.newest;
     return Complaint{losses.count, name(losses.first.code()), to_text(losses.first.message())};
   }
 
@@ -135,8 +165,9 @@ class OwnedOutbox {
   std::deque<std::shared_ptr<Sent>> unreaped_;
   std::uint64_t reaped_ = 0;
   std::shared_ptr<Losses> losses_ = std::make_shared<Losses>();
-  std::optional<Error> logged_;  // A line in the log does not make the next flush a success.
-  Outbox outbox_;                // Last, so that it is closed before any memory is let go.
+  std::vector<std::weak_ptr<Flush>> flushes_;
+  Losses logged_;  // A line in the log does not make the next flush a success.
+  Outbox outbox_;  // Last, so that it is closed before any memory is let go.
 };
 
 }  // namespace
@@ -155,12 +186,16 @@ void bind_outbox(py::module_& module) {
         self.hear();  // Whoever cancels has given it up.
         self.get().cancel();
       });
+  py::class_<Flush, std::shared_ptr<Flush>>(module, "Flush").def("count", [](const Flush& self) {
+    return self.count;
+  });
   py::class_<OwnedOutbox>(module, "Outbox")
       .def(py::init<const OwnedNode&, std::string_view, double>())
       .def("send", &OwnedOutbox::send)
       .def("reap", &OwnedOutbox::reap)
       .def("sent", &OwnedOutbox::sent)
       .def("wait", &OwnedOutbox::wait)
+      .def("begin_flush", &OwnedOutbox::begin_flush)
       .def("raise_loss", &OwnedOutbox::raise_loss)
       .def("loss_to_log", &OwnedOutbox::loss_to_log)
       .def("has_orphaned_loss", &OwnedOutbox::has_orphaned_loss)

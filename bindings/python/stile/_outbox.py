@@ -28,10 +28,7 @@ class _OutboxWork(DroppableWork):
         return self.core.wait(self.core.sent(), seconds)
 
     def finish(self) -> None:
-        self.finishes_within(None)
-
-    def finishes_within(self, timeout: float | None) -> bool:
-        return _waiting.block(functools.partial(self.has_sent, self.core.sent()), timeout)
+        _waiting.block(functools.partial(self.has_sent, self.core.sent()), None)
 
     def has_sent(self, count: int, seconds: float = 0) -> bool:
         while self.core.reap():
@@ -115,22 +112,26 @@ class Outbox(Closing):
         if work.core.has_orphaned_loss():
             work.report()
         work.core.send(delivery._core, borrow(buffer, writable=False), id)
+        if work.dropped:  # By a finalizer, in the same garbage as the outbox.
+            work.drop()
         return delivery
 
     def flush(self, timeout: float | None = None) -> None:
         """Sleeps until every block sent so far is done, or raises Timeout.
 
-        Raises the first failure that no wait and no earlier flush has raised.
+        Raises the first failure that no wait and no flush had raised when this one began.
         """
-        if not self._work.finishes_within(timeout):
+        work, flush = self._work, self._work.core.begin_flush()
+        if not _waiting.block(functools.partial(work.has_sent, flush.count()), timeout):
             raise self._timeout(timeout)
-        self._work.core.raise_loss()
+        work.core.raise_loss(flush)
 
     async def flush_async(self) -> None:
         """As `flush()`, for a task."""
-        work, count = self._work, self._work.core.sent()
+        work, flush = self._work, self._work.core.begin_flush()
+        count = flush.count()
         await _waiting.suspend(work.node._bell, lambda: work.has_sent(count), id(self), count)
-        work.core.raise_loss()
+        work.core.raise_loss(flush)
 
     def close(self) -> None:
         """Cancels the blocks that are not done. It does not wait for the network."""

@@ -8,9 +8,9 @@
 
 #include "control/inbox/loans.hpp"
 #include "control/inbox/release_queue.hpp"
+#include "control/inbox/slots_file.hpp"
 #include "control/socket.hpp"
 #include "handoff/inbox/block_store.hpp"
-#include "stile/shared_region.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -22,8 +22,8 @@ using Kind = LoanRequest::Kind;
 
 class AttachedStore final : public handoff::BlockStore {
  public:
-  AttachedStore(values::File socket, SharedRegion memory)
-      : socket_(std::move(socket)), memory_(std::move(memory)) {}
+  AttachedStore(values::File socket, SlotsFile file)
+      : socket_(std::move(socket)), file_(std::move(file)) {}
 
   [[nodiscard]] Status greet() {
     return status().map([this](const InboxStatus& first) { releases_.reserve(first.slots); });
@@ -31,23 +31,17 @@ class AttachedStore final : public handoff::BlockStore {
 
   Result<handoff::Arrival> take() override {
     const std::lock_guard lock(asking_);
-    const Result<LoanAnswer> answer = ask(Kind::offer, kLongestLook);
-    if (!answer) return tl::unexpected(answer.error());
-    if (answer->sender.front() == '\0') return fail(Errc::try_again);
-    if (answer->sender.back() != '\0' || answer->offset > memory().size() ||
-        answer->size_bytes > memory().size() - answer->offset) {
-      return fail(Errc::system, "the inbox's agent offers a block that makes no sense");
-    }
-    return Address::parse(answer->sender.data()).map([&](Address&& address) {
-      auto sender = std::make_shared<const Address>(std::move(address));
-      tell({Kind::accept});
-      return handoff::Arrival{answer->id, std::move(sender), answer->offset, answer->size_bytes};
-    });
+    return ask(kLongestLook)
+        .and_then([this](const LoanAnswer& answer) { return file_.take(answer.program); })
+        .map([this](handoff::Arrival&& arrival) {
+          tell({Kind::taken});
+          return std::move(arrival);
+        });
   }
 
   Status peek() override {
     const std::lock_guard lock(asking_);
-    return ask(Kind::status, kLongestLook).and_then([](const LoanAnswer& answer) {
+    return ask(kLongestLook).and_then([](const LoanAnswer& answer) {
       return answer.status.ready > 0 ? Status() : Status(fail(Errc::try_again));
     });
   }
@@ -56,21 +50,18 @@ class AttachedStore final : public handoff::BlockStore {
 
   Result<InboxStatus> status() override {
     const std::lock_guard lock(asking_);
-    return ask(Kind::status, kLongestStatus).map([](const LoanAnswer& answer) {
-      return answer.status;
-    });
+    return ask(kLongestStatus).map([](const LoanAnswer& answer) { return answer.status; });
   }
 
   // The connection stays, since its end would release the blocks that the program still has.
   void close() override {
     const std::lock_guard lock(asking_);
     if (std::exchange(closed_, true)) return;
-    tell({Kind::decline});
     doorbell().ring();
   }
 
-  [[nodiscard]] std::span<std::byte> memory() const override { return memory_.memory(); }
-  [[nodiscard]] Doorbell& doorbell() const override { return memory_.doorbell(); }
+  [[nodiscard]] std::span<std::byte> memory() const override { return file_.memory(); }
+  [[nodiscard]] Doorbell& doorbell() const override { return file_.doorbell(); }
   /// An agent that is killed rings no bell.
   [[nodiscard]] Duration longest_sleep() const override { return 100ms; }
 
@@ -86,14 +77,12 @@ class AttachedStore final : public handoff::BlockStore {
     ::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL);
   }
 
-  [[nodiscard]] Result<LoanAnswer> ask(Kind kind, Duration longest) {
+  [[nodiscard]] Result<LoanAnswer> ask(Duration longest) {
     if (closed_) return fail(Errc::closed, "the inbox has been closed");
     if (asked_at_) {
-      auto late = hear(*asked_at_ + longest);
-      // An offer stands, however late it is.
-      if (!late || (kind == Kind::offer && late->sender.front() != '\0')) return late;
+      if (auto late = hear(*asked_at_ + longest); !late) return late;
     }
-    tell({kind});
+    tell({Kind::status});
     return hear(asked_at_.emplace(Instant::clock::now()) + longest);
   }
 
@@ -115,7 +104,7 @@ class AttachedStore final : public handoff::BlockStore {
   }
 
   const values::File socket_;
-  const SharedRegion memory_;
+  const SlotsFile file_;
   ReleaseQueue releases_{socket_};
   std::mutex asking_;
   std::optional<Instant> asked_at_;  // While an answer is owed.
@@ -139,13 +128,13 @@ Result<Inbox> Inbox::attach(const std::filesystem::path& socket) {
   const values::Uncancellable uncancellable;
   auto connection = control::dial_and_send(socket, {});
   if (!connection) return tl::unexpected(connection.error());
-  auto memory = SharedRegion::open(control::slots_file(socket));
-  if (!memory) return tl::unexpected(memory.error());
+  auto file = control::SlotsFile::open(control::slots_file(socket));
+  if (!file) return tl::unexpected(file.error());
   if (!control::is_owner_of(*connection, control::slots_file(socket))) {
     return fail(Errc::access_denied,
                 fmt::format("cannot trust {}: another user listens there", socket.native()));
   }
-  auto store = std::make_shared<control::AttachedStore>(std::move(*connection), std::move(*memory));
+  auto store = std::make_shared<control::AttachedStore>(std::move(*connection), std::move(*file));
   return store->greet().map([&] { return Inbox(std::move(store)); });
 }
 

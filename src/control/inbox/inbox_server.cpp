@@ -6,11 +6,12 @@
 #include <sys/socket.h>
 
 #include <list>
-#include <map>
+#include <vector>
 
 #include "control/inbox/loans.hpp"
+#include "control/inbox/slots_file.hpp"
 #include "control/socket.hpp"
-#include "stile/shared_region.hpp"
+#include "node/calls/services.hpp"
 #include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
@@ -21,19 +22,29 @@ using values::File;
 
 class BlockLender {
  public:
-  BlockLender(SharedRegion memory, Inbox inbox, const std::filesystem::path& socket)
-      : memory_(std::move(memory)), inbox_(std::move(inbox)), listener_(socket) {}
+  BlockLender(SlotsFile file, const std::filesystem::path& socket)
+      : file_(std::move(file)), listener_(socket), holders_(file_.slots()) {}
   BlockLender(const BlockLender&) = delete;
   BlockLender& operator=(const BlockLender&) = delete;
 
   ~BlockLender() {
-    if (!thread_.joinable()) return;
     const values::Uncancellable uncancellable;
-    ::eventfd_write(stop_.get(), 1);
-    thread_.join();
+    if (store_) store_->close();
+    if (thread_.joinable()) {
+      ::eventfd_write(stop_.get(), 1);
+      thread_.join();
+    }
+    file_.retire();
   }
 
-  [[nodiscard]] Status start() try {
+  [[nodiscard]] Status start(Node& node) try {
+    auto store = file_.inherited().and_then([&](std::vector<handoff::Arrival>&& blocks) {
+      return handoff::open_store(
+          node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
+          {std::move(blocks), [this](const handoff::Arrival& block) { file_.add(block); }});
+    });
+    if (!store) return tl::unexpected(store.error());
+    store_ = std::move(*store);
     watched_.reserve(kMostPrograms + 2);
     stop_ = File(::eventfd(0, EFD_CLOEXEC));
     if (!stop_) throw std::system_error(errno, std::generic_category());
@@ -48,13 +59,9 @@ class BlockLender {
   static constexpr int kRequestsInATurn = 64;
   static constexpr int kBetweenAcceptsMs = 100;
 
-  /// A block moves between these as a node, which needs no memory, so none is lost for want of it.
-  using Blocks = std::map<std::size_t, Result<Block>>;
-
   struct Program {
     File socket;
-    Blocks::node_type offered{};  ///< Its key is its place among the arrivals.
-    Blocks accepted{};            ///< By offset.
+    std::uint64_t number = 0;
   };
 
   void run() {
@@ -67,7 +74,8 @@ class BlockLender {
       auto polled = watched_.begin() + 2;
       programs_.remove_if([&](Program& program) {
         if (polled++->revents == 0 || serve(program)) return false;
-        take_back(program);
+        settle();
+        for (std::size_t slot = 0; slot < holders_.size(); ++slot) release(program, slot);
         return true;
       });
       accepts = watched_[1].revents == 0 || accept_one();
@@ -80,100 +88,93 @@ class BlockLender {
     });
     if (!socket) return errno == EAGAIN;
     if (is_our_user_or_root(socket) && programs_.size() < kMostPrograms) {
-      programs_.push_back({std::move(socket)});
+      programs_.push_back({std::move(socket), ++programs_ever_});
     }
     return true;
   } catch (const std::bad_alloc&) {
     return false;
   }
 
-  /// False if it has gone, or has broken the rules.
-  [[nodiscard]] bool serve(Program& program) {
+  /// False only once it has hung up, since until then it may be reading its blocks.
+  [[nodiscard]] bool serve(const Program& program) {
     for (int turn = 0; turn < kRequestsInATurn; ++turn) {
       LoanRequest request;
       const ssize_t count = ::recv(program.socket.get(), &request, sizeof request, 0);
-      if (count < 0 && errno == EAGAIN) break;
-      if (count != sizeof request || request.version != LoanRequest::kVersion) return false;
-      if (!handle(program, request)) return false;
+      if (count <= 0) return count < 0 && errno != ECONNRESET;
+      if (count != sizeof request || request.version != LoanRequest::kVersion ||
+          !handle(program, request)) {
+        ::shutdown(program.socket.get(), SHUT_WR);
+      }
     }
     return true;
   }
 
-  [[nodiscard]] bool handle(Program& program, const LoanRequest& request) {
+  [[nodiscard]] bool handle(const Program& program, const LoanRequest& request) {
+    settle();
     switch (request.kind) {
-      case Kind::status:
-      case Kind::offer: {
-        LoanAnswer answer;
-        if (request.kind == Kind::offer) offer(program, answer);
-        answer.status = inbox_.status().value_or(InboxStatus());
-        const std::size_t unaccepted = returned_.size() + (program.offered ? 1 : 0);
-        if (unaccepted == 0 && !inbox_.wait({})) return false;  // Its node has gone.
-        answer.status.ready += unaccepted;
-        answer.status.taken -= unaccepted;
+      case Kind::status: {
+        const Status any = store_->peek();
+        if (!any && any.error().code() == Errc::closed) return false;  // Its node has gone.
+        const LoanAnswer answer{store_->status().value_or(InboxStatus()), program.number};
         return ::send(program.socket.get(), &answer, sizeof answer, MSG_NOSIGNAL) == sizeof answer;
       }
-      case Kind::accept:
-        if (!program.offered) return false;
-        program.offered.key() = program.offered.mapped()->offset();
-        return program.accepted.insert(std::move(program.offered)).inserted;
-      case Kind::decline:
-        take_back(program);
+      case Kind::taken:
         return true;
       case Kind::release:
-        return program.accepted.erase(request.offset) == 1;
+        return release(program, request.offset / file_.block_bytes());
     }
     return false;
   }
 
-  void offer(Program& program, LoanAnswer& answer) try {
-    if (!program.offered && !returned_.empty())
-      program.offered = returned_.extract(returned_.begin());
-    if (!program.offered) {
-      Blocks room;
-      const auto place = room.emplace(arrivals_++, fail(Errc::try_again)).first;
-      place->second = inbox_.receive({});
-      if (!place->second) return;
-      program.offered = room.extract(place);
+  /// Learns which blocks programs have taken. The file and the store have them in the same order.
+  void settle() {
+    while (const std::uint64_t program = file_.taker_of(settled_)) {
+      const Result<handoff::Arrival> block = store_->take();
+      if (!block) return;
+      holders_[block->offset / file_.block_bytes()] = program;
+      ++settled_;
     }
-    const Block& block = *program.offered.mapped();
-    answer.id = block.id();
-    answer.offset = block.offset();
-    answer.size_bytes = block.size_bytes();
-    block.sender().to_string().copy(answer.sender.data(), answer.sender.size() - 1);
-  } catch (const std::bad_alloc&) {
-    return;  // It asks again.
   }
 
-  void take_back(Program& program) {
-    if (!program.offered) return;
-    returned_.insert(std::move(program.offered));
-    memory_.doorbell().ring();
+  /// False unless that program had the slot.
+  bool release(const Program& program, std::size_t slot) {
+    if (slot >= holders_.size() || holders_[slot] != program.number) return false;
+    holders_[slot] = 0;
+    file_.clear(slot);
+    store_->release(slot * file_.block_bytes());
+    return true;
   }
 
-  const SharedRegion memory_;
-  const Inbox inbox_;
+  const SlotsFile file_;
+  std::shared_ptr<handoff::BlockStore> store_;
   Listener listener_;
   File stop_;
 
   std::list<Program> programs_;
-  Blocks returned_;  // Offered, and not accepted. The oldest goes out first.
-  std::size_t arrivals_ = 0;
+  std::uint64_t programs_ever_ = 0;
+  std::vector<std::uint64_t> holders_;  // For each slot, the number of its program, or 0.
+  std::uint64_t settled_ = 0;           // So many blocks are known to have been taken.
   std::vector<pollfd> watched_;
   std::thread thread_;
 };
 
 }  // namespace control
 
+InboxServer::Hold::Hold() {
+  ++node::Services::inbox_holds;
+}
+
+InboxServer::Hold::~Hold() {
+  --node::Services::inbox_holds;
+}
+
 Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,
                                        std::size_t slots, std::size_t block_bytes) {
-  auto memory = InboxOptions{slots, block_bytes}.validate().and_then(
-      [&] { return SharedRegion::create(control::slots_file(socket), slots * block_bytes); });
-  if (!memory) return tl::unexpected(memory.error());
-  auto inbox = Inbox::open(node, {slots, block_bytes, memory->memory(), &memory->doorbell()});
-  if (!inbox) return tl::unexpected(inbox.error());
-  auto lender =
-      std::make_shared<control::BlockLender>(std::move(*memory), std::move(*inbox), socket);
-  return lender->start().map([&] { return InboxServer(std::move(lender)); });
+  auto file = InboxOptions{slots, block_bytes}.validate().and_then(
+      [&] { return control::SlotsFile::create(control::slots_file(socket), slots, block_bytes); });
+  if (!file) return tl::unexpected(file.error());
+  auto lender = std::make_shared<control::BlockLender>(std::move(*file), socket);
+  return lender->start(node).map([&] { return InboxServer(std::move(lender)); });
 }
 
 }  // namespace stile

@@ -1,12 +1,10 @@
-// What a local program and an InboxServer say to each other, on a connection that lasts. The bytes
-// of blocks stay in shared memory, and so does the doorbell on which programs sleep.
+// What a local program and an InboxServer say to each other, on a connection that lasts. Blocks and
+// their states are in the SlotsFile, and so is the doorbell on which programs sleep.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <filesystem>
 
-#include "stile/endpoint.hpp"
 #include "stile/inbox.hpp"
 
 namespace stile::control {
@@ -16,16 +14,13 @@ namespace stile::control {
 }
 
 struct LoanRequest {
-  static constexpr std::uint32_t kVersion = 0x53544901;
+  static constexpr std::uint32_t kVersion = 0x53544902;
 
   enum class Kind : std::uint32_t {
-    // These two are answered. A program asks no more until it has read the answer.
+    /// Only this is answered. A program asks no more until it has read the answer.
     status,
-    /// The same block is offered until it is accepted or declined. So a program that gives up on
-    /// an answer, or dies before it reads one, loses nothing.
-    offer,
-    accept,
-    decline,
+    /// It has taken a block from the file. This only keeps the server's counts fresh.
+    taken,
     release,
   };
 
@@ -36,10 +31,7 @@ struct LoanRequest {
 
 struct LoanAnswer {
   InboxStatus status;
-  std::uint64_t id = 0;
-  std::uint64_t offset = 0;
-  std::uint64_t size_bytes = 0;
-  std::array<char, Endpoint::kAddressBytes> sender{};  ///< Empty unless a block is offered.
+  std::uint64_t program = 0;  ///< The number with which the asker marks the blocks that it takes.
 };
 
 }  // namespace stile::control

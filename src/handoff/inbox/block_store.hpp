@@ -3,8 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "stile/inbox.hpp"
 #include "values/time.hpp"
@@ -36,5 +38,18 @@ class BlockStore {
   /// A sleeper must look again after so long, though the doorbell has not rung.
   [[nodiscard]] virtual Duration longest_sleep() const { return Duration::max(); }
 };
+
+/// For an inbox whose blocks outlive its process.
+struct Persistence {
+  /// Those that it begins with: the oldest in the first slot, and so on.
+  std::vector<Arrival> inherited;
+  /// Called before a block's sender is told that it has arrived. It may throw bad_alloc.
+  std::function<void(const Arrival&)> record;
+};
+
+/// Opens the node's inbox. Close it before dropping it.
+[[nodiscard]] Result<std::shared_ptr<BlockStore>> open_store(Node& node,
+                                                             const InboxOptions& options,
+                                                             Persistence persistence);
 
 }  // namespace stile::handoff

@@ -54,7 +54,7 @@ static_assert(sizeof(InboxRequest) == 48 && std::has_unique_object_representatio
 ///
 ///     bad_key          The stream's keys were revoked, or a block is missing. Resume.
 ///     peer_restarted   The stream is unknown.
-///     try_again        There is no room for another stream just now.
+///     try_again        There is no room just now, or the inbox is starting or stopping.
 ///     not_found        There is no inbox.
 struct InboxAnswer {
   static constexpr std::size_t kKeys = 4;

@@ -57,11 +57,19 @@ bool OutboxDriver::drive(Parcel& parcel, Duration timeout) {
 }
 
 Status OutboxDriver::flush(Duration timeout) {
-  std::optional<std::uint64_t> count;
+  Flush flush;
+  {
+    const std::lock_guard lock(mutex_);
+    parcels_.begin(flush);
+  }
+  const auto forget = [this](Flush* begun) {
+    const std::lock_guard lock(mutex_);
+    parcels_.forget(*begun);
+  };
+  const std::unique_ptr<Flush, decltype(forget)> listed(&flush, forget);
   return sleep_on(parcels_.doorbell(), timeout, [&] {
     const std::lock_guard lock(mutex_);
-    if (!count) count = parcels_.added();
-    return parcels_.report_on(*count);
+    return parcels_.report_to(flush);
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/intrusive/list.hpp>
 #include <list>
 #include <memory>
 #include <optional>
@@ -30,6 +31,12 @@ struct Parcel {
   bool is_cancelled = false;
   ParcelList::iterator place;
   Doorbell* also_rung = nullptr;  ///< When it is done.
+};
+
+/// A call of Outbox::flush() that has begun.
+struct Flush : boost::intrusive::list_base_hook<> {
+  std::uint64_t count = 0;  ///< It speaks for so many of the oldest blocks.
+  std::optional<Error> error;
 };
 
 /// The oldest have been sent, and may have arrived. The rest wait, and have not. Only add() needs
@@ -74,20 +81,36 @@ class Parcels {
   void confirm_oldest() { end(*sent_.front(), {}); }
 
   void fail(Parcel& parcel, const Error& error) {
+    for (Flush& flush : flushes_) {
+      if (parcel.ordinal < flush.count && !flush.error) flush.error = error;
+    }
     if (!unreported_) unreported_ = error;
+    if (parcel.ordinal >= newest_failed_) {
+      newest_failed_ = parcel.ordinal;
+      newest_failure_ = error;
+    }
     end(parcel, error);
   }
 
   // For flushes.
   [[nodiscard]] Doorbell& doorbell() { return doorbell_; }
   [[nodiscard]] std::uint64_t added() const { return added_; }
-  /// The first failure that this has not given before, once so many of the oldest are done.
-  [[nodiscard]] Status report_on(std::uint64_t count) {
-    const ParcelList& oldest = sent_.empty() ? waiting_ : sent_;
-    if (!oldest.empty() && oldest.front()->ordinal < count) return stile::fail(Errc::try_again);
-    const std::optional<Error> error = std::exchange(unreported_, {});
-    return error ? Status(tl::unexpected(*error)) : Status();
+  /// It will give the first failure among its blocks that no flush has given by now.
+  void begin(Flush& flush) {
+    flush.count = added_;
+    flush.error = unreported_;
+    flushes_.push_back(flush);
   }
+  [[nodiscard]] Status report_to(const Flush& flush) {
+    const ParcelList& oldest = sent_.empty() ? waiting_ : sent_;
+    if (!oldest.empty() && oldest.front()->ordinal < flush.count)
+      return stile::fail(Errc::try_again);
+    if (!flush.error) return {};
+    // A later block's failure is for a later flush.
+    unreported_ = unreported_ && newest_failed_ >= flush.count ? newest_failure_ : std::nullopt;
+    return tl::unexpected(*flush.error);
+  }
+  void forget(Flush& flush) { flushes_.erase(flushes_.iterator_to(flush)); }
 
  private:
   void end(Parcel& parcel, std::optional<Error> error) {
@@ -112,6 +135,9 @@ class Parcels {
   std::uint64_t size_bytes_ = 0;
   std::uint64_t added_ = 0;
   std::optional<Error> unreported_;
+  std::uint64_t newest_failed_ = 0;  // An ordinal.
+  std::optional<Error> newest_failure_;
+  boost::intrusive::list<Flush> flushes_;
 };
 
 }  // namespace stile::handoff

@@ -28,7 +28,8 @@ class ServedStore final : public BlockStore, public CallHandler {
         region_(std::move(region)),
         table_(region_, options.slots, options.block_bytes) {}
 
-  [[nodiscard]] Status serve(Node& node) {
+  [[nodiscard]] Status serve(Node& node, Persistence persistence) {
+    table_.persist(std::move(persistence));
     Result<Serving> serving = node.serve(Service::inbox, *this);
     if (!serving) {
       return fail(Errc::invalid_argument, "this node has an inbox already; close that one first");
@@ -117,7 +118,14 @@ Status InboxOptions::validate() const {
 }
 
 Result<Inbox> Inbox::open(Node& node, const InboxOptions& options) {
-  using handoff::ServedStore;
+  return handoff::open_store(node, options, {}).map([](auto store) {
+    return Inbox(std::move(store));
+  });
+}
+
+Result<std::shared_ptr<handoff::BlockStore>> handoff::open_store(Node& node,
+                                                                 const InboxOptions& options,
+                                                                 Persistence persistence) {
   if (const Status valid = options.validate(); !valid) return tl::unexpected(valid.error());
   const std::size_t size_bytes = options.slots * options.block_bytes;
   auto ground = std::make_unique<ServedStore::Ground>();
@@ -130,7 +138,9 @@ Result<Inbox> Inbox::open(Node& node, const InboxOptions& options) {
   auto region = node.register_region(whole.memory.first(size_bytes), Rights::write, whole.doorbell);
   if (!region) return tl::unexpected(region.error());
   auto store = std::make_shared<ServedStore>(std::move(ground), std::move(*region), whole);
-  return store->serve(node).map([&] { return Inbox(std::move(store)); });
+  return store->serve(node, std::move(persistence)).map([&] {
+    return std::shared_ptr<BlockStore>(store);
+  });
 }
 
 }  // namespace stile

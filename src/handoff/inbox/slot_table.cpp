@@ -33,6 +33,14 @@ SlotTable::SlotTable(const Region& region, std::size_t slots, std::size_t block_
   }
 }
 
+void SlotTable::persist(Persistence persistence) {
+  record_ = std::move(persistence.record);
+  for (Arrival& arrival : persistence.inherited) {
+    free_.front().arrival = std::move(arrival);
+    ready_.splice(ready_.end(), free_, free_.begin());
+  }
+}
+
 CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now) noexcept {
   InboxRequest request;
   if (message.size() != sizeof request) return {.status = Errc::invalid_argument};
@@ -92,8 +100,14 @@ Errc SlotTable::commit(Stream& stream, const InboxRequest& request) {
   if (!slot.grant || slot.grant->handle().key != request.key) return Errc::bad_key;
   if (request.size_bytes > block_bytes_) return Errc::invalid_argument;
 
+  Arrival arrival{request.id, stream.sender, slot.arrival.offset, request.size_bytes};
+  try {
+    if (record_) record_(arrival);
+  } catch (const std::bad_alloc&) {
+    return Errc::try_again;
+  }
   std::ignore = slot.grant->try_revoke();  // recycle() asks again.
-  slot.arrival = {request.id, stream.sender, slot.arrival.offset, request.size_bytes};
+  slot.arrival = std::move(arrival);
   ready_.splice(ready_.end(), stream.granted, stream.granted.begin());
   ++stream.arrived;
   stream.silence_allowed = std::max(stream.silence_allowed * 7 / 8, kSilenceAllowed);

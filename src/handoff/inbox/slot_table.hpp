@@ -32,6 +32,9 @@ class SlotTable {
   SlotTable(const Region& region, std::size_t slots, std::size_t block_bytes,
             std::size_t most_streams = kMostStreams);
 
+  /// Before the first request.
+  void persist(Persistence persistence);
+
   [[nodiscard]] CallResult handle(const Address& sender, Bytes message, Instant now) noexcept;
 
   [[nodiscard]] std::size_t ready() const { return ready_.size(); }
@@ -94,6 +97,7 @@ class SlotTable {
   const Region& region_;
   const std::size_t block_bytes_;
   const std::size_t most_streams_;
+  std::function<void(const Arrival&)> record_;
 
   std::vector<Slot> slots_;
   Slots free_;  // The latest is used first, since it may still be in the cache.

@@ -28,6 +28,7 @@ void Services::remove(Service service) {
 CallResult Services::handle(Service service, const Caller& caller, Bytes request,
                             DueRing& ring) noexcept {
   std::unique_lock lock(mutex_);
+  if (service == Service::inbox && inbox_holds > 0) return {.status = Errc::try_again};
   const auto found = entries_.find(service);
   if (found == entries_.end()) return {.status = Errc::not_found};
   Entry& entry = found->second;

@@ -19,6 +19,10 @@ class Services {
   };
 
  public:
+  /// How many InboxServer::Hold there are. It is the process's, since a node answers from its
+  /// start.
+  static inline std::atomic<int> inbox_holds{0};
+
   /// A handler's doorbell, which rings when this lets go of it. Until then its call is running.
   using DueRing = std::unique_ptr<Doorbell, Ring>;
 

@@ -1,0 +1,74 @@
+// The file that holds an InboxServer's blocks, and the state of each. It outlives its server while
+// any block in it has not been received. docs/internals/agent-files.md has the layout.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "handoff/inbox/block_store.hpp"
+#include "stile/shared_region.hpp"
+
+namespace stile::control {
+
+///     empty --add--> ready --take--> taken --clear--> empty
+///                      +----seal---> sealed, for the next server to copy
+///
+/// Each step is one atomic write, so any process may be killed anywhere. Programs take, and the
+/// server does the rest. No server uses another's file, since programs may still hold its blocks.
+class SlotsFile {
+ public:
+  /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.
+  [[nodiscard]] static Result<SlotsFile> create(const std::filesystem::path& path,
+                                                std::size_t slots, std::size_t block_bytes);
+  [[nodiscard]] static Result<SlotsFile> open(const std::filesystem::path& path);
+
+  [[nodiscard]] std::span<std::byte> memory() const;
+  [[nodiscard]] Doorbell& doorbell() const { return region_.doorbell(); }
+  [[nodiscard]] std::size_t slots() const { return slots_; }
+  [[nodiscard]] std::size_t block_bytes() const { return block_bytes_; }
+
+  /// Takes the oldest block for that program, or gives try_again.
+  [[nodiscard]] Result<handoff::Arrival> take(std::uint64_t program) const;
+
+  /// What create() began with, oldest first. Ask before the first add().
+  [[nodiscard]] Result<std::vector<handoff::Arrival>> inherited() const;
+  /// One thread at a time. If it throws bad_alloc, nothing has changed.
+  void add(const handoff::Arrival& arrival) const;
+  /// The program that has the block which arrived after so many others, or 0. It must not have
+  /// been cleared.
+  [[nodiscard]] std::uint64_t taker_of(std::uint64_t ordinal) const;
+  void clear(std::size_t slot) const;
+  /// After the last add(). No block can be taken any more. Removes the file, unless one waits.
+  void retire() const;
+
+ private:
+  struct Header;
+  struct Record;
+
+  SlotsFile(SharedRegion region, std::filesystem::path path, std::size_t slots,
+            std::size_t block_bytes);
+
+  [[nodiscard]] static std::size_t slots_offset(std::size_t slots);
+  [[nodiscard]] static Result<SlotsFile> check(SharedRegion region,
+                                               const std::filesystem::path& path);
+  [[nodiscard]] static Result<std::optional<SlotsFile>> predecessor(
+      const std::filesystem::path& path);
+
+  [[nodiscard]] Header& header() const;
+  [[nodiscard]] std::span<Record> records() const;
+  [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
+  [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot) const;
+  /// True if any block waits.
+  [[nodiscard]] bool seal() const;
+  [[nodiscard]] Status copy_from(const SlotsFile& old) const;
+
+  SharedRegion region_;
+  std::filesystem::path path_;
+  std::size_t slots_;
+  std::size_t block_bytes_;
+  std::uint64_t inode_ = 0;
+};
+
+}  // namespace stile::control
