@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "stile/address.hpp"
@@ -70,6 +71,11 @@ class Notifications {
 
   /// How many are waiting to be taken.
   [[nodiscard]] std::size_t size() const;
+
+  /// For one library that shares the node with its program. From now on, those that begin with
+  /// `prefix` go to the queue that this gives. There they keep only each sender's order, and one
+  /// that repeats its sender's last takes no room. A second call gives the same queue.
+  [[nodiscard]] Notifications set_aside(std::string_view prefix) const;
 
  private:
   detail::ProcessLocal<node::NotificationQueue> queue_;

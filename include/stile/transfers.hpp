@@ -126,6 +126,14 @@ class Transfers {
   /// any more: until it has been silent for two seconds, or for `grace` if it was silent already.
   void quiesce(std::chrono::nanoseconds grace);
 
+  /// For a receiver that has no grant to revoke. From now on a push that fails or is cancelled is
+  /// done only once none of it can begin to land: when the peer has confirmed that, or its writes
+  /// have expired, usually two seconds later. abandon() and close() still do not wait.
+  void make_failures_final();
+
+  /// The process that `peer` names has moved there. Its running transfers go on by that address.
+  void redirect(const Address& peer);
+
   /// An idle endpoint to that process is closed now, and not after its minute. One that has a
   /// failed push in doubt is kept.
   void let_go(std::uint64_t incarnation);

@@ -124,6 +124,18 @@ void Dispatcher::quiesce(Duration grace) {
   for (const Transfer& barrier : barriers) std::ignore = barrier.wait();
 }
 
+void Dispatcher::make_failures_final() {
+  const std::lock_guard lock(mutex_);
+  shared_.failures_are_final = true;
+}
+
+void Dispatcher::redirect(const Address& peer) {
+  const std::lock_guard lock(mutex_);
+  const auto end = feeders_.upper_bound({peer.incarnation, true});
+  for (auto at = feeders_.lower_bound({peer.incarnation, false}); at != end; ++at)
+    at->second.redirect(peer);
+}
+
 void Dispatcher::let_go(std::uint64_t process) {
   const std::lock_guard lock(mutex_);
   const auto end = feeders_.upper_bound({process, true});

@@ -35,6 +35,8 @@ class Dispatcher {
   /// Waits for the job as Transfer::wait() does. False, at once, if another caller does so.
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);
+  void make_failures_final();
+  void redirect(const Address& peer);
   void let_go(std::uint64_t process);
   void close();
 

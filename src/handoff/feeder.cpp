@@ -6,6 +6,8 @@
 #include <new>
 #include <utility>
 
+#include "node/outbound/aftermath.hpp"
+
 namespace stile::handoff {
 namespace {
 
@@ -50,8 +52,8 @@ std::string_view meaning(Errc code) {
     case Errc::peer_failed:
       return "it was silent for too long, and the transfer may or may not have arrived";
     case Errc::peer_restarted:
-      return "the process that the transfer was for has been replaced, or has forgotten us; get a "
-             "fresh address and handles";
+      return "the process that the transfer was for has been replaced; get a fresh address and "
+             "handles";
     case Errc::origin_failed:
       return "this node ran out of memory, and the transfer may or may not have arrived";
     default:
@@ -69,6 +71,11 @@ Feeder& Feeder::of(const Completion& completion) {
   return *reinterpret_cast<Feeder*>(completion.tag);
 }
 
+void Feeder::redirect(const Address& peer) {
+  if (peer != redirected_.value_or(endpoint_.peer()) && endpoint_.redirect(peer))
+    redirected_ = peer;
+}
+
 void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   Job& added = *job;
   added.self = std::move(job);
@@ -81,12 +88,14 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
 }
 
 void Feeder::cancel(Job& job) noexcept {
+  if (job.is_expiring) return;
   job.cancelled = true;
   if (!job.error) job.error = explain(Errc::cancelled);
   advance(job);
 }
 
 void Feeder::abandon(Job& job) noexcept {
+  if (job.is_expiring) return report(job);
   job.abandoned = true;
   // In any other state, the endpoint is giving back what it has already.
   if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) issue_reset();
@@ -98,6 +107,7 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
   for_each(jobs_, [this](Job& job) { abandon(job); });
+  report_expiring();
   if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
   barrier->in_doubt = true;
   barrier->deadline = has_been_silent_ ? grace : TransferOptions::kLeastDeadline;
@@ -113,7 +123,7 @@ void Feeder::feed(Instant now) noexcept {
     const auto send = [&](Tag tag) { return announcer_.send(*job, endpoint_, tag); };
     if (job == nullptr || !issue({Kind::notification, job}, send)) break;
   }
-  // Pages that name their owner reach nobody else. All other work waits to see who answers.
+  // A pinned endpoint sends to nobody else. Any other must first see who answers.
   const auto may_send = [this] {
     return state_ == State::sound || (state_ == State::fresh && pinned_);
   };
@@ -121,7 +131,7 @@ void Feeder::feed(Instant now) noexcept {
   while (may_send() && window_.used() < most_used && !backlog_.empty() && window_.has_room() &&
          issue_next(backlog_.next(), now)) {
   }
-  if (jobs_.empty() || !issued_.empty()) return;
+  if ((jobs_.empty() && expiring_.empty()) || !issued_.empty()) return;
   if (state_ == State::fresh) issue({}, [this](Tag tag) { return endpoint_.ping(tag); });
   if (state_ == State::broken) issue_reset();
 }
@@ -321,12 +331,14 @@ void Feeder::handle_no_answer(const Issued& issued) noexcept {
   if (issued.job->tickets) issued.job->tickets->handle_no_answer();
 }
 
-// A ping or a reset has succeeded, and nothing else is issued.
+// A ping or a reset has succeeded. Work follows only a pinned endpoint's ping, which no other
+// process answers. So no job that ends here has anything in flight.
 void Feeder::handle_greeted() noexcept {
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
   state_ = process_ == answered ? State::sound : State::broken;
   writes_in_doubt_ = false;
+  report_expiring();
   silence_counted_to_.reset();
   for_each(jobs_, [&](Job& job) {
     job.state = TransferState::moving;
@@ -344,7 +356,12 @@ void Feeder::handle_greeted() noexcept {
 // The endpoint has failed, and has given back all that it had.
 void Feeder::handle_failure(Instant now) noexcept {
   state_ = State::broken;
+  // After a long pause of ours. Its ledger still knows which notifications have arrived.
+  const bool is_forgotten = node::Aftermath::of(endpoint_).is_forgotten;
+  if (is_forgotten) failure_ = explain(Errc::peer_failed, ": it had forgotten this sender");
   if (failure_.code() != Errc::peer_failed) return fail_all(failure_);
+  // That is no silence, but a peer that always forgets must not be tried for ever.
+  const Duration silence = is_forgotten ? kLongestTick : Duration(TransferOptions::kLeastDeadline);
   if (silence_counted_to_) return;
   silence_counted_to_ = now;
   has_been_silent_ = true;
@@ -353,7 +370,7 @@ void Feeder::handle_failure(Instant now) noexcept {
   for_each(jobs_, [&](Job& job) {
     job.state = TransferState::retrying;  // So that they queue again in their order.
     job.fed_bytes = job.landed_bytes;
-    job.silence += std::min<Duration>(TransferOptions::kLeastDeadline, now - job.started_at);
+    job.silence += std::min<Duration>(silence, now - job.started_at);
     if (job.silence >= job.deadline) job.error = failure_;
     advance(job);
   });
@@ -362,6 +379,7 @@ void Feeder::handle_failure(Instant now) noexcept {
 }
 
 void Feeder::handle_timeout(Instant now) noexcept {
+  if (now >= expiring_until_) report_expiring();
   if (!silence_counted_to_) return;
   const Instant since = std::max(*std::exchange(silence_counted_to_, now), now - kLongestTick);
   for_each(jobs_, [&](Job& job) {
@@ -377,7 +395,7 @@ Instant Feeder::deadline() const {
   if (silence_counted_to_) return *silence_counted_to_ + kTick;
   // With anything issued, a completion comes first, and may be what the endpoint needs for room.
   const bool may_announce = state_ == State::sound && issued_.empty();
-  return std::min(paused_until_, may_announce ? announcer_.deadline() : kNever);
+  return std::min({paused_until_, expiring_until_, may_announce ? announcer_.deadline() : kNever});
 }
 
 void Feeder::lapse_if_idle() noexcept {
@@ -409,16 +427,33 @@ void Feeder::advance(Job& job) noexcept {
     // A refusal or a cancellation would say that no more of it arrives. The reset makes that true,
     // so a refusal waits for it until the deadline.
     if (!job.cancelled && job.serial == 0) return;
+    // While the peer is not silent, as when another transfer was abandoned, it can be asked.
+    if (state_ == State::resetting && !silence_counted_to_) return;
+    if (state_ == State::sound && job.serial != 0) return announcer_.add(job);
     job.error = failure_;
   }
   finish(job);
 }
 
 void Feeder::finish(Job& job) noexcept {
-  const std::shared_ptr<Job> last = std::move(job.self);
   Backlog::remove(job);
   job.MemberHook::unlink();
   if (jobs_.empty()) silence_counted_to_.reset();
+  const bool may_land = job.in_doubt && job.is_push() && !job.has_landed();
+  if (!may_land || !shared_.failures_are_final || job.abandoned) return report(job);
+  job.is_expiring = true;
+  expiring_.push_back(job);
+  expiring_until_ = node::Aftermath::of(endpoint_).writes_expire_at;
+}
+
+void Feeder::report_expiring() noexcept {
+  expiring_until_ = kNever;
+  for_each(expiring_, [this](Job& job) { report(job); });
+}
+
+void Feeder::report(Job& job) noexcept {
+  const std::shared_ptr<Job> last = std::move(job.self);
+  job.MemberHook::unlink();
   job.feeder = nullptr;
   job.pages = {};
   job.notification.reset();
@@ -439,6 +474,7 @@ void Feeder::fail_all(const Error& error) noexcept {
 void Feeder::close() noexcept {
   endpoint_.close();
   if (!jobs_.empty()) fail_all(explain(Errc::cancelled, ": its sender has been closed"));
+  report_expiring();
 }
 
 Error Feeder::explain(Errc code, std::string_view detail) const noexcept try {

@@ -32,6 +32,7 @@ class Feeder {
   struct Shared {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
+    bool failures_are_final = false;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
     std::vector<StridedCopy> strided{};
@@ -44,6 +45,8 @@ class Feeder {
   /// Its number, for tickets. Its own pushes are kept apart by its resets.
   [[nodiscard]] std::uint64_t writer() const { return writer_; }
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
+  /// The same process is at that address now. peer() stays as it is.
+  void redirect(const Address& peer);
   /// Whose completion this is.
   [[nodiscard]] static Feeder& of(const Completion& completion);
 
@@ -88,7 +91,9 @@ class Feeder {
     bool announces = false;  ///< Its pages are followed by the job's notification.
   };
 
-  [[nodiscard]] bool is_idle() const { return jobs_.empty() && issued_.empty() && expected_ == 0; }
+  [[nodiscard]] bool is_idle() const {
+    return jobs_.empty() && expiring_.empty() && issued_.empty() && expected_ == 0;
+  }
 
   template <typename Call>
   bool issue(const Issued& issued, const Call& call) noexcept;
@@ -106,10 +111,13 @@ class Feeder {
 
   void advance(Job& job) noexcept;
   void finish(Job& job) noexcept;
+  void report(Job& job) noexcept;
+  void report_expiring() noexcept;
   void fail_all(const Error& error) noexcept;
   [[nodiscard]] Error explain(Errc code, std::string_view detail = {}) const noexcept;
 
   Endpoint endpoint_;
+  std::optional<Address> redirected_;
   const bool pinned_;
   std::uint64_t process_;  // Unless it is pinned, whoever last answered a greeting.
   Shared& shared_;
@@ -119,6 +127,8 @@ class Feeder {
   bool writes_in_doubt_ = false;
 
   JobList<MemberHook> jobs_;
+  JobList<MemberHook> expiring_;  // Until a reset succeeds, or:
+  Instant expiring_until_ = kNever;
   std::size_t expected_ = 0;
   Backlog backlog_;
   JobList<QueueHook> paused_;  // Before they ask again for a ticket.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "handoff/dispatcher.hpp"
+#include "node/agent.hpp"
 
 namespace stile {
 namespace {
@@ -71,7 +72,8 @@ std::uint64_t Transfer::landed_bytes() const {
 }
 
 Transfers::Transfers(Node& node, Doorbell* doorbell)
-    : dispatcher_(std::make_shared<handoff::Dispatcher>(node, doorbell)) {}
+    : dispatcher_(std::make_shared<handoff::Dispatcher>(node, doorbell),
+                  node::Agent::birth_of(node)) {}
 
 Transfers& Transfers::operator=(Transfers&& other) noexcept {
   if (this != &other) {
@@ -102,6 +104,14 @@ Result<Transfer> Transfers::pull(const Address& peer, Pages from, Pages to,
 
 void Transfers::quiesce(std::chrono::nanoseconds grace) {
   if (dispatcher_.usable()) dispatcher_->quiesce(grace);
+}
+
+void Transfers::make_failures_final() {
+  if (dispatcher_.usable()) dispatcher_->make_failures_final();
+}
+
+void Transfers::redirect(const Address& peer) {
+  if (dispatcher_.usable() && peer.incarnation != 0) dispatcher_->redirect(peer);
 }
 
 void Transfers::let_go(std::uint64_t incarnation) {

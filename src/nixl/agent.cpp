@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "values/text.hpp"
+
 namespace stile::nixl {
 
 Status Agent::register_memory(std::span<const ByteRange> ranges) {
@@ -82,9 +84,16 @@ Result<std::string> Agent::add_peer(std::string_view metadata) {
   const Remote fresh{decoded->edition,
                      std::make_shared<const Coverage>(std::move(decoded->registrations))};
   const std::lock_guard lock(mutex_);
-  return backend_->add_peer(*decoded).map([&](const std::shared_ptr<const Peer>& peer) {
+  return backend_->add_peer(*decoded).and_then([&](const auto& peer) -> Result<std::string> {
     Remote& known = remote_[peer->name];
-    if (fresh.edition >= known.edition) known = fresh;
+    if (fresh.edition >= known.edition) {
+      known = fresh;
+    } else if (known.coverage->has_replaced_any_of(*fresh.coverage)) {
+      return fail(Errc::access_denied,
+                  fmt::format("this metadata of agent {} is stale: it has since registered other "
+                              "memory at some of the same addresses",
+                              values::quote(peer->name)));
+    }
     return peer->name;
   });
 }

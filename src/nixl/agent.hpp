@@ -27,7 +27,7 @@ class Agent {
 
   [[nodiscard]] Result<std::string> metadata() const;
   /// Gives the peer's name. Of one process's metadata, the newest counts, in whatever order they
-  /// are added.
+  /// are added. But older metadata whose addresses now mean other memory gives access_denied.
   [[nodiscard]] Result<std::string> add_peer(std::string_view metadata);
   bool remove_peer(std::string_view name);
 

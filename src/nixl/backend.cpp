@@ -16,6 +16,9 @@ using values::quote;
 /// So that one call ends however fast peers send.
 constexpr std::size_t kMostMessagesAtOnce = 1 << 13;
 
+/// Beyond an endpoint's two seconds.
+constexpr std::chrono::milliseconds kTimeToNoticeSilence{100};
+
 tl::unexpected<Error> closed() {
   return fail(Errc::closed, "the agent has been closed");
 }
@@ -85,16 +88,18 @@ Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) tr
 
 Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
     : node_(node),
-      self_(std::make_shared<Peer>(std::move(name), node.address())),
+      self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process())),
       transfers_(node, &doorbell_),
-      sequencer_(transfers_, doorbell_, node.incarnation(), deadline),
+      sequencer_(transfers_, doorbell_, self_->address_space, deadline),
       messenger_(self_->name, transfers_, doorbell_, deadline),
-      notifications_(node.notifications()) {}
+      notifications_(node.notifications().set_aside(kMessageMagic)) {
+  transfers_.make_failures_final();
+}
 
 Result<Metadata> Backend::metadata() const {
   const std::lock_guard lock(mutex_);
   if (closed_) return closed();
-  return Metadata{self_->name, node_.address(), host_};
+  return Metadata{self_->name, node_.address(), host_, 0, {}, this_process()};
 }
 
 Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64_t size_bytes) {
@@ -138,9 +143,11 @@ Result<std::shared_ptr<const Peer>> Backend::add_peer(const Metadata& metadata) 
                             "lanes with STILE_HOST or STILE_CONFIG",
                             name));
   }
-  const auto fresh = std::make_shared<Peer>(metadata.name, metadata.address);
+  const auto fresh =
+      std::make_shared<Peer>(metadata.name, metadata.address, metadata.address_space());
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Peer>& peer = peers_.try_emplace(metadata.name, fresh).first->second;
+  if (peer == fresh) transfers_.redirect(peer->address);  // It may have been known by another.
   if (peer->address.incarnation == metadata.address.incarnation) return peer;
   return fail(Errc::access_denied,
               fmt::format("agent {} is known as another process: either this metadata is stale, or "
@@ -243,23 +250,31 @@ void Backend::receive(Messages& messages) {
 }
 
 void Backend::flush() {
+  wait();
+  messenger_.flush({});
+  log_unheard(running());
+}
+
+void Backend::wait() {
   const std::vector<Running> all = running();
   std::uint64_t landed_bytes = 0;
   const auto has_moved = [&] {
     std::uint64_t total = 0;
     for (const Running& each : all) total += each.transfer->landed_bytes();
-    return std::exchange(landed_bytes, total) != total;
+    // On a slow link a batch takes long. If it stands still, its endpoint fails, and it is
+    // retrying.
+    const auto is_moving = [](const Running& each) { return each.transfer->is_moving(); };
+    return std::exchange(landed_bytes, total) != total || std::ranges::any_of(all, is_moving);
   };
   for (auto each = all.begin(); each != all.end();) {
-    std::ignore = each->transfer->wait(TransferOptions::kLeastDeadline);
+    std::ignore = each->transfer->wait(TransferOptions::kLeastDeadline + kTimeToNoticeSilence);
     if (each->transfer->done()) {
       ++each;
     } else if (!has_moved()) {
       break;
     }
   }
-  messenger_.flush(TransferOptions::kLeastDeadline);
-  log_unheard(all);
+  messenger_.wait(TransferOptions::kLeastDeadline);
 }
 
 Status Backend::close() {

@@ -37,7 +37,7 @@ struct Posting {
 /// failed transfer for a dead peer, so it is longer than a transfer's usual two.
 [[nodiscard]] Result<std::chrono::nanoseconds> deadline_from_environment();
 
-/// Any thread may use it. It takes all of its node's notifications.
+/// Any thread may use it. Of its node's notifications it takes only those of agents.
 class Backend {
  public:
   /// `node` must last until close().
@@ -67,12 +67,15 @@ class Backend {
                                      std::optional<std::string_view> message);
   /// As Messenger::send().
   [[nodiscard]] Status send(std::string_view peer, std::string_view message);
+  [[nodiscard]] bool has_messages() const { return notifications_.size() > 0; }
   /// Appends what has arrived.
   void receive(Messages& messages);
 
-  /// For the end of the process. Waits for what is running, until no byte has landed for two
+  /// For the end of the process. Waits for what is running, until nothing has moved for two
   /// seconds, and logs what has not succeeded.
   void flush();
+  /// The same, for a process that may go on: it gives no message up, and logs nothing.
+  void wait();
   /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
   /// It can fail only as Region::revoke() does.
   Status close();

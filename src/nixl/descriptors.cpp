@@ -3,20 +3,54 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "values/text.hpp"
 
 namespace stile::nixl {
+namespace {
+
+/// For descriptors of no bytes, which keep their index wherever they point.
+constexpr Registration kNowhere;
+
+std::pair<std::uint64_t, std::uint64_t> place_of(const Registration& registration) {
+  return {registration.address, ~registration.end()};
+}
+
+}  // namespace
 
 Coverage::Coverage(std::vector<Registration> registrations) {
-  std::ranges::sort(registrations, {},
-                    [](const Registration& each) { return std::pair(each.address, ~each.end()); });
+  std::ranges::sort(registrations, {}, place_of);
   for (const Registration& each : registrations) {
-    if (sorted_.empty() || each.end() > sorted_.back().end()) sorted_.push_back(each);
+    (sorted_.empty() || each.end() > sorted_.back().end() ? sorted_ : nested_).push_back(each);
   }
 }
 
+bool Coverage::has_replaced_any_of(const Coverage& older) const {
+  const auto only_in = [](const Coverage& one, const Coverage& other) {
+    std::unordered_set<RegionKey> keys;
+    for (const Registration& each : other.sorted_) keys.insert(each.key);
+    for (const Registration& each : other.nested_) keys.insert(each.key);
+    std::vector<Registration> rest = one.sorted_;
+    rest.insert(rest.end(), one.nested_.begin(), one.nested_.end());
+    std::erase_if(rest, [&](const Registration& each) { return keys.contains(each.key); });
+    return rest;
+  };
+  const Coverage added(only_in(*this, older));
+  return std::ranges::any_of(only_in(older, *this), [&](const Registration& gone) {
+    const auto next = std::ranges::upper_bound(added.sorted_, gone.address, {}, &Registration::end);
+    return next != added.sorted_.end() && next->address < gone.end();
+  });
+}
+
+const Registration* Coverage::find_nested(std::uint64_t address, std::uint64_t size_bytes) const {
+  const auto place = place_of({address, size_bytes});
+  const auto found = std::ranges::lower_bound(nested_, place, {}, place_of);
+  return found != nested_.end() && place_of(*found) == place ? &*found : nullptr;
+}
+
 const Registration* Coverage::find(std::uint64_t address, std::uint64_t size_bytes) const {
+  if (const Registration* const exact = find_nested(address, size_bytes)) return exact;
   const auto after = std::ranges::upper_bound(sorted_, address, {}, &Registration::address);
   if (after == sorted_.begin() || !std::prev(after)->covers(address, size_bytes)) return nullptr;
   return &*std::prev(after);
@@ -32,7 +66,8 @@ Status PreparedList::append(const Strided& more) {
                 fmt::format("descriptor {} does not fit in 64 bits", size_));
   }
   if (!extend_last_run(more)) {
-    const Registration* const memory = coverage_->find(more.address, extent_bytes);
+    const Registration* const memory =
+        more.size_bytes == 0 ? &kNowhere : coverage_->find(more.address, extent_bytes);
     if (memory == nullptr) {
       return fail(Errc::not_found,
                   fmt::format("descriptor {}, {} bytes at {:#x}, is not inside any memory that "
@@ -48,7 +83,8 @@ Status PreparedList::append(const Strided& more) {
 bool PreparedList::extend_last_run(const Strided& more) {
   if (runs_.empty() || more.count != 1) return false;
   Run& run = runs_.back();
-  if (more.size_bytes != run.size_bytes || !run.memory->covers(more.address, more.size_bytes)) {
+  if (more.size_bytes != run.size_bytes || !run.memory->covers(more.address, more.size_bytes) ||
+      coverage_->find_nested(more.address, more.size_bytes) != nullptr) {
     return false;
   }
   if (run.count == 1) run.stride_bytes = more.address - run.address;  // It wraps if they descend.

@@ -15,11 +15,17 @@ class Coverage {
  public:
   explicit Coverage(std::vector<Registration> registrations);
 
-  /// One that covers all these bytes, or null.
+  /// Whether some bytes of a registration that only `older` has are in one that only this has.
+  [[nodiscard]] bool has_replaced_any_of(const Coverage& older) const;
+  /// One that lies inside another and has exactly these bytes, or null.
+  [[nodiscard]] const Registration* find_nested(std::uint64_t address,
+                                                std::uint64_t size_bytes) const;
+  /// That one, or else one that covers all these bytes, or null.
   [[nodiscard]] const Registration* find(std::uint64_t address, std::uint64_t size_bytes) const;
 
  private:
   std::vector<Registration> sorted_;  // None is inside another, so their ends are sorted too.
+  std::vector<Registration> nested_;  // The rest, in the same order.
 };
 
 /// `count` descriptors of one size, one every `stride_bytes`.

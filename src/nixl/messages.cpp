@@ -8,8 +8,6 @@
 namespace stile::nixl {
 namespace {
 
-constexpr std::string_view kMagic = "nx1";
-
 struct Fragment {
   std::uint32_t message_bytes = 0;
   std::uint32_t offset = 0;
@@ -18,7 +16,7 @@ struct Fragment {
 
 }  // namespace
 
-MessageWriter::MessageWriter(std::string_view sender) : bytes_(kMagic) {
+MessageWriter::MessageWriter(std::string_view sender) : bytes_(kMessageMagic) {
   pack(bytes_, static_cast<std::uint8_t>(sender.size()));
   bytes_ += sender;
 }
@@ -39,7 +37,9 @@ std::size_t MessageWriter::add(std::string_view message, std::size_t offset) {
 void MessageReader::read(std::uint64_t incarnation, std::string_view notification,
                          Messages& messages) {
   std::uint8_t name_bytes = 0;
-  if (take(notification, kMagic.size()) != kMagic || !unpack(notification, name_bytes)) return;
+  if (take(notification, kMessageMagic.size()) != kMessageMagic ||
+      !unpack(notification, name_bytes))
+    return;
   const auto sender = take(notification, name_bytes);
   for (Fragment fragment; sender && unpack(notification, fragment);) {
     const auto part = take(notification, fragment.size_bytes);

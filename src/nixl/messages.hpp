@@ -12,6 +12,8 @@
 namespace stile::nixl {
 
 inline constexpr std::size_t kMaxMessageBytes = 1 << 20;
+/// Every notification of an agent's begins with it.
+inline constexpr std::string_view kMessageMagic = "nx1";
 
 /// Each is a sender's name and its message.
 using Messages = std::vector<std::pair<std::string, std::string>>;

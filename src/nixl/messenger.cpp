@@ -35,8 +35,11 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
   Message message{peer, std::string(text)};
   const std::lock_guard lock(mutex_);
   if (closed_) return fail(Errc::closed, "the agent has been closed");
-  if (auto loss = losses_.extract(peer->address.incarnation)) return tl::unexpected(loss.mapped());
+  if (auto loss = losses_.extract(peer->name)) return tl::unexpected(loss.mapped());
+  if (Status whole = give_up_predecessors(*peer); !whole) return whole;
   Queue& queue = queue_for(peer);
+  queue.peer = peer;  // It may have been added again, by another address.
+  queue.is_given_up = false;
   if (queue.cost_bytes + message.cost_bytes() > kMostQueuedBytes) {
     return fail(Errc::system, fmt::format("agent {} has yet to take {} MiB of notifications",
                                           values::quote(peer->name), kMostQueuedBytes >> 20));
@@ -65,9 +68,14 @@ Status Messenger::take_losses() {
   return losses.empty() ? Status() : tl::unexpected(losses.begin()->second);
 }
 
-void Messenger::flush(std::chrono::nanoseconds timeout) {
+void Messenger::wait(std::chrono::nanoseconds timeout) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, timeout, [this] { return queues_.empty() && followers_.empty(); });
+}
+
+void Messenger::flush(std::chrono::nanoseconds timeout) {
+  wait(timeout);
+  std::unique_lock lock(mutex_);
   try {
     for (auto& [incarnation, queue] : queues_) {
       lose_lone_messages(queue, {Errc::cancelled, "this agent ended before they were taken"});
@@ -91,6 +99,24 @@ void Messenger::close() {
 
 Messenger::Queue& Messenger::queue_for(const std::shared_ptr<const Peer>& peer) {
   return queues_.try_emplace(peer->address.incarnation, Queue{peer}).first->second;
+}
+
+// They are still tried, since that process may live.
+Status Messenger::give_up_predecessors(const Peer& peer) {
+  const auto waits = [](const Message& each) { return !each.receipt && !each.has_ended; };
+  for (auto& [incarnation, queue] : queues_) {
+    if (incarnation == peer.address.incarnation || queue.is_given_up ||
+        queue.peer->name != peer.name || std::ranges::none_of(queue.messages, waits)) {
+      continue;
+    }
+    Status doubt = fail(Errc::peer_restarted,
+                        fmt::format("earlier notifications to agent {} may not have arrived: they "
+                                    "were for the process that had its name before",
+                                    values::quote(peer.name)));
+    queue.is_given_up = true;
+    return doubt;
+  }
+  return {};
 }
 
 void Messenger::run() {
@@ -225,7 +251,7 @@ void Messenger::lose_lone_messages(Queue& queue, const Error& error) {
   if (count == 0) return;
   const std::string text = fmt::format("{} notification(s) to agent {} may not have arrived: {}",
                                        count, values::quote(queue.peer->name), error.message());
-  losses_.try_emplace(queue.peer->address.incarnation, error.code(), text);
+  if (!queue.is_given_up) losses_.try_emplace(queue.peer->name, error.code(), text);
   complaints_ += fmt::format("stile: {}\n", text);
   end_messages(queue, true, queue.end(), tl::unexpected(error));
 }

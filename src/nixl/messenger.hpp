@@ -40,7 +40,7 @@ class Messenger {
 
   /// A lone message. If it fails, so do those behind it, and that is written to standard error.
   /// The next call for that peer then gives the error and sends nothing, so none arrives after a
-  /// gap that the caller has not been told of.
+  /// gap that the caller has not been told of. So it does if some still wait for a predecessor.
   [[nodiscard]] Status send(const std::shared_ptr<const Peer>& peer, std::string_view text);
   /// Sends it once `transfer` has succeeded, or else fails with that.
   void send_after(std::shared_ptr<SequencedTransfer> transfer,
@@ -50,7 +50,9 @@ class Messenger {
   /// One of the errors that send() has yet to give. It forgets them all.
   [[nodiscard]] Status take_losses();
 
-  /// Waits until nothing is queued. Lone messages that take longer than this fail.
+  /// Waits until nothing is queued.
+  void wait(std::chrono::nanoseconds timeout);
+  /// The same. Lone messages that take longer than this fail.
   void flush(std::chrono::nanoseconds timeout);
   /// For when the transfers have been closed, which fails whatever is left.
   void close();
@@ -81,6 +83,7 @@ class Messenger {
     std::uint64_t first = 0;
     std::size_t cost_bytes = 0;
 
+    bool is_given_up = false;  ///< The caller has been told that its lone messages may be lost.
     std::uint64_t receipts_end = 0;  ///< Of those that have one.
 
     std::optional<Transfer> in_flight{};
@@ -96,6 +99,7 @@ class Messenger {
   };
 
   [[nodiscard]] Queue& queue_for(const std::shared_ptr<const Peer>& peer);
+  [[nodiscard]] Status give_up_predecessors(const Peer& peer);
   void run();
   void release_followers();
   void take_outcomes(Queue& queue);
@@ -117,7 +121,7 @@ class Messenger {
   std::condition_variable changed_;
   std::list<Message> followers_;           // Of transfers that are running.
   std::map<std::uint64_t, Queue> queues_;  // By incarnation.
-  std::map<std::uint64_t, Error> losses_;  // Likewise.
+  std::map<std::string, Error> losses_;    // By name, since that is all that a caller knows.
   std::string complaints_;
   bool closed_ = false;
   std::once_flag joined_;

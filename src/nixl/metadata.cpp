@@ -1,8 +1,10 @@
 #include "nixl/metadata.hpp"
 
 #include <fmt/core.h>
+#include <unistd.h>
 #include <xxhash.h>
 
+#include <chrono>
 #include <fstream>
 
 #include "nixl/packing.hpp"
@@ -13,6 +15,10 @@ namespace {
 // Every version begins with these two.
 constexpr std::string_view kMagic = "stile-nixl";
 constexpr std::uint16_t kVersion = 1;
+
+/// The rest of its word names the process. A reader that knows nothing of that still sees it grow.
+constexpr unsigned kEditionBits = 40;
+constexpr std::uint64_t kEditionMask = (std::uint64_t{1} << kEditionBits) - 1;
 
 /// The name, the address and the registrations follow it.
 struct Header {
@@ -36,7 +42,8 @@ std::optional<Metadata> parse(std::string_view bytes) {
   const Result<Address> address = Address::parse(*lanes);
   if (!address || !address->validate() || address->incarnation == 0) return std::nullopt;
 
-  Metadata metadata{std::string(*name), *address, header.host, header.edition};
+  Metadata metadata{std::string(*name), *address, header.host, header.edition & kEditionMask};
+  metadata.process = static_cast<std::uint32_t>(header.edition >> kEditionBits);
   for (Registration each; unpack(bytes, each);) {
     if (each.end() <= each.address) return std::nullopt;
     metadata.registrations.push_back(each);
@@ -51,8 +58,9 @@ std::string Metadata::encode() const {
   const std::string lanes = address.to_string();
   std::string bytes(kMagic);
   pack(bytes, kVersion);
-  pack(bytes, Header{host, edition, static_cast<std::uint32_t>(name.size()),
-                     static_cast<std::uint32_t>(lanes.size())});
+  pack(bytes,
+       Header{host, edition | std::uint64_t{process} << kEditionBits,
+              static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
   bytes.append(name).append(lanes);
   for (const Registration& each : registrations) pack(bytes, each);
   return with_checksum(std::move(bytes));
@@ -78,6 +86,14 @@ std::uint64_t this_host() {
   std::string boot;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   return boot.empty() ? 0 : XXH3_64bits(boot.data(), boot.size());
+}
+
+std::uint32_t this_process() {
+  // Containers use the same process ids.
+  static const auto seed = std::chrono::steady_clock::now().time_since_epoch().count();
+  const pid_t id = ::getpid();
+  const std::uint64_t hash = XXH3_64bits_withSeed(&id, sizeof id, static_cast<std::uint64_t>(seed));
+  return std::max(static_cast<std::uint32_t>(hash >> kEditionBits), 1U);
 }
 
 std::string with_checksum(std::string bytes) {

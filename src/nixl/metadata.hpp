@@ -39,6 +39,12 @@ struct Metadata {
   std::uint64_t host = 0;     ///< As this_host().
   std::uint64_t edition = 0;  ///< It grows whenever the agent's registrations change.
   std::vector<Registration> registrations{};
+  std::uint32_t process = 0;  ///< As this_process(), or 0 if the agent does not say.
+
+  /// The same for agents whose addresses mean the same bytes. Rarely, for others on their host too.
+  [[nodiscard]] std::uint64_t address_space() const {
+    return process != 0 ? host ^ process : address.incarnation;
+  }
 
   [[nodiscard]] std::string encode() const;
   /// Whatever is wrong with the bytes gives invalid_argument.
@@ -47,6 +53,8 @@ struct Metadata {
 
 /// The same for all processes under one running kernel, or 0 if it does not say.
 [[nodiscard]] std::uint64_t this_host();
+/// A random number of 24 bits, not 0. A forked child has another.
+[[nodiscard]] std::uint32_t this_process();
 
 [[nodiscard]] std::string with_checksum(std::string bytes);
 /// What was given to with_checksum(), unless it has been cut short or changed since.

@@ -16,8 +16,8 @@ Status Planner::add(const Piece& local, const Piece& remote) {
                 fmt::format("pair {} has {} local bytes, and {} remote ones", pairs_,
                             local.size_bytes, remote.size_bytes));
   }
-  if (!local.memory.covers(local.address, local.size_bytes) ||
-      !remote.memory.covers(remote.address, remote.size_bytes)) {
+  if (local.size_bytes > 0 && (!local.memory.covers(local.address, local.size_bytes) ||
+                               !remote.memory.covers(remote.address, remote.size_bytes))) {
     return fail(Errc::not_found, fmt::format("pair {} is not in registered memory", pairs_));
   }
   if (__builtin_add_overflow(size_bytes_, local.size_bytes, &size_bytes_)) {

@@ -45,11 +45,15 @@ void SequencedTransfer::cancel() {
   if (started_) started_->cancel();
 }
 
+bool SequencedTransfer::is_moving() const {
+  return !is_waiting_ && started_ && started_->state() == TransferState::moving;
+}
+
 std::uint64_t SequencedTransfer::landed_bytes() const {
   return !is_waiting_ && started_ ? started_->landed_bytes() : 0;
 }
 
-// What a failed push may yet write is shut out by Transfers, before a later one is sent.
+// A push that has failed is not done while any of it can begin to land.
 bool Sequencer::Entry::may_write() const {
   return !transfer->done() && transfer->landed_bytes() < plan->local.size_bytes();
 }
@@ -57,7 +61,7 @@ bool Sequencer::Entry::may_write() const {
 Result<std::shared_ptr<SequencedTransfer>> Sequencer::add(
     const std::shared_ptr<const Plan>& plan, std::optional<std::string> notification) try {
   const bool is_write = plan->operation == Operation::write;
-  const Entry entry{is_write ? plan->peer->address.incarnation : incarnation_,
+  const Entry entry{is_write ? plan->peer->address_space : address_space_,
                     plan->destination.bounds(), plan,
                     std::make_shared<SequencedTransfer>(doorbell_)};
   const std::lock_guard lock(mutex_);

@@ -24,6 +24,7 @@ class SequencedTransfer {
   [[nodiscard]] Status wait(
       std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max()) const;
   void cancel();
+  [[nodiscard]] bool is_moving() const;
   [[nodiscard]] std::uint64_t landed_bytes() const;
 
  private:
@@ -45,12 +46,12 @@ class SequencedTransfer {
 /// Others start at once. Any thread may use it, and it has one of its own from the first wait on.
 class Sequencer {
  public:
-  /// `transfers` rings `doorbell`. `incarnation` is this process's.
-  Sequencer(Transfers& transfers, Doorbell& doorbell, std::uint64_t incarnation,
+  /// `transfers` rings `doorbell`. `address_space` is this process's.
+  Sequencer(Transfers& transfers, Doorbell& doorbell, std::uint64_t address_space,
             std::chrono::nanoseconds deadline)
       : transfers_(transfers),
         doorbell_(doorbell),
-        incarnation_(incarnation),
+        address_space_(address_space),
         deadline_(deadline) {}
   ~Sequencer() { close(); }
 
@@ -63,7 +64,7 @@ class Sequencer {
   using Clock = std::chrono::steady_clock;
 
   struct Entry {
-    std::uint64_t owner = 0;  ///< The process that has its destination.
+    std::uint64_t owner = 0;  ///< The address space of its destination.
     Footprint::Bounds bounds;
     std::shared_ptr<const Plan> plan;
     std::shared_ptr<SequencedTransfer> transfer;
@@ -89,7 +90,7 @@ class Sequencer {
 
   Transfers& transfers_;
   Doorbell& doorbell_;
-  const std::uint64_t incarnation_;
+  const std::uint64_t address_space_;
   const std::chrono::nanoseconds deadline_;
 
   std::mutex mutex_;

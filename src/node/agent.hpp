@@ -22,6 +22,7 @@ class Agent {
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(Config config);
 
   [[nodiscard]] static const Agent& of(const Node& node) { return *node.agent_; }
+  [[nodiscard]] static Birth birth_of(const Node& node) { return node.agent_.birth(); }
 
   Agent() = default;
   Agent(const Agent&) = delete;

@@ -255,6 +255,10 @@ std::uint64_t Endpoint::peer_incarnation() const {
   return outbound_.inherited() ? 0 : raw(outbound_->last_met());
 }
 
+node::Aftermath node::Aftermath::of(const Endpoint& endpoint) {
+  return endpoint.outbound_.usable() ? endpoint.outbound_->aftermath() : Aftermath();
+}
+
 Status Endpoint::reset(OptionalTag tag) {
   return submit(outbound_, Kind::reset, {}, tag);
 }

@@ -44,6 +44,7 @@ class Origin {
     Errc code{};
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
     bool unsent = false;              ///< It was refused here instead, as another process's.
+    bool forgotten = false;           ///< The same process answers, but has lost the session.
   };
 
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
@@ -57,6 +58,12 @@ class Origin {
     incarnation_ = last_met_ = target;
     has_work_ = is_bound();
   }
+  /// Likewise. Whoever answers a reset, no work of any kind is sent to another process.
+  void dedicate_to(Incarnation process) { sole_owner_ = process; }
+  /// From then on no write that has failed can begin to land.
+  [[nodiscard]] Instant writes_expire_at() const {
+    return std::max(doubt_.expires_at, all_expired_at_);
+  }
   [[nodiscard]] Incarnation last_met() const { return last_met_; }
   /// A process has welcomed it since the last reset, and any other that does so fails it.
   [[nodiscard]] bool is_bound() const { return incarnation_ != Incarnation::unknown; }
@@ -69,6 +76,7 @@ class Origin {
   /// The driver lets that process succeed a lost one, though it may be only a neighbour. Its keys
   /// guard its memory, but a call has none. So it gets no call until the application names it.
   void presume(Incarnation successor) { presumed_ = successor; }
+  [[nodiscard]] bool presumes(Incarnation process) const { return process == presumed_; }
   void vouch_for(Incarnation process) {
     if (process == presumed_) presumed_ = Incarnation::unknown;
   }
@@ -398,6 +406,7 @@ class Origin {
   Sequence owned_from_{};                     // and where.
   Sequence first_call_ = Sequence::none;      // Since the reset.
   Incarnation presumed_ = Incarnation::unknown;
+  Incarnation sole_owner_ = Incarnation::unknown;  // With one, all work counts as calls do.
   LeaseGrantor lease_;
   Doubt doubt_;
   Instant all_expired_at_{};  // The writes that any reset has left in doubt.

@@ -11,6 +11,8 @@ namespace stile::protocol {
 // Whoever answered a bare reset has no claim on work that names another.
 void Origin::note_owner(Incarnation owner, Sequence first) {
   const bool is_first = !std::exchange(has_work_, true);
+  if (sole_owner_ != Incarnation::unknown && owner != sole_owner_)
+    return owner == Incarnation::unknown ? note_call(first) : refuse_unsent(first);
   if (owner == Incarnation::unknown || owner == owner_) return;
   if (owner_ != Incarnation::unknown) return refuse_unsent(first);
   vouch_for(owner);
@@ -39,7 +41,8 @@ void Origin::note_call(Sequence sequence) {
 void Origin::check_owner() {
   if (!is_bound()) return;
   if (owner_ != Incarnation::unknown && owner_ != incarnation_) refuse_unsent(owned_from_);
-  if (incarnation_ == presumed_) refuse_unsent(first_call_, Errc::peer_restarted);
+  const bool is_another = sole_owner_ != Incarnation::unknown && sole_owner_ != incarnation_;
+  if (is_another || incarnation_ == presumed_) refuse_unsent(first_call_, Errc::peer_restarted);
 }
 
 // As after the target's own rejection, nothing from there on leaves.

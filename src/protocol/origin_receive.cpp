@@ -158,7 +158,7 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
       (incarnation_ != Incarnation::unknown && !is_same) ||
       (session_ != SessionId::unknown && session_ != welcome->session)) {
     STILE_RARE_IF(welcome->verdict != wire::Verdict::stranger, "origin: welcomes disagree");
-    fail({.code = Errc::peer_restarted}, Errc::peer_restarted);
+    fail({.code = Errc::peer_restarted, .forgotten = is_same}, Errc::peer_restarted);
     return true;
   }
   last_met_ = incarnation_ = welcome->incarnation;

@@ -37,7 +37,8 @@ struct Rank {
 
   [[nodiscard]] Messages hear(std::size_t count) const {
     Messages messages;
-    while (messages.size() < count && node.notifications().wait(1min).value()) {
+    while (messages.size() < count &&
+           node.notifications().set_aside(kMessageMagic).wait(1min).value()) {
       agent.backend().receive(messages);
     }
     return messages;

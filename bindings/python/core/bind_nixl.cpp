@@ -1,5 +1,7 @@
 #include "bind_nixl.hpp"
 
+#include <deque>
+
 #include "bindings.hpp"
 #include "integers.hpp"
 #include "nixl/agent.hpp"
@@ -15,7 +17,7 @@ using nixl::PreparedList;
 enum Column : std::uint8_t { address, size, device, stride, count };
 constexpr std::size_t kPlainColumns = 3;
 
-/// Each of its calls gives up the interpreter's lock.
+/// Each of its calls that can wait gives up the interpreter's lock.
 class OwnedAgent {
  public:
   OwnedAgent(const OwnedNode& node, const std::string& name)
@@ -28,7 +30,34 @@ class OwnedAgent {
     return call(kept->agent);
   }
 
-  [[nodiscard]] bool has_messages() const { return running_->node->notifications().size() > 0; }
+  /// Appends each message to its sender's list. It keeps the interpreter's lock, so that neither
+  /// another thread nor a signal's handler comes between taking one and appending it.
+  void receive(const py::dict& into) {
+    const std::shared_ptr<Running> kept = running_.share();
+    nixl::Messages messages;
+    if (kept->agent.backend().has_messages()) kept->agent.backend().receive(messages);
+    std::ranges::move(messages, std::back_inserter(taken_));
+    while (!taken_.empty()) {
+      const std::string name = taken_.front().first;
+      // Making these two may collect garbage, which runs any code.
+      const py::list fresh;
+      const py::str sender = to_text(name);
+      if (taken_.empty() || taken_.front().first != name) continue;
+      PyObject* const list = PyDict_SetDefault(into.ptr(), sender.ptr(), fresh.ptr());
+      if (list == nullptr) throw py::error_already_set();
+      const py::bytes text(taken_.front().second);
+      taken_.pop_front();
+      if (PyList_CheckExact(list) == 0) {
+        py::handle(list).attr("append")(text);
+      } else if (PyList_Append(list, text.ptr()) != 0) {
+        throw py::error_already_set();
+      }
+    }
+  }
+
+  void wait() const {
+    if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().wait(); });
+  }
 
   void flush() const {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
@@ -55,6 +84,7 @@ class OwnedAgent {
     Agent agent;
   };
   Owned<Running> running_;
+  std::deque<nixl::Messages::value_type> taken_;
 };
 
 struct OwnedRequest {
@@ -107,16 +137,6 @@ void post(const OwnedAgent& self, const OwnedRequest& owned,
           const std::optional<std::string>& message) {
   nixl::Request& request = *owned.request;
   must(self.unlocked([&](Agent& agent) { return request.post(agent.backend(), message); }));
-}
-
-std::vector<std::pair<py::str, py::bytes>> receive(const OwnedAgent& self) {
-  nixl::Messages messages;
-  // Engines ask at every step, and getting the lock back from a busy thread would take them 5 ms.
-  if (self.has_messages()) self.unlocked([&](Agent& agent) { agent.backend().receive(messages); });
-  std::vector<std::pair<py::str, py::bytes>> converted;
-  converted.reserve(messages.size());
-  for (const auto& [sender, text] : messages) converted.emplace_back(to_text(sender), text);
-  return converted;
 }
 
 auto telemetry(const OwnedRequest& self) {
@@ -212,7 +232,8 @@ void bind_nixl(py::module_& module) {
            [](Self self, Text name, Text message) {
              must(self.unlocked([&](Agent& agent) { return agent.backend().send(name, message); }));
            })
-      .def("receive", &receive)
+      .def("receive", &OwnedAgent::receive)
+      .def("wait", &OwnedAgent::wait)
       .def("flush", &OwnedAgent::flush)
       .def("close", [](OwnedAgent& self, const py::object& held, bool raises) {
         const Status losses = self.close(held);

@@ -63,6 +63,11 @@ Values read_sequence(const Sequence& rows, std::size_t columns) {
       values.push_back(to_number(rows[at]));
     } else {
       const Sequence row(rows[at]);
+      if (row.size() > columns + 1) {  // A registration has one more, which is no number.
+        throw Failure(Errc::invalid_argument,
+                      fmt::format("row {} has {} values, not {}; give strided rows as an array", at,
+                                  row.size(), columns));
+      }
       for (std::size_t column = 0; column < columns; ++column) {
         if (column >= row.size()) {
           throw Failure(Errc::invalid_argument,

@@ -33,7 +33,8 @@ def test_stale_metadata_opens_nothing_and_does_not_replace_newer(ranks):
             sender.move("WRITE", [0], [0], note)
     assert not receiver.pool.any()
     sender.meet(receiver)
-    sender.agent.add_remote_agent(stale)
+    with pytest.raises(nixl.nixlNotAllowedError, match="stale"):
+        sender.agent.add_remote_agent(stale)
     sender.there = sender.agent.prep_xfer_dlist("receiver", receiver.pages, "DRAM")
     sender.move("WRITE", [0], [0], b"fresh")
     assert receiver.hear("sender") == [b"fresh"]

@@ -16,21 +16,53 @@ namespace node {
 
 void NotificationQueue::push(const std::shared_ptr<Sender>& sender, Bytes data) {
   Entry entry{sender, {data.begin(), data.end()}};
-  const std::size_t cost = protocol::notification_cost(data.size());
   const std::lock_guard lock(mutex_);
-  entries_.push_back(std::move(entry));
-  sender->queued_bytes += cost;
-  queued_bytes_ += cost;
+  const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
+  if (!aside_ || !text.starts_with(prefix_)) return add(std::move(entry));
+  {
+    const std::lock_guard its_lock(aside_->mutex_);
+    aside_->add(std::move(entry));
+  }
+  aside_->announce();
+}
+
+void NotificationQueue::add(Entry entry) {
+  Entry* none = nullptr;
+  Entry*& latest = folds_repeats_ ? latest_[entry.sender->address.incarnation] : none;
+  if (latest != nullptr && latest->data == entry.data) {
+    ++latest->repeats;
+    ++repeats_;
+  } else {
+    latest = &entries_.emplace_back(std::move(entry));
+    const std::size_t cost = protocol::notification_cost(latest->data.size());
+    latest->sender->queued_bytes += cost;
+    *queued_bytes_ += cost;
+  }
   changed();
 }
 
+std::shared_ptr<NotificationQueue> NotificationQueue::set_aside(std::string_view prefix) {
+  const std::lock_guard lock(mutex_);
+  if (aside_) return aside_;
+  prefix_ = prefix;
+  aside_ = std::make_shared<NotificationQueue>();
+  aside_->folds_repeats_ = true;
+  aside_->queued_bytes_ = queued_bytes_;
+  aside_->closed_ = closed_.load();
+  return aside_;
+}
+
 void NotificationQueue::close() {
-  {
-    const std::lock_guard lock(mutex_);
-    closed_ = true;
-    changed();
+  for (NotificationQueue* next = this; next != nullptr;) {
+    NotificationQueue& queue = *next;
+    {
+      const std::lock_guard lock(queue.mutex_);
+      queue.closed_ = true;
+      queue.changed();
+      next = queue.aside_.get();
+    }
+    queue.announce();
   }
-  announce();
 }
 
 std::optional<Notification> NotificationQueue::poll() {
@@ -38,18 +70,27 @@ std::optional<Notification> NotificationQueue::poll() {
   const std::lock_guard lock(mutex_);
   if (entries_.empty()) return std::nullopt;
   Entry& oldest = entries_.front();
+  if (oldest.repeats > 0) {
+    Notification repeat{oldest.sender->address, oldest.data};
+    --oldest.repeats;
+    --repeats_;
+    changed();
+    return repeat;
+  }
   // The address first: if there is no memory for it, the notification stays.
   Notification notification{oldest.sender->address, std::move(oldest.data)};
   const std::size_t cost = protocol::notification_cost(notification.data.size());
   oldest.sender->queued_bytes -= cost;
-  queued_bytes_ -= cost;
+  *queued_bytes_ -= cost;
+  const auto latest = latest_.find(notification.sender.incarnation);
+  if (latest != latest_.end() && latest->second == &oldest) latest_.erase(latest);
   entries_.pop_front();
   changed();
   return notification;
 }
 
 void NotificationQueue::changed() {
-  size_ = entries_.size();
+  size_ = entries_.size() + repeats_;
   const bool readable = !entries_.empty() || closed_;
   if (!event_ || std::exchange(event_is_readable_, readable) == readable) return;
   const values::Uncancellable uncancellable;
@@ -105,6 +146,10 @@ Result<bool> Notifications::wait(std::chrono::nanoseconds timeout) const {
 Result<int> Notifications::descriptor() const {
   if (queue_.inherited()) return Birth::refusal();
   return queue_->descriptor();
+}
+
+Notifications Notifications::set_aside(std::string_view prefix) const {
+  return queue_.inherited() ? *this : Notifications(queue_->set_aside(prefix));
 }
 
 std::size_t Notifications::size() const {

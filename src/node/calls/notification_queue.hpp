@@ -4,8 +4,10 @@
 #include <atomic>
 #include <chrono>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "node/calls/notification_ledger.hpp"
@@ -34,7 +36,7 @@ class NotificationQueue {
   /// many flood it, they stop before one that has nothing queued does.
   [[nodiscard]] bool has_room_for(const Sender* sender) const {
     const std::size_t own = sender != nullptr ? sender->queued_bytes.load() : 0;
-    return own + queued_bytes_.load() < kBudgetBytes;
+    return own + queued_bytes_->load() < kBudgetBytes;
   }
 
   /// In two steps, so that nobody is woken into a lock that the caller still holds. If the first
@@ -49,25 +51,36 @@ class NotificationQueue {
   [[nodiscard]] Result<int> descriptor();
   [[nodiscard]] std::size_t size() const { return size_.load(); }
 
+  [[nodiscard]] std::shared_ptr<NotificationQueue> set_aside(std::string_view prefix);
+
   NotificationLedger ledger;
 
  private:
   struct Entry {
     std::shared_ptr<Sender> sender;
     std::vector<std::byte> data;
+    std::size_t repeats = 0;
   };
 
+  void add(Entry entry);
   void changed();
 
   Mutex mutex_;
   std::deque<Entry> entries_;
-  values::File event_;  // Made on demand: keeping it true costs system calls.
+  std::size_t repeats_ = 0;
+  std::string prefix_;
+  std::shared_ptr<NotificationQueue> aside_;
+  bool folds_repeats_ = false;
+  std::map<std::uint64_t, Entry*> latest_;  // If it does: by the sender's incarnation, or null.
+  values::File event_;                      // Made on demand: keeping it true costs system calls.
   bool event_is_readable_ = false;
   Doorbell doorbell_;
   // These change under the lock, and are read without it.
   std::atomic<bool> closed_{false};
   std::atomic<std::size_t> size_{0};
-  std::atomic<std::size_t> queued_bytes_{0};
+  // With those that are set aside.
+  std::shared_ptr<std::atomic<std::size_t>> queued_bytes_ =
+      std::make_shared<std::atomic<std::size_t>>();
 };
 
 }  // namespace stile::node

@@ -72,6 +72,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       origin_(random_id(), fallbacks, context_->tuning, context_->debts),
       health_(context_->news, lanes_, partners_, fallbacks.size()) {
   origin_.expect(lanes_.expected());
+  origin_.dedicate_to(lanes_.sole_owner());
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
   set_standing({.timed = true});
 }

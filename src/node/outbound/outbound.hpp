@@ -12,6 +12,7 @@
 
 #include "node/completions.hpp"
 #include "node/context.hpp"
+#include "node/outbound/aftermath.hpp"
 #include "node/outbound/issue_times.hpp"
 #include "node/outbound/key_witness.hpp"
 #include "node/outbound/outbound_health.hpp"
@@ -140,6 +141,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
+  [[nodiscard]] Aftermath aftermath() const;
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;

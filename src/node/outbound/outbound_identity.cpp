@@ -32,10 +32,22 @@ protocol::Incarnation Outbound::wanted() const {
   return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
 }
 
+Aftermath Outbound::aftermath() const {
+  const std::lock_guard lock(mutex_);
+  return {.is_forgotten = origin_.failure() && origin_.failure()->forgotten,
+          .writes_expire_at = origin_.writes_expire_at()};
+}
+
 // A successor's lanes need not lead to the process that it replaced.
 void Outbound::recall_lanes() {
   if (origin_.failure()) return;
-  if (auto layout = lanes_.recall(wanted())) turn_to(std::move(*layout));
+  // Nor may a neighbour's lanes decide who succeeds it, or keep the peer from being dialled again.
+  const bool is_presumed =
+      identity_.pin() != protocol::Incarnation::unknown && origin_.presumes(identity_.pin());
+  const bool seeks_anew = !origin_.is_bound() && is_presumed;
+  auto layout = origin_.presumes(wanted()) ? std::nullopt : lanes_.recall(wanted());
+  if (!layout && seeks_anew) layout = lanes_.recall_given();
+  if (layout) turn_to(std::move(*layout));
 }
 
 void Outbound::turn_to(Layout layout) {

@@ -174,6 +174,15 @@ std::optional<Layout> PeerLanes::recall(protocol::Incarnation process) {
   return std::move(former.layout);
 }
 
+std::optional<Layout> PeerLanes::recall_given() {
+  Layout layout =
+      is_lone() && !formers_.empty() ? formers_.front().layout : Layout{given(), 0, first()};
+  if (layout.address == address() || (is_lone() && formers_.empty())) return std::nullopt;
+  turn_to(protocol::Incarnation::unknown);
+  alias_ = {};
+  return layout;
+}
+
 std::optional<Layout> PeerLanes::borrow(protocol::Incarnation process, const Address& told) {
   if (!has(told, first())) return std::nullopt;
   if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;

@@ -112,6 +112,8 @@ class PeerLanes {
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
   /// That process is wanted. Gives the layout to adopt, if its own has given way to another's.
   [[nodiscard]] std::optional<Layout> recall(protocol::Incarnation process);
+  /// Likewise, the layout that it had before any process succeeded another.
+  [[nodiscard]] std::optional<Layout> recall_given();
   /// It was given one lane, and has yet to hear of the others.
   [[nodiscard]] bool awaits_lanes() const { return follows_ && guessing_; }
   /// That process is wanted, and has told another endpoint its lanes. Gives the layout to adopt, if

@@ -294,8 +294,7 @@ class nixl_agent(Backends, Closing):
 
     def _receive(self, into: Notifications) -> Notifications:
         with translated:
-            for sender, message in self._core.receive():
-                into.setdefault(sender, []).append(message)
+            self._core.receive(into)
         return into
 
 

@@ -1,0 +1,101 @@
+"""NIXL's agent moves the bytes that were asked for, and loses or reorders no notification."""
+
+import threading
+
+import pytest
+import stile
+from agents import PAGE
+from stile import nixl
+from support import MIB, eventually
+
+
+def test_writes_into_one_pool_keep_their_order_through_two_agents(rank):
+    sender, first = rank("sender", 64, MIB, seed=1), rank("first", 64, MIB)
+    second = rank("second")
+    second.agent.register_memory(first.registered)
+    second.pages = first.pages
+    sender.meet(first)
+    earlier = sender.prepare("WRITE", range(64), range(64))
+    sender.meet(second)
+    later = sender.prepare("WRITE", [0], [63])
+    sender.agent.node.inject(stile.Fault.STALL, peer=first.agent.node.address, seconds=0.3)
+    for step in (sender.agent.transfer, sender.finish):
+        step(earlier)
+        step(later)
+    assert (first.pool[63] == sender.pool[0]).all()
+
+
+def test_an_agent_and_its_node_each_get_their_own_notifications(ranks):
+    sender, receiver = ranks
+    sender.move("WRITE", [0], [0], b"first")
+    with sender.agent.node.connect(receiver.agent.node.address) as endpoint:
+        endpoint.notify(b"plain").wait()
+    assert receiver.agent.get_new_notifs() == {"sender": [b"first"]}
+    assert receiver.agent.node.notifications.poll().data == b"plain"
+
+
+def test_placeholders_that_nobody_reads_stop_no_transfer(ranks):
+    sender, receiver = ranks
+    note, count = bytes(4000), 2500  # More than one sender's share of the queue.
+    for handle in [sender.start("READ", [], [], note) for _ in range(count)]:
+        sender.finish(handle)
+    assert receiver.hear("sender", count) == [note] * count
+
+
+def test_a_notification_that_waits_for_a_predecessor_is_reported(rank):
+    sender, old = rank("sender"), rank("receiver")
+    new = rank("receiver")
+    sender.meet(old)
+    old.agent.close()
+    sender.agent.send_notif("receiver", b"lost")
+    sender.agent.remove_remote_agent("receiver")
+    sender.meet(new)
+    with pytest.raises(nixl.nixlRemoteDisconnectError, match="may not have arrived"):
+        sender.agent.send_notif("receiver", b"next")
+    sender.agent.send_notif("receiver", b"next")
+    assert new.hear("sender") == [b"next"]
+
+
+def test_threads_that_poll_keep_a_senders_order(ranks):
+    sender, receiver = ranks
+    notes, over = [b"%d" % number for number in range(20000)], threading.Event()
+
+    def poll():
+        while not over.wait(0.0001):
+            receiver.agent.update_notifs()
+
+    threads = [threading.Thread(target=poll) for _ in range(4)]
+    try:
+        for thread in threads:
+            thread.start()
+        for note in notes:
+            sender.agent.send_notif("receiver", note)
+        eventually(lambda: len(receiver.agent.notifs.get("sender", [])) == len(notes))
+    finally:
+        over.set()
+        for thread in threads:
+            thread.join()
+    assert receiver.agent.notifs["sender"] == notes
+
+
+def test_strided_rows_as_tuples_are_refused(rank):
+    alone = rank("alone")
+    with pytest.raises(nixl.nixlInvalidParamError, match="as an array"):
+        alone.agent.prep_xfer_dlist("", [(alone.base, PAGE, 0, 2 * PAGE, 4)], "DRAM")
+
+
+def test_an_empty_descriptor_keeps_its_index(ranks):
+    sender, receiver = ranks
+    sender.here = sender.agent.prep_xfer_dlist("", [(0, 0, 0), *sender.pages], "DRAM")
+    sender.there = sender.agent.prep_xfer_dlist("receiver", [(0, 0, 0), *receiver.pages], "DRAM")
+    sender.move("WRITE", [0, 1], [0, 1])
+    assert (receiver.pool[0] == sender.pool[0]).all()
+
+
+def test_a_registered_view_outlasts_the_registration_around_it(ranks):
+    sender, receiver = ranks
+    receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(receiver.registered)
+    sender.move("WRITE", [1], [1])
+    assert (receiver.pool[1] == sender.pool[1]).all()

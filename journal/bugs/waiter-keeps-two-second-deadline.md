@@ -1,0 +1,11 @@
+# A transfer that waited behind a failed one keeps a deadline of 2 s after the peer is back
+
+**Status:** open.
+
+**Found by** an independent model that tested NIXL and vLLM.
+
+**How it showed.** Two READs share a page. An outage of 10.5 s fails the first. The second then runs, and a third of it lands. An outage of 3 s follows. In the control they share no page. `nixlBackendError` after 2.0 s of silence, in 5 of 5 runs.
+
+**Cause.** src/nixl/sequencer.cpp:150 counts the silence that it waited through by shortening the deadline for good. The peer's answers clear the silence, but not that.
+
+**Fix.** None has been tried yet. The finder's proposal: Start the transfer with its whole deadline, and with that silence already counted.
