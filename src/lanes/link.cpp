@@ -117,9 +117,9 @@ void Link::push() {
   holds_a_message_ = false;
 }
 
-std::size_t Link::read(std::span<const MutableBytes> into) {
+std::size_t Link::read(std::span<const MutableBytes> into, Duration expires) {
   if (!may_read()) return 0;
-  return checked(unsealer_.read(stream_, into));
+  return checked(unsealer_.read(stream_, into, expires));
 }
 
 Link::Ahead Link::read_ahead(std::size_t bytes, std::size_t batch_bytes) {

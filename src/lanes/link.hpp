@@ -39,7 +39,8 @@ class Link {
 
   /// As the Unsealer's and the Sealer's. Both give zero for "not now", and for a link that has
   /// failed.
-  [[nodiscard]] std::size_t read(std::span<const MutableBytes> into);
+  [[nodiscard]] std::size_t read(std::span<const MutableBytes> into,
+                                 Duration expires = Duration::max());
   [[nodiscard]] std::size_t write(std::span<const Bytes> from, Handling handling = {});
 
   /// As the Socket's.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "lanes/seal.hpp"
+#include "values/timely.hpp"
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
@@ -53,6 +54,22 @@ void StreamingCopier::copy(Bytes from, std::byte* to) {
   }
 #endif
   std::copy(from.begin(), from.end(), to);
+}
+
+std::size_t StreamingCopier::copy_before(Duration deadline, Bytes from, std::byte* to) {
+  if (deadline == Duration::max()) {
+    copy(from, to);
+    return from.size();
+  }
+  if (!is_streamed({to, from.size()})) return values::copy_before(deadline, from, to);
+  const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
+  const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
+  streamed_ = true;
+  std::size_t done = values::copy_before(deadline, from.first(head), to);
+  if (done == head)
+    done += values::stream_before(deadline, from.subspan(head, end - head), to + head);
+  if (done == end) done += values::copy_before(deadline, from.subspan(end), to + end);
+  return done;
 }
 
 }  // namespace stile::lanes

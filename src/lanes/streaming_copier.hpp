@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "values/bytes.hpp"
+#include "values/time.hpp"
 
 namespace stile::lanes {
 
@@ -24,6 +25,8 @@ class StreamingCopier {
   static void prefetch(Bytes place);
 
   void copy(Bytes from, std::byte* to);
+  /// As values::copy_before().
+  [[nodiscard]] std::size_t copy_before(Duration deadline, Bytes from, std::byte* to);
 
  private:
   bool streamed_ = false;

@@ -16,27 +16,31 @@ constexpr std::size_t kMostChunksAhead = 512;
 
 }  // namespace
 
-Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into) {
+Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into,
+                        Duration expires) {
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = total_size(into);
   const std::size_t for_good_bytes = wanted - into.back().size();
   StreamingCopier for_good;  // It is why the stop on the way is free.
   Transfer result;
+  bool expired = false;
   const auto pass_on = [&](Bytes from) {
     const MutableBytes to = cursor.take(from.size());
+    std::size_t count = to.size();
     if (result.bytes < for_good_bytes) {
       StreamingCopier::prefetch(cursor.peek(StreamingCopier::kPlacesAhead));
-      for_good.copy(from.first(to.size()), to.data());
+      count = for_good.copy_before(expires, from.first(to.size()), to.data());
+      expired = count < to.size();
     } else {
       std::memcpy(to.data(), from.data(), to.size());
     }
-    result.bytes += to.size();
-    return to.size();
+    result.bytes += count;
+    return count;
   };
 
   if (uses_shelf()) {
     auto chunk = shelf_->opened.begin();
-    while (chunk != shelf_->opened.end() && result.bytes < wanted) {
+    while (chunk != shelf_->opened.end() && result.bytes < wanted && !expired) {
       *chunk = chunk->subspan(pass_on(*chunk));
       if (chunk->empty()) ++chunk;
     }
@@ -53,7 +57,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   int reads = 0;
   // If the shelf had all that is to land, others are waiting to hear so. The socket can wait.
   for (bool drained = for_good_bytes > 0 && result.bytes >= for_good_bytes;
-       result.bytes < wanted;) {
+       result.bytes < wanted && !expired;) {
     if (open_bytes_ > 0 || (error_ == 0 && open_chunk(held))) {
       const std::size_t count = pass_on(held.first(open_bytes_));
       held = held.subspan(count);
@@ -72,7 +76,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   }
 
   keep(held, reads > 0);
-  unread_.store(result.bytes == wanted && !held.empty(), std::memory_order_relaxed);
+  unread_.store((result.bytes == wanted || expired) && !held.empty(), std::memory_order_relaxed);
   return {result.bytes, error_ != 0 ? error_ : result.error};
 }
 

@@ -11,6 +11,7 @@
 #include "lanes/scratch.hpp"
 #include "lanes/seal.hpp"
 #include "lanes/slices.hpp"
+#include "values/time.hpp"
 
 namespace stile::lanes {
 
@@ -28,8 +29,10 @@ class Unsealer {
 
   /// As FaultySocket::read. The last slice is for bytes that the caller will look at; the others
   /// are written past the caches. After a short read, nothing more can be had until the socket
-  /// is readable.
-  [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into);
+  /// is readable, unless `expires` has come: by CLOCK_BOOTTIME, those others are not written after
+  /// it.
+  [[nodiscard]] Transfer read(FaultySocket& socket, std::span<const MutableBytes> into,
+                              Duration expires = Duration::max());
 
   /// For a reader that has to wait before it may have the next `bytes`. Meanwhile each call takes a
   /// batch of them from the socket and checks it, so that only the last copy is left for its turn.

@@ -42,7 +42,8 @@ struct Copy {
 
 struct EndedCopy {
   /// - `ok`: the bytes are in place, for the CPU and for a kernel on any stream.
-  /// - `cancelled`, or `try_again` if it had expired: nothing was copied.
+  /// - `cancelled`: nothing was copied.
+  /// - `try_again`: it expired. Pages that the driver had by then have been copied.
   /// - `invalid_argument`: the driver refused a page or the event. Other pages may have been
   /// copied.
   /// - `device_failed`: the event's device has failed, or the copier's own (`Copier::health`).

@@ -174,14 +174,17 @@ void CopyThread::issue(cuda::Stream stream, Batch& batch) {
   PageBatch pages(driver_, stream);
   for (const Job& job : batch.jobs) pages.add(job->copy);
   const Code code = pages.finish();
-  if (is_callers_fault(code)) {
-    // One copy's bad page must not fail its neighbours, so each goes again by itself. Pages that
-    // were issued already are copied twice, which nobody can see before the batch has ended.
+  if (is_callers_fault(code) || code == PageBatch::kExpired) {
+    // One copy's bad page or expiry must not fail its neighbours, so each goes again by itself.
+    // Pages that were issued already are copied twice, which nobody can see before the batch has
+    // ended.
     for (const Job& job : batch.jobs) {
       pages.add(job->copy);
       const Code alone = pages.finish();
       if (is_callers_fault(alone)) {
         job->code = Errc::invalid_argument;
+      } else if (alone == PageBatch::kExpired) {
+        job->code = Errc::try_again;
       } else if (!succeeds(alone, "copying")) {
         return;
       }
@@ -197,8 +200,9 @@ bool CopyThread::drain() {
   for (const Stream& stream : streams_) {
     if (stream.in_flight() == 0) continue;
     for (Code code{}; (code = driver_.query_stream(stream.handle)) != Code::ok;) {
-      if (code != Code::not_ready || queue_->is_abandoned()) return false;
-      std::this_thread::sleep_for(kLongestNap);
+      if (code != Code::not_ready) return false;
+      // With its owner gone, the process still has to learn when the doubt ends.
+      std::this_thread::sleep_for(queue_->is_abandoned() ? 20 * kLongestNap : kLongestNap);
     }
   }
   return true;

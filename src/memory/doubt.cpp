@@ -23,6 +23,15 @@ std::list<memory::Doubt::Entry>& open_doubts() {
   return lasting.entries;
 }
 
+bool has_doubt_after(std::uint64_t serial, int device) {
+  if (ever_begun == serial) return false;
+  const values::ForkHeldOff hold;
+  const std::lock_guard lock(mutex);
+  return std::ranges::any_of(open_doubts(), [&](const memory::Doubt::Entry& each) {
+    return each.device == device && each.serial > serial;
+  });
+}
+
 }  // namespace
 
 void memory::Doubt::begin() noexcept {
@@ -40,15 +49,14 @@ void memory::Doubt::end() noexcept {
   own_.splice(own_.end(), open_doubts(), entry_);
 }
 
+bool memory::is_in_doubt(int device) {
+  return has_doubt_after(0, device);
+}
+
 DeviceWatch::DeviceWatch(int device) : device_(device), since_(ever_begun) {}
 
 bool DeviceWatch::may_still_be_copying() const {
-  if (ever_begun == since_) return false;
-  const values::ForkHeldOff hold;
-  const std::lock_guard lock(mutex);
-  return std::ranges::any_of(open_doubts(), [&](const memory::Doubt::Entry& each) {
-    return each.device == device_ && each.serial > since_;
-  });
+  return has_doubt_after(since_, device_);
 }
 
 }  // namespace stile

@@ -25,4 +25,8 @@ class Doubt {
   std::list<Entry>::iterator entry_ = own_.begin();
 };
 
+/// Whether any copier of the process has such a doubt. If so, none of the device's memory is free,
+/// and it is given no new work, which the old copy could overwrite.
+[[nodiscard]] bool is_in_doubt(int device);
+
 }  // namespace stile::memory

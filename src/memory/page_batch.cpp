@@ -1,12 +1,16 @@
 #include "memory/page_batch.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "values/boot_time.hpp"
 
 namespace stile::memory {
 
 using cuda::Code;
 
 void PageBatch::add(const Copy& copy) {
+  expires_ = std::min(expires_, copy.expires);
   auto host = reinterpret_cast<cuda::Address>(copy.buffer.bytes().data());
   for (DevicePages pages : copy.pages) {
     // Neighbours in the list are not joined like this: no range may span two allocations.
@@ -32,6 +36,7 @@ void PageBatch::add(cuda::Address to, cuda::Address from, std::size_t size_bytes
 
 Code PageBatch::finish() {
   flush();
+  expires_ = Duration::max();
   return std::exchange(code_, Code::ok);
 }
 
@@ -41,6 +46,8 @@ void PageBatch::flush() {
 }
 
 Code PageBatch::issue() const {
+  const auto has_expired = [&] { return values::boot_time() > expires_; };
+  if (count_ > 0 && has_expired()) return kExpired;
   cuda::BatchAttributes attributes;
   std::size_t applies_from = 0;
   if (count_ > 1 && driver_.copy_batch_13 != nullptr) {
@@ -53,6 +60,7 @@ Code PageBatch::issue() const {
                                  &applies_from, 1, &failed_index, stream_);
   }
   for (std::size_t at = 0; at < count_; ++at) {
+    if (at > 0 && has_expired()) return kExpired;
     const Code code = driver_.copy(to_[at], from_[at], sizes_[at], stream_);
     if (code != Code::ok) return code;
   }

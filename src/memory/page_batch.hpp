@@ -11,6 +11,10 @@ namespace stile::memory {
 
 class PageBatch {
  public:
+  /// From finish(): a copy expired before the driver had all of it. No call to copy gives this
+  /// code.
+  static constexpr cuda::Code kExpired = cuda::Code::not_ready;
+
   PageBatch(const Driver& driver, cuda::Stream stream) : driver_(driver), stream_(stream) {}
 
   void add(const Copy& copy);
@@ -27,6 +31,7 @@ class PageBatch {
   const Driver& driver_;
   cuda::Stream stream_;
   cuda::Code code_ = cuda::Code::ok;
+  Duration expires_ = Duration::max();  // The first of the copies since finish().
   std::size_t count_ = 0;
   std::array<cuda::Address, kMostRanges> to_;
   std::array<cuda::Address, kMostRanges> from_;

@@ -104,6 +104,8 @@ Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64
                                                 Rights::read | Rights::write, nullptr, address);
   if (!region) return tl::unexpected(region.error());
   const RegionKey key = region->handle().key;
+  if (const auto device = device_of(memory_at(address, size_bytes)).value_or(std::nullopt))
+    watches_.emplace(key, DeviceWatch(*device));
   regions_.emplace(key, std::move(*region));
   return Registration{address, size_bytes, key};
 }
@@ -121,6 +123,11 @@ Status Backend::deregister_memory(RegionKey key) {
   Status status = entry ? entry.mapped().revoke() : Status();
   for (const auto& each : users) {
     if (const Status freed = wait_until_memory_is_free(*each); !freed) status = freed;
+  }
+  lock.lock();
+  if (const auto watch = watches_.find(key); status && watch != watches_.end()) {
+    if (watch->second.may_still_be_copying()) return fail(Errc::device_failed);
+    watches_.erase(watch);
   }
   return status;
 }
@@ -281,6 +288,9 @@ Status Backend::close() {
   log_unheard(running_);
   for (const Running& each : running_) {
     if (status) status = wait_until_memory_is_free(*each.transfer);
+  }
+  for (const auto& [key, watch] : watches_) {
+    if (status && watch.may_still_be_copying()) status = fail(Errc::device_failed);
   }
   return status;
 }

@@ -16,6 +16,7 @@
 #include "nixl/metadata.hpp"
 #include "nixl/plan.hpp"
 #include "nixl/sequencer.hpp"
+#include "stile/device.hpp"
 #include "stile/node.hpp"
 #include "stile/transfers.hpp"
 
@@ -104,7 +105,8 @@ class Backend {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
   std::unordered_map<RegionKey, Region> regions_;
-  std::vector<Running> running_;  // And some that are done.
+  std::unordered_map<RegionKey, DeviceWatch> watches_;  // Until that memory is known to be free.
+  std::vector<Running> running_;                        // And some that are done.
   std::size_t prune_at_ = 0;
   bool closed_ = false;
 };

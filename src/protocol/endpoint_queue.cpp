@@ -8,6 +8,18 @@
 #include "values/check.hpp"
 
 namespace stile::protocol {
+namespace {
+
+// Its number must still be sent. It goes as an empty put, under a key that no region has.
+void withhold(Operation& call) {
+  call.opcode = wire::Opcode::put;
+  call.at.key = RegionKey{0};
+  call.at.offset = call.operand = call.expected = 0;
+  call.length = 0;
+  call.awaits_result = false;
+}
+
+}  // namespace
 
 using wire::Opcode;
 
@@ -41,7 +53,9 @@ void EndpointQueue::push(const Request& request) {
     tail_ = tail_ + pieces(uncut_.push({request, barrier, true, awaits_result, stuck_}));
   }
   if (request.opcode == Opcode::call) {
-    (uncut_.empty() ? operations_ : uncut_).back().at.offset = sequence - batch_start_;
+    Operation& call = (uncut_.empty() ? operations_ : uncut_).back();
+    call.at.offset = sequence - batch_start_;
+    if (forgotten_refusal_ >= batch_start_) withhold(call);
   }
   if (!request.batch_continues) batch_start_ = tail_;
   if (stuck_ != Errc::ok) settle_all();
@@ -154,8 +168,24 @@ void EndpointQueue::refuse(Sequence sequence, Errc reason) {
   Operation& operation = operations_[raw(sequence)];
   operation.outcome = operation.spoilt ? Errc::device_failed : reason;
   operation.refused = true;
+  last_refused_ = std::max(last_refused_, sequence);
   operation.awaits_result = false;
   acknowledge({sequence, sequence + 1});
+}
+
+// A batch may span eras, and then only we know that its call must not be handled.
+void EndpointQueue::handle_new_era() {
+  if (std::exchange(forgotten_refusal_, last_refused_) == last_refused_) return;
+  const auto review = [&](Operation& each, Sequence at) {
+    if (at >= floor_ && each.opcode == Opcode::call && at - last_refused_ <= each.at.offset)
+      withhold(each);
+  };
+  for (Sequence at = floor_; at < cut_end(); ++at) review(operations_[raw(at)], at);
+  Sequence next = cut_end();
+  for (auto at = uncut_.head(); at != uncut_.tail(); ++at) {
+    review(uncut_[at], next);
+    next = next + pieces(uncut_[at]);
+  }
 }
 
 bool EndpointQueue::raise_floor() {

@@ -119,6 +119,8 @@ class EndpointQueue {
 
   // What the target says.
   void acknowledge(Range applied);
+  /// The target forgets what it has refused. All that has left is settled.
+  void handle_new_era();
   /// The reset, and so all behind it, is held until release_resets() is given `not_before`.
   void acknowledge_reset(Incarnation answerer, Instant not_before);
   void mark_begun(Sequence sequence);
@@ -207,6 +209,8 @@ class EndpointQueue {
   Ring<Operation> operations_{raw(Sequence::first)};
   Ring<Operation> uncut_;
   Sequence tail_ = Sequence::first;
+  Sequence last_refused_{};
+  Sequence forgotten_refusal_{};            // The last of an earlier era.
   Sequence batch_start_ = Sequence::first;  // Of the one that the next request will be part of.
   Ring<Marker> markers_;
   Ring<Sequence> open_gets_;  // Among the pieces.

@@ -1,6 +1,21 @@
 #include "protocol/lease.hpp"
 
+#include "values/timely.hpp"
+
 namespace stile::protocol {
+
+std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to) {
+  if (boot_time() >= deadline) return 0;
+  std::ranges::copy(from, to);
+  return from.size();
+}
+
+std::optional<std::uint64_t> BootClock::compare_swap_before(Duration deadline, MutableBytes word,
+                                                            std::uint64_t expected,
+                                                            std::uint64_t desired) {
+  if (boot_time() >= deadline) return std::nullopt;
+  return values::compare_swap(word, expected, desired);
+}
 
 // A reading that was slow to come says less than an older one.
 void LeaseGrantor::handle_clock(Duration reading, Instant now) {

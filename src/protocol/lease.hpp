@@ -4,8 +4,10 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "protocol/tuning.hpp"
+#include "values/bytes.hpp"
 
 namespace stile::protocol {
 
@@ -44,6 +46,13 @@ class BootClock {
  public:
   [[nodiscard]] virtual Duration boot_time() = 0;
 
+  /// As in values/timely.hpp. These defaults are for a clock that stands still during a call.
+  [[nodiscard]] virtual std::size_t copy_before(Duration deadline, Bytes from, std::byte* to);
+  [[nodiscard]] virtual std::optional<std::uint64_t> compare_swap_before(Duration deadline,
+                                                                         MutableBytes word,
+                                                                         std::uint64_t expected,
+                                                                         std::uint64_t desired);
+
  protected:
   ~BootClock() = default;
 };
@@ -51,7 +60,8 @@ class BootClock {
 /// The target's end, for one era of one session.
 class Lease {
  public:
-  /// Ahead of each turn at applying operations. The answers below are as of then.
+  /// Ahead of each turn at applying operations, and when a write finds that it is late. The answers
+  /// below are as of then.
   void read(BootClock& clock) { time_ = clock.boot_time(); }
   void extend_to(Duration deadline) { deadline_ = std::max(deadline_, deadline); }
   void end() { deadline_ = {}; }

@@ -103,6 +103,7 @@ void Origin::leave_session() {
   hang_up_all();
   era_ = successor(era_);
   era_start_ = unsent_;
+  queue_.handle_new_era();
   credit_.begin_era();
   session_ = SessionId::unknown;
   lease_ = {};

@@ -78,6 +78,10 @@ class Target {
   /// set too). It calls this after every wakeup, with or without bytes.
   [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel, Instant now);
   void end_read(TargetChannel& channel, std::size_t count, Instant now);
+  /// The slices that begin_read() has just given must not be written after this boot time.
+  [[nodiscard]] Duration read_expires(const TargetChannel& channel) const {
+    return channel.writing.empty() ? Duration::max() : lease_.deadline();
+  }
 
   /// The channel's next bytes are of a put that has not been applied. Until it has,
   /// an origin that is still there has no right to change them.
@@ -195,7 +199,7 @@ class Target {
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
   [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
   [[nodiscard]] bool apply(TargetChannel& channel, const Arrival& arrival, bool was_held = false);
-  void apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at);
+  [[nodiscard]] bool apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at);
   void mark_begun(Range puts);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
@@ -206,6 +210,8 @@ class Target {
   // target_lease.cpp: expiry.
   [[nodiscard]] bool is_due(const Arrival& write) const;
   [[nodiscard]] const Arrival* next_due() const;
+  [[nodiscard]] bool has_expired_by_now();
+  [[nodiscard]] std::size_t copy_in_time(Sequence put, Bytes from, std::byte* to);
   void heed_deadline(const wire::Hello& hello);
 
   // target_gets.cpp: replies.

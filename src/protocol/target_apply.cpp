@@ -73,11 +73,14 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   return {Kind::discard};
 }
 
-// For an operation that is here in full, and ready. False if it has to wait for a buffer.
+// For an operation that is here in full, and ready. False if it has to wait for a buffer, or has
+// just expired.
 bool Target::apply(TargetChannel& channel, const Arrival& arrival, bool was_held) {
   if (!is_wanted(arrival)) {
     STILE_RARE_IF(arrival.descriptor.opcode == Opcode::fetch, "target: unwanted fetch");
     if (arrival.sequence < rejected_) ++counters_.duplicates_dropped;
+  } else if (wire::is_call(arrival.descriptor.opcode) && has_expired_by_now()) {
+    return false;
   } else if (arrival.descriptor.opcode == Opcode::call) {
     apply_call(channel, arrival);
   } else if (arrival.descriptor.opcode == Opcode::notify) {
@@ -87,27 +90,37 @@ bool Target::apply(TargetChannel& channel, const Arrival& arrival, bool was_held
   } else if (to.device != nullptr) {
     return admit(channel, arrival, to, was_held);
   } else {
-    apply_in_place(channel, arrival, to.at);
+    return apply_in_place(channel, arrival, to.at);
   }
   return true;
 }
 
-void Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at) {
+bool Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at) {
   // Memory must not run out after this: what was applied and not recorded is applied again.
   applied_.make_room();
   if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
   if (arrival.descriptor.opcode == Opcode::put) {
+    bool whole = true;
     arrival.place_at(at).for_each_slice(
         arrival.landed_bytes, [&](MutableBytes slice, std::size_t position) {
-          std::copy_n(arrival.data + position, slice.size(), slice.data());
-          STILE_TOUCHED(arrival.sequence, slice.data(), slice.size());
+          const Bytes from(arrival.data + position, slice.size());
+          whole = whole && copy_in_time(arrival.sequence, from, slice.data()) == from.size();
         });
+    if (!whole) {
+      mark_begun({arrival.sequence, arrival.sequence + 1});
+      return false;
+    }
   } else {
-    const std::uint64_t old = channel.pins.apply_atomic(arrival, at);
-    if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, old});
+    const auto old = channel.pins.apply_atomic(arrival, at, host_.clock, lease_.deadline());
+    if (!old) {
+      lease_.read(host_.clock);
+      return false;
+    }
+    if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, *old});
     STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);
   }
   mark_applied(arrival);
+  return true;
 }
 
 // A key can be revoked in mid-put, and the origin must not then be told that nothing was written.

@@ -21,6 +21,7 @@ void Target::apply_call(TargetChannel& channel, const Arrival& call) {
     return reject(channel, call.sequence, reason);
   }
   channel.pins.release();  // The handler may revoke the key that was last used.
+  host_.regions.finish_unpinning();
   const auto service = static_cast<Service>(call.descriptor.key);
   log.log_result(call.sequence, host_.calls.handle(service, {call.data, call.descriptor.length}));
   mark_applied(call);

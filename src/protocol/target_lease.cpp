@@ -17,6 +17,19 @@ const wire::Arrival* Target::next_due() const {
   return lease_.has_expired() ? nullptr : held_.next_ready(applied_.floor());
 }
 
+bool Target::has_expired_by_now() {
+  lease_.read(host_.clock);
+  return lease_.has_expired();
+}
+
+// The thread may have been stopped since its turn began. If this comes short, nothing more is due.
+std::size_t Target::copy_in_time([[maybe_unused]] Sequence put, Bytes from, std::byte* to) {
+  const std::size_t count = host_.clock.copy_before(lease_.deadline(), from, to);
+  if (count > 0) STILE_TOUCHED(put, to, count);
+  if (count < from.size()) lease_.read(host_.clock);
+  return count;
+}
+
 // Of the present era, whether or not its connection is let in.
 void Target::heed_deadline(const wire::Hello& hello) {
   debts_seen_ = std::max(debts_seen_, hello.debts);

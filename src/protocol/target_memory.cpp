@@ -14,28 +14,36 @@ Rights needed_for(Opcode opcode) {
   return opcode == Opcode::get ? Rights::read : Rights::atomic;
 }
 
-// Sequentially consistent, so whoever sees the new value sees the puts before it.
 template <typename Word>
-Word apply(const wire::Arrival& atomic, std::byte* at) {
-  const std::atomic_ref word(*reinterpret_cast<Word*>(at));
+Word result_of(const wire::Arrival& atomic, Word old) {
   const auto operand = static_cast<Word>(atomic.operand);
   switch (atomic.descriptor.atomic) {
     case AtomicOp::add:
-      return word.fetch_add(operand);
+      return old + operand;
     case AtomicOp::swap:
-      return word.exchange(operand);
+      return operand;
     case AtomicOp::bit_and:
-      return word.fetch_and(operand);
+      return old & operand;
     case AtomicOp::bit_or:
-      return word.fetch_or(operand);
+      return old | operand;
     case AtomicOp::bit_xor:
-      return word.fetch_xor(operand);
+      return old ^ operand;
     case AtomicOp::compare_swap:
       break;
   }
-  auto found = static_cast<Word>(atomic.expected);
-  word.compare_exchange_strong(found, operand);
-  return found;
+  return old == static_cast<Word>(atomic.expected) ? operand : old;
+}
+
+// Sequentially consistent, so whoever sees the new value sees the puts before it.
+template <typename Word>
+std::optional<std::uint64_t> apply(const wire::Arrival& atomic, std::byte* at, BootClock& clock,
+                                   Duration deadline) {
+  for (Word old = std::atomic_ref(*reinterpret_cast<Word*>(at)).load();;) {
+    const auto found =
+        clock.compare_swap_before(deadline, {at, sizeof old}, old, result_of(atomic, old));
+    if (!found || *found == old) return found;
+    old = static_cast<Word>(*found);
+  }
 }
 
 // The gaps may be another key's, and are none of this one's business.
@@ -123,10 +131,13 @@ RegionPin PinnedRegions::hand_over() {
   return {std::exchange(pinned_, nullptr), Unpin{&regions_}};
 }
 
-std::uint64_t PinnedRegions::apply_atomic(const wire::Arrival& atomic, std::byte* word) {
-  const std::uint64_t old = atomic.descriptor.length == 4 ? apply<std::uint32_t>(atomic, word)
-                                                          : apply<std::uint64_t>(atomic, word);
-  regions_.changed(*pinned_, word);
+std::optional<std::uint64_t> PinnedRegions::apply_atomic(const wire::Arrival& atomic,
+                                                         std::byte* word, BootClock& clock,
+                                                         Duration deadline) {
+  const auto old = atomic.descriptor.length == 4
+                       ? apply<std::uint32_t>(atomic, word, clock, deadline)
+                       : apply<std::uint64_t>(atomic, word, clock, deadline);
+  if (old) regions_.changed(*pinned_, word);
   return old;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "protocol/byte_queue.hpp"
+#include "protocol/lease.hpp"
 #include "protocol/wire.hpp"
 #include "stile/region.hpp"
 
@@ -57,6 +58,8 @@ class Regions {
   [[nodiscard]] virtual RegionView* pin(RegionKey key) = 0;
   /// `signalled` says that an atomic was applied under this pin.
   virtual void unpin(RegionView& region, bool signalled) = 0;
+  /// Finishes what unpin() has put off.
+  virtual void finish_unpinning() {}
   /// Under a pin, an atomic has just been applied to this word.
   virtual void changed(RegionView& /*region*/, const std::byte* /*word*/) {}
   /// What a get of kNodeClock gives now, if there is such a clock.
@@ -98,7 +101,10 @@ class PinnedRegions {
   [[nodiscard]] Resolved resolve(const wire::Arrival& arrival);
   [[nodiscard]] bool has_room_for(RegionKey key) const;
   /// Applies an atomic to the word that has just been resolved, and returns what was there.
-  std::uint64_t apply_atomic(const wire::Arrival& atomic, std::byte* word);
+  /// Nothing, if the deadline came first.
+  [[nodiscard]] std::optional<std::uint64_t> apply_atomic(const wire::Arrival& atomic,
+                                                          std::byte* word, BootClock& clock,
+                                                          Duration deadline);
   void release();
   [[nodiscard]] bool has_pinned(const RegionView& region) const { return pinned_ == &region; }
   /// The pin under which a put or a get has just been resolved.

@@ -244,11 +244,13 @@ bool Target::confirm(Sequence confirmed) {
 bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
     if (!take_get(channel, arrival)) return false;
-  } else if ((is_due(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival)) {
-    if (!apply(channel, arrival)) {
-      channel.wait = Wait::buffer;
-      return false;
-    }
+  } else if (const bool goes =
+                 (is_due(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival);
+             goes && apply(channel, arrival)) {
+    // It has been dealt with.
+  } else if (goes && !lease_.has_expired()) {
+    channel.wait = Wait::buffer;
+    return false;
   } else if (auto held = held_.reserve(arrival)) {
     if (held->payload) std::copy_n(arrival.data, arrival.descriptor.length, held->payload.get());
     STILE_RARE("target: small operation held");
@@ -275,11 +277,13 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   }
 
   const std::size_t missing = put.descriptor.length - channel.received_bytes;
-  const std::size_t count =
-      std::min(channel.input.size(), to.bytes.empty() ? missing : to.bytes.size());
-  if (to.kind == Destination::Kind::region) mark_begun({put.sequence, put.sequence + 1});
-  if (!to.bytes.empty()) std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
-  if (to.kind == Destination::Kind::region) STILE_TOUCHED(put.sequence, to.bytes.data(), count);
+  std::size_t count = std::min(channel.input.size(), to.bytes.empty() ? missing : to.bytes.size());
+  if (to.kind == Destination::Kind::region) {
+    mark_begun({put.sequence, put.sequence + 1});
+    count = copy_in_time(put.sequence, channel.input.bytes().first(count), to.bytes.data());
+  } else if (!to.bytes.empty()) {
+    std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
+  }
   channel.input.consume(count);
   received(channel, count, to.kind == Destination::Kind::region);
   return true;

@@ -44,6 +44,25 @@ TEST_F(Queue, AFenceMakesTheNextNumberTheBarrierOfAllThatFollow) {
   EXPECT_EQ(queue[4_s].barrier, 3_s);
 }
 
+TEST_F(Queue, ACallIsWithheldIfTheTargetHasForgottenARefusalInItsBatch) {
+  for (const bool queued_first : {false, true}) {
+    const Sequence first = queue.tail();
+    Request entry = request(Opcode::put, 1);
+    entry.batch_continues = true;
+    queue.push(entry);
+    queue.refuse(first, Errc::out_of_bounds);
+    queue.raise_floor();
+    if (!queued_first) queue.handle_new_era();
+    queue.push(request(Opcode::call, 2));
+    queue.push(request(Opcode::call, 3));
+    if (queued_first) queue.handle_new_era();
+    EXPECT_EQ(queue[first + 1].opcode, Opcode::put);
+    EXPECT_EQ(queue[first + 2].opcode, Opcode::call);
+    queue.refuse(first + 1, Errc::bad_key);
+    queue.answer(first + 2, {});
+  }
+}
+
 TEST_F(Queue, AFenceWithNothingNewBeforeItIsNotCounted) {
   queue.fence();
   put(1);

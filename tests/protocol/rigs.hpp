@@ -139,6 +139,7 @@ class TargetRig : Regions, StagingBudget, Sockets, BootClock {
   std::size_t borrowed_bytes = 0;
   bool asleep = false;  ///< Its threads get no time.
   Instant now = Instant{} + 1h;
+  std::function<void()> on_clock = [] {};  ///< Runs ahead of each reading.
   std::deque<TargetEnd> ends;
   const Tuning settings;
   Target target;
@@ -150,7 +151,10 @@ class TargetRig : Regions, StagingBudget, Sockets, BootClock {
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
   std::size_t unread_bytes(const TargetChannel& channel) override;
-  Duration boot_time() override { return now.time_since_epoch(); }
+  Duration boot_time() override {
+    on_clock();
+    return now.time_since_epoch();
+  }
   void serve(TargetEnd& end);
 
   std::vector<std::uint64_t> words_;

@@ -3,6 +3,7 @@
 #include "bind_grants.hpp"
 #include "bindings.hpp"
 #include "memory.hpp"
+#include "stile/device.hpp"
 #include "stile/shared_region.hpp"
 
 namespace stile::python {
@@ -40,13 +41,13 @@ class OwnedRegion {
 
   /// False if a GPU that has hung may yet write to it.
   bool revoke() {
-    if (region_.closed()) return true;
+    if (region_.closed()) return is_quiet();
     if (memory_.device) {  // That can take seconds.
       const std::shared_ptr<Region> region = region_.share();
       const Unlocked unlocked;
       region->revoke();
     }
-    if (region_.closed()) return true;
+    if (region_.closed()) return is_quiet();
     const bool quiet = region_.close()->revoke().has_value();
     bell_.close();
     const Memory released = std::exchange(memory_, {});
@@ -54,7 +55,15 @@ class OwnedRegion {
   }
 
  private:
+  [[nodiscard]] static std::optional<DeviceWatch> watch_of(const Memory& memory) {
+    if (!memory.device) return std::nullopt;
+    const std::optional<int> ordinal = must(device_of(memory.bytes));
+    return ordinal ? std::optional(DeviceWatch(*ordinal)) : std::nullopt;
+  }
+  [[nodiscard]] bool is_quiet() const { return !watch_ || !watch_->may_still_be_copying(); }
+
   Memory memory_;
+  std::optional<DeviceWatch> watch_ = watch_of(memory_);
   OwnedBell bell_;
   Owned<Region> region_;
 };

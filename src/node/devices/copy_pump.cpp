@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "memory/doubt.hpp"
+
 namespace stile::node {
 namespace {
 
@@ -69,30 +71,28 @@ void CopyPump::stop() {
   const std::unique_ptr<memory::Copier> retired = std::move(retired_);
   memory::Copier& copier = *copier_;
   lock.unlock();
-  const bool drained = copier.close();
+  std::ignore = copier.close();
   lock.lock();
-  if (!drained) left_at_work_ = Error(Errc::device_failed);
   const auto gone = std::tuple(std::move(copier_), std::move(under_way_), std::move(waiting_),
                                std::move(ended_), std::move(called_));
   lock.unlock();
 }
 
 Status CopyPump::is_quiet() const {
-  const std::lock_guard lock(mutex_);
-  if (left_at_work_) return tl::unexpected(*left_at_work_);
-  return copier_ && copier_->has_failed() && !copier_->has_drained() ? fail(Errc::device_failed)
-                                                                     : Status();
+  if (!memory::is_in_doubt(ordinal_)) return {};
+  return fail(Errc::device_failed);
 }
 
 Status CopyPump::health() const {
   const std::lock_guard lock(mutex_);
-  return copier_ ? copier_->health() : Status();
+  return copier_ && copier_->has_failed() ? copier_->health() : is_quiet();
 }
 
 Result<memory::PinnedBuffer> CopyPump::take_buffer(CopyClient& client) {
   const std::lock_guard lock(mutex_);
   if (!copier_) return fail(Errc::device_failed);
   if (copier_->has_failed()) recover();
+  if (!copier_->has_failed() && !is_quiet()) return fail(Errc::device_failed);
   auto buffer = copier_->take_buffer();
   const auto is_client = [&](const auto& each) { return each.get() == &client; };
   if (!buffer && buffer.error().code() == Errc::try_again &&
@@ -106,7 +106,7 @@ Status CopyPump::submit(CopyClient& client, memory::Copy&& copy) {
   Deliveries delivery;
   delivery.push_back({client.share()});
   const std::lock_guard lock(mutex_);
-  if (!copier_) return fail(Errc::device_failed);
+  if (!copier_ || (!copier_->has_failed() && !is_quiet())) return fail(Errc::device_failed);
   const auto entry = under_way_.emplace(copy.id, std::move(delivery)).first;
   Status accepted = fail(Errc::system);
   try {

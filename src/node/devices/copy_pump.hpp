@@ -31,7 +31,7 @@ class CopyPump final : public Task, public protocol::Device {
   void stop();
 
   [[nodiscard]] int ordinal() const { return ordinal_; }
-  /// device_failed while the device may still be at work on copies that have been given up.
+  /// device_failed while the device may still be at work on copies that any node has given up.
   [[nodiscard]] Status is_quiet() const;
   [[nodiscard]] Status health() const;
 
@@ -70,7 +70,6 @@ class CopyPump final : public Task, public protocol::Device {
   std::unique_ptr<memory::Copier> copier_;   // Null once it has stopped.
   std::unique_ptr<memory::Copier> retired_;  // Its thread may still be giving things back.
   Instant started_at_;
-  std::optional<Error> left_at_work_;  // When it stopped.
   // Each has one entry, made when the copy was submitted, so that its end takes no memory.
   std::unordered_map<memory::CopyId, Deliveries> under_way_;
   Clients waiting_;       // For a buffer, the longest first.

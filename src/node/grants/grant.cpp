@@ -63,7 +63,7 @@ Status Grant::revoke() {
 }
 
 bool Grant::try_revoke() {
-  return !ranges_.usable() || ranges_->try_revoke();
+  return !ranges_.usable() || (ranges_->try_revoke() && ranges_->region().is_quiet());
 }
 
 std::chrono::steady_clock::time_point Grant::advanced_at() const {

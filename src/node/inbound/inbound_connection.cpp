@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lanes/prefetch.hpp"
+#include "values/boot_time.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -233,14 +234,16 @@ void InboundConnection::refuse(std::string_view reason) {
 
 InboundConnection::Step InboundConnection::read(Turn& turn) {
   std::span<const MutableBytes> slices;
+  Duration expires{};
   {
     const auto target = access();
     slices = target->begin_read(*channel_, clock_now());
+    expires = target->read_expires(*channel_);
     note_channel(target);
   }
   if (slices.empty()) return Step::unwanted;
   const std::size_t wanted = total_size(slices);
-  const std::size_t count = link_->read(slices);
+  const std::size_t count = link_->read(slices, expires);
   // Not under the lock, which another lane may hold in another region's slow page.
   channel_->pins.release();
   turn.bytes += count;
@@ -252,6 +255,9 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   const auto target = access();
   end_read(target, now);
   if (channel_->is_waiting()) return Step::unwanted;
+  // A read that expired has left bytes in the link, of which its socket will not tell.
+  if (count < wanted && expires != Duration::max() && values::boot_time() >= expires)
+    return Step::all;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
 }

@@ -3,6 +3,7 @@
 #include "node/devices/landing_copies.hpp"
 #include "node/inbound/inbound_connection.hpp"
 #include "values/boot_time.hpp"
+#include "values/timely.hpp"
 
 namespace stile::node {
 namespace {
@@ -90,6 +91,16 @@ protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
 
 Duration Session::boot_time() {
   return values::boot_time();
+}
+
+std::size_t Session::copy_before(Duration deadline, Bytes from, std::byte* to) {
+  return values::copy_before(deadline, from, to);
+}
+
+std::optional<std::uint64_t> Session::compare_swap_before(Duration deadline, MutableBytes word,
+                                                          std::uint64_t expected,
+                                                          std::uint64_t desired) {
+  return values::compare_swap_before(deadline, word, expected, desired);
 }
 
 std::shared_ptr<CopyClient> Session::share() {

@@ -85,6 +85,10 @@ class Session final : public std::enable_shared_from_this<Session>,
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
+  std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
+  std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
+                                                   std::uint64_t expected,
+                                                   std::uint64_t desired) override;
   std::shared_ptr<CopyClient> share() override;
   void handle_copy(memory::EndedCopy& ended) override;
   void handle_free_buffer() override;

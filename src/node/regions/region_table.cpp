@@ -186,7 +186,7 @@ protocol::RegionView* SessionRegions::pin_recent(RegionKey key, const Test& matc
 
 protocol::RegionView* SessionRegions::pin(RegionKey key) {
   // What is about to be touched may be a slow page.
-  if (Registration* const due = take_signalled()) due->unpin(true);
+  finish_unpinning();
   const auto is_plain = [key](const Registration& region) { return region.key == key; };
   const auto is_ticketed = [key](const Registration& region) { return region.is_ticketed_as(key); };
   if (protocol::RegionView* const view = pin_recent(key, is_plain)) return view;
@@ -216,6 +216,10 @@ void SessionRegions::unpin(protocol::RegionView& region, bool signalled) {
   } else {
     registration.unpin(signalled && signalled_ != &registration);
   }
+}
+
+void SessionRegions::finish_unpinning() {
+  if (Registration* const due = take_signalled()) due->unpin(true);
 }
 
 void SessionRegions::changed(protocol::RegionView& region, const std::byte* word) {

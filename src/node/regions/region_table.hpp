@@ -171,6 +171,7 @@ class SessionRegions final : public protocol::Regions {
 
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& region, bool signalled) override;
+  void finish_unpinning() override;
   void changed(protocol::RegionView& region, const std::byte* word) override;
   std::optional<std::int64_t> read_clock() override;
   tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(

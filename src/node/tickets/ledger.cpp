@@ -72,6 +72,7 @@ void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {
   const std::uint32_t age = static_cast<std::uint32_t>(newest_.ticket) - low_bits;
   const auto found = open_.find(newest_.ticket - age);
   if (found == open_.end()) return;
+  ++copying_[found->first];
   found->second.used_at = now;
   copy.author_ = {found->first, found->second.writer};
   copy.oldest_live_ = young_ ? oldest_live() : run_start_;
@@ -130,6 +131,8 @@ void Ledger::end(Copy& copy) {
   if (!copy.is_linked()) return;
   if (young_) young_->size += copy.uncounted_;
   copies_.erase(copies_.iterator_to(copy));
+  if (const auto count = copying_.find(copy.author_.ticket); --count->second == 0)
+    copying_.erase(count);
   forget_unless_contested();
 }
 
@@ -177,7 +180,7 @@ void Ledger::stop_copies() {
 
 std::uint64_t Ledger::oldest_live() const {
   std::uint64_t oldest = open_.empty() ? newest_.ticket + 1 : open_.begin()->first;
-  for (const Copy& copy : copies_) oldest = std::min(oldest, copy.author_.ticket);
+  if (!copying_.empty()) oldest = std::min(oldest, copying_.begin()->first);
   return oldest;
 }
 

@@ -106,6 +106,7 @@ class Ledger final : public CallHandler {
   mutable Mutex mutex_;
   OpenTickets open_;
   boost::intrusive::list<Copy> copies_;
+  std::map<std::uint64_t, std::size_t> copying_;  // How many of those each ticket has.
   Author newest_;
   std::uint64_t exclusive_ = 0;
   std::uint64_t run_start_ = 0;  // Every ticket from this one on is of one writer.

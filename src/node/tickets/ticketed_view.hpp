@@ -15,12 +15,13 @@ class TicketedView final : public GatedView {
   [[nodiscard]] static TicketedView* pin(const std::shared_ptr<Registration>& region,
                                          RegionKey key) {
     std::unique_ptr<TicketedView> view(new TicketedView(region));
-    if (!region->pin()) return nullptr;
     view->key = key;
     view->rights = Rights::write;
     const auto ticket = static_cast<std::uint32_t>(protocol::raw(key) ^ protocol::raw(region->key));
     region->ledger()->begin(view->copy_, ticket, clock_now());
-    return view.release();
+    if (region->pin()) return view.release();  // Last, since begin() may run out of memory.
+    region->ledger()->end(view->copy_);
+    return nullptr;
   }
 
   Errc admit(ByteRange /*request*/, ByteRange piece) override {

@@ -201,6 +201,7 @@ class Cluster:
         if paused:
             old.process.send_signal(signal.SIGSTOP)
             time.sleep(0.2)
+        since = time.monotonic()
         self._network.replace_host(node)
         self._record("unreachable", life=old.number)
         self._tell_all("gone", life=old.number)
@@ -209,6 +210,8 @@ class Cluster:
         answered = self.SUCCESSOR_MET | {"target": old.number}
         for peer in peers:
             next(each for each in self._news(peer, answered) if answered.items() <= each.items())
+        if paused:
+            self._record("replaced_asleep", life=old.number, since=since)
         old.process.send_signal(signal.SIGCONT)
         self._shape(node)  # Not before: the old requests would expire whatever the resets did.
         time.sleep(0.5)

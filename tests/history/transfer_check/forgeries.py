@@ -94,8 +94,34 @@ def of_the_rest(history: History):
     yield rules.all_work_ends_and_no_living_peer_is_locked_out, *_changed(first["exit"], status=-6)
 
 
+def _late_puts(look: SimpleNamespace) -> Iterator[list[SimpleNamespace]]:
+    """Each lacks one of the things that excuse a copy which a device's driver had."""
+    put = {"life": look.life, "target": look.target, "number": -1}
+    excused = {
+        "put": put | {"kind": "notify", "at": -9},
+        "stop": {"kind": "replaced_asleep", "life": look.target, "since": -8, "at": -4},
+        "end": put | {"kind": "notified", "code": "peer_failed", "at": -6},
+        "look": vars(look) | {"since": -5, "late": [-1], "on_device": True},
+    }
+    lies: list[tuple[str, dict[str, object]]] = [
+        ("look", {"on_device": False}),
+        ("look", {"late": [-1, -2]}),
+        ("look", {"since": -3}),
+        ("look", {"since": -8.5}),
+        ("put", {"at": -7}),
+        ("end", {"code": "ok"}),
+        ("stop", {"kind": "silence", "how": "stop"}),
+        ("stop", {"life": look.life}),
+    ]
+    for part, lie in lies:
+        records = excused | {part: excused[part] | lie}
+        yield [SimpleNamespace(**each) for each in records.values()]
+
+
 def _of_streams(history: History):
-    yield rules.nothing_lands_after_a_reset, *_changed(history.of["after_reset"][0], still=False)
+    look = history.of["after_reset"][0]
+    for forged in _late_puts(look):
+        yield rules.nothing_lands_after_a_reset, look, forged
     sent = next(e for e in history.of["notified"] if (e.code, e.target) == ("ok", 0))
     stream = [e for e in history.of["taken"] if (e.sender, e.life) == (sent.life, sent.target)]
     taken = next(each for each in stream if each.number == sent.number)

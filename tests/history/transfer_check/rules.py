@@ -1,6 +1,7 @@
 """The promises, as rules. Each yields the records that break it."""
 
 import collections
+from types import SimpleNamespace
 
 from . import block_rules
 from .files import BLANK, PAINT, SCRIBBLE, SOURCE
@@ -121,8 +122,23 @@ def work_reaches_only_its_own_process(history: History):
             yield begin, end
 
 
+def _driver_can_have_had(history: History, look: SimpleNamespace, number: int) -> bool:
+    """A device's copy cannot be recalled, and the stand-in's stop along with their process."""
+    name = look.life, look.target, number
+    if not look.on_device or name not in history.sent:
+        return False
+    if any((e.life, e.target, e.number) == name and e.code == "ok" for e in history.of["notified"]):
+        return False
+    return any(
+        stop.life == look.target and history.sent[name].at < stop.since < look.since < stop.at
+        for stop in history.of["replaced_asleep"]
+    )
+
+
 def nothing_lands_after_a_reset(history: History):
-    yield from (each for each in history.of["after_reset"] if not each.still)
+    for look in history.of["after_reset"]:
+        if not all(_driver_can_have_had(history, look, number) for number in look.late):
+            yield look
 
 
 def _has_waited(history: History, begin, end) -> bool:

@@ -10,7 +10,7 @@ import numpy as np
 import stile
 
 from . import files
-from .device import lend
+from .device import is_in_use, lend
 from .files import BLANK, PAGE_BYTES, RING_SLOTS, SCRIBBLE, SLOT_WORDS
 
 MOST_RUNNING, MOST_ATTEMPTS, MEAN_REST_S = 20, 3, 0.1
@@ -142,6 +142,7 @@ class Stream:
         self._endpoint = client.node.connect(address)
         self._number, self._must_reset = 0, False
         self._reset = self._still = None
+        self._still_since = 0.0
         self._resume_at = self._flood_to = 0
         self.running = collections.deque()
 
@@ -167,10 +168,17 @@ class Stream:
         self._flood_to = self._number + FLOOD
 
     def look(self) -> None:
-        """Says whether the ring has stood still since the last reset."""
+        """Says which puts have landed in the ring since the last reset."""
         if self._still is not None:
-            still = bool((self._still == self._ring).all())
-            self._client.record("after_reset", target=self._target, still=still)
+            ring = self._ring.copy()
+            late = np.unique(ring[ring != self._still]).tolist()
+            self._client.record(
+                "after_reset",
+                target=self._target,
+                since=self._still_since,
+                late=late,
+                on_device=is_in_use(),
+            )
             self._still = None
 
     def _await_reset(self) -> None:
@@ -178,6 +186,7 @@ class Stream:
             return
         code, message = outcome(self._reset)
         self._reset, self._must_reset = None, code != "ok"
+        self._still_since = time.monotonic()
         self._client.record("reset", target=self._target, code=code, message=message)
         if not self._must_reset:
             self._still = self._ring.copy()

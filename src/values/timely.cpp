@@ -1,0 +1,236 @@
+#include "values/timely.hpp"
+
+#include <algorithm>
+#include <atomic>
+
+#include "values/boot_time.hpp"
+
+// A sanitizer sees no access that is made in assembly.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define STILE_SANITIZED
+#elif defined(__has_feature)
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+#define STILE_SANITIZED
+#endif
+#endif
+
+#if defined(__x86_64__) && __has_include(<sys/rseq.h>) && !defined(STILE_SANITIZED)
+#define STILE_HAS_RSEQ
+#include <sys/rseq.h>
+#endif
+
+namespace stile::values {
+namespace {
+
+/// No kernel knows that its virtual machine was paused, so the clock is read this often anyway.
+constexpr std::size_t kStepBytes = 64 << 10;
+
+template <typename Word>
+Word compare_swap_word(std::byte* at, std::uint64_t expected, std::uint64_t desired) {
+  auto found = static_cast<Word>(expected);
+  std::atomic_ref(*reinterpret_cast<Word*>(at))
+      .compare_exchange_strong(found, static_cast<Word>(desired));
+  return found;
+}
+
+#ifdef STILE_HAS_RSEQ
+
+// Each sequence begins by checking that the thread's slot still names it. The kernel empties the
+// slot if it finds the thread outside the sequence, and jumps to the abort label if inside. A copy
+// counts what is left in rcx. One that is aborted between a store and its count repeats the store.
+asm(R"(
+  .macro stile_begin name
+  .pushsection .data.rel.ro, "aw"
+  .balign 32
+  .globl \name\()_section
+  .hidden \name\()_section
+\name\()_section:
+  .long 0, 0
+  .quad .L\name\()_start, .L\name\()_end - .L\name\()_start, .L\name\()_abort
+  .popsection
+  .pushsection .text
+  .balign 32
+  .globl \name
+  .hidden \name
+  .type \name, @function
+\name:
+  .cfi_startproc
+  endbr64
+  lea \name\()_section(%rip), %r9
+  .endm
+
+  .macro stile_start name
+.L\name\()_start:
+  cmp %r9, (%rdx)
+  jne .L\name\()_abort
+  .endm
+
+  .macro stile_abort name, result
+  .byte 0x0f, 0xb9, 0x3d
+  .long 0x53053053
+.L\name\()_abort:
+  mov \result, %rax
+  ret
+  .cfi_endproc
+  .size \name, . - \name
+  .popsection
+  .endm
+
+  .macro stile_move size, load, store, register
+  jmp 2f
+1:
+  \load (%rsi), \register
+  \store \register, (%rdi)
+  sub $\size, %rcx
+  add $\size, %rsi
+  add $\size, %rdi
+2:
+  cmp $\size, %rcx
+  jae 1b
+  .endm
+
+  stile_begin stile_copy
+  stile_start stile_copy
+  cmp $1024, %rcx
+  jb 3f
+  rep movsb
+3:
+  stile_move 16, movdqu, movdqu, %xmm0
+  stile_move 8, mov, mov, %rax
+  stile_move 4, mov, mov, %eax
+  stile_move 1, mov, mov, %al
+.Lstile_copy_end:
+  mov %rcx, %rax
+  ret
+  stile_abort stile_copy, %rcx
+
+  stile_begin stile_stream
+  stile_start stile_stream
+  stile_move 16, movdqu, movntdq, %xmm0
+.Lstile_stream_end:
+  mov %rcx, %rax
+  ret
+  stile_abort stile_stream, %rcx
+
+  .macro stile_swap name, register
+  stile_begin \name
+  mov (%rsi), %rax
+  stile_start \name
+  lock cmpxchg \register, (%rdi)
+.L\name\()_end:
+  mov %rax, (%rsi)
+  mov $1, %eax
+  ret
+  stile_abort \name, $0
+  .endm
+
+  stile_swap stile_swap4, %ecx
+  stile_swap stile_swap8, %rcx
+)");
+static_assert(RSEQ_SIG == 0x53053053);
+
+using Slot = const rseq_cs* volatile;
+/// Returns how many bytes are left.
+using CopySequence = std::size_t(std::byte* to, const std::byte* from, Slot*, std::size_t size);
+/// False if it was aborted. Otherwise `expected` has what the word held.
+using SwapSequence = bool(std::byte* word, std::uint64_t* expected, Slot*, std::uint64_t desired);
+
+}  // namespace
+
+extern "C" {
+CopySequence stile_copy, stile_stream;
+SwapSequence stile_swap4, stile_swap8;
+extern const rseq_cs stile_copy_section, stile_stream_section;
+extern const rseq_cs stile_swap4_section, stile_swap8_section;
+}
+
+namespace {
+
+/// To be made before the clock is read. The C library has the slot even if the kernel ignores it.
+struct Armed {
+  explicit Armed(const rseq_cs& section) { *slot = &section; }
+  Armed(const Armed&) = delete;
+  Armed& operator=(const Armed&) = delete;
+  ~Armed() { *slot = nullptr; }
+
+  Slot* const slot = reinterpret_cast<Slot*>(static_cast<char*>(__builtin_thread_pointer()) +
+                                             __rseq_offset + offsetof(rseq, rseq_cs));
+};
+
+std::size_t copy_by(CopySequence& sequence, const rseq_cs& section, Duration deadline, Bytes from,
+                    std::byte* to) {
+  std::size_t done = 0;
+  while (done < from.size()) {
+    const Armed armed(section);
+    if (boot_time() >= deadline) break;
+    const std::size_t step = std::min(from.size() - done, kStepBytes);
+    done += step - sequence(to + done, from.data() + done, armed.slot, step);
+  }
+  return done;
+}
+
+#endif
+
+}  // namespace
+
+std::uint64_t compare_swap(MutableBytes word, std::uint64_t expected,
+                           std::uint64_t desired) noexcept {
+  return word.size() == 4 ? compare_swap_word<std::uint32_t>(word.data(), expected, desired)
+                          : compare_swap_word<std::uint64_t>(word.data(), expected, desired);
+}
+
+#ifdef STILE_HAS_RSEQ
+
+bool has_restartable_writes() noexcept {
+  return __rseq_size > 0;
+}
+
+std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
+  return copy_by(stile_copy, stile_copy_section, deadline, from, to);
+}
+
+std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept {
+  return copy_by(stile_stream, stile_stream_section, deadline, from, to);
+}
+
+std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
+                                                 std::uint64_t expected,
+                                                 std::uint64_t desired) noexcept {
+  SwapSequence& sequence = word.size() == 4 ? stile_swap4 : stile_swap8;
+  for (;;) {
+    const Armed armed(word.size() == 4 ? stile_swap4_section : stile_swap8_section);
+    if (boot_time() >= deadline) return std::nullopt;
+    if (sequence(word.data(), &expected, armed.slot, desired)) return expected;
+  }
+}
+
+#else
+
+bool has_restartable_writes() noexcept {
+  return false;
+}
+
+std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
+  std::size_t done = 0;
+  while (done < from.size() && boot_time() < deadline) {
+    const std::size_t step = std::min(from.size() - done, kStepBytes);
+    std::copy_n(from.data() + done, step, to + done);
+    done += step;
+  }
+  return done;
+}
+
+std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept {
+  return copy_before(deadline, from, to);
+}
+
+std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
+                                                 std::uint64_t expected,
+                                                 std::uint64_t desired) noexcept {
+  if (boot_time() >= deadline) return std::nullopt;
+  return compare_swap(word, expected, desired);
+}
+
+#endif
+
+}  // namespace stile::values

@@ -1,0 +1,31 @@
+// Writes that are made before a deadline by CLOCK_BOOTTIME, or not at all, even if the thread is
+// stopped after reading the clock. Each is a restartable sequence (rseq), which the kernel aborts
+// once the thread has left its core (journal/writes-that-cannot-be-late.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "values/bytes.hpp"
+#include "values/time.hpp"
+
+namespace stile::values {
+
+/// If not, the clock is read before each word or 64 KiB, and a stopped thread finishes that one.
+[[nodiscard]] bool has_restartable_writes() noexcept;
+
+/// Returns how many bytes it copied: all, unless the deadline came.
+[[nodiscard]] std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept;
+/// The same for whole cache lines, past the caches where the CPU can. The caller fences the stores.
+[[nodiscard]] std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept;
+
+/// A sequentially consistent compare-and-swap of 4 or 8 bytes. Returns what the word held, or
+/// nothing if the deadline came.
+[[nodiscard]] std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
+                                                               std::uint64_t expected,
+                                                               std::uint64_t desired) noexcept;
+/// With no deadline.
+std::uint64_t compare_swap(MutableBytes word, std::uint64_t expected,
+                           std::uint64_t desired) noexcept;
+
+}  // namespace stile::values

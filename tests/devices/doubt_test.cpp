@@ -1,0 +1,50 @@
+// A copy that has hung is a fact about the process and its device.
+#include "scene.hpp"
+
+namespace stile::test {
+namespace {
+
+class HungCopy : public Scene {
+ protected:
+  ~HungCopy() override { set_health(stand_in::Health::sound); }
+
+  void hang_a_get() {
+    const RemoteAddress from = start_of(block(kPieceBytes, 1, Where::host));
+    stall_with([&] { must(peer.get(pages, from, Tag{})); });
+    EXPECT_EQ(next(), Errc::device_failed);
+  }
+
+  const Bytes pages = allocate(kPieceBytes);
+  Region& region = expose(pages);
+};
+
+TEST_F(HungCopy, KeepsAnotherNodesGrantFromBeingCalledFree) {
+  const ByteRange all{0, kPieceBytes};
+  Grant grant = must(region.grant({&all, 1}));
+  hang_a_get();
+  EXPECT_FALSE(grant.try_revoke());
+  set_health(stand_in::Health::sound);
+  await("the pages are free", [&] { return grant.try_revoke(); });
+}
+
+TEST_F(HungCopy, KeepsNewWorkFromEveryCopier) {
+  hang_a_get();
+  const std::size_t before = usage().ranges_issued;
+  must(peer.reset());
+  EXPECT_EQ(finish(peer.put(block(kPieceBytes, 2, Where::host), region.handle().at(0), Tag{})),
+            Errc::device_failed);
+  EXPECT_EQ(usage().ranges_issued, before);
+}
+
+TEST_F(HungCopy, IsSeenToEndAfterItsNodeHasClosed) {
+  const DeviceWatch watch(gpu.device());
+  hang_a_get();
+  origin = must(Node::start({}));
+  EXPECT_FALSE(origin.completions().wait(50ms));
+  EXPECT_TRUE(watch.may_still_be_copying());
+  set_health(stand_in::Health::sound);
+  await("the doubt ends", [&] { return !watch.may_still_be_copying(); });
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,84 @@
+#include "values/timely.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+#include "values/boot_time.hpp"
+
+namespace stile::values {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Timely, CopiesEveryLengthAndNoMore) {
+  std::vector<std::byte> from(1100);
+  for (std::size_t at = 0; at < from.size(); ++at) from[at] = static_cast<std::byte>(at % 251 + 1);
+  for (std::size_t size = 0; size < from.size(); ++size) {
+    std::vector<std::byte> to(size + 1);
+    const Bytes some = Bytes(from).first(size);
+    ASSERT_EQ(copy_before(0s, some, to.data()), 0U);
+    ASSERT_EQ(copy_before(Duration::max(), some, to.data()), size);
+    ASSERT_TRUE(std::equal(some.begin(), some.end(), to.begin()));
+    ASSERT_EQ(to.back(), std::byte{0});
+  }
+}
+
+struct Shared {
+  alignas(64) std::array<std::byte, 256 << 10> memory;
+  std::uint64_t word;
+  std::atomic<Duration> deadline;
+};
+
+[[noreturn]] void write_for_ever(Shared& shared) {
+  const std::array from{std::vector(shared.memory.size(), std::byte{1}),
+                        std::vector(shared.memory.size(), std::byte{2})};
+  const MutableBytes word = std::as_writable_bytes(std::span(&shared.word, 1));
+  ::alarm(120);
+  for (;;) {
+    std::ignore = copy_before(shared.deadline, from[0], shared.memory.data());
+    std::ignore = stream_before(shared.deadline, from[1], shared.memory.data());
+    for (int add = 0; add < 1000; ++add)
+      std::ignore = compare_swap_before(shared.deadline, word, shared.word, shared.word + 1);
+  }
+}
+
+TEST(Timely, AProcessThatWakesAfterTheDeadlineWritesNothing) {
+  void* page =
+      ::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  Shared& shared = *new (page) Shared{};
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) write_for_ever(shared);
+  std::size_t late_bytes = 0;
+  for (int stop = 0; stop < 200 || shared.word == 0; ++stop) {
+    shared.deadline = boot_time() + 2ms;
+    std::this_thread::sleep_for(500us);
+    ::kill(child, SIGSTOP);
+    ::waitpid(child, nullptr, WUNTRACED);
+    std::this_thread::sleep_for(2ms);
+    const auto before = std::pair(shared.memory, shared.word);
+    ::kill(child, SIGCONT);
+    std::this_thread::sleep_for(1ms);
+    std::size_t changed = before.second != shared.word ? sizeof shared.word : 0;
+    for (std::size_t at = 0; at < shared.memory.size(); ++at)
+      changed += before.first[at] != shared.memory[at] ? 1 : 0;
+    late_bytes = std::max(late_bytes, changed);
+  }
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  ::munmap(page, sizeof(Shared));
+  EXPECT_LE(late_bytes, has_restartable_writes() ? 0U : 64U << 10);
+}
+
+}  // namespace
+}  // namespace stile::values
