@@ -100,6 +100,7 @@ TEST(AHungDevice, KeepsItsBuffersMappedAfterItsCopierAndItsThreadHaveGone) {
   rig.issue(std::move(copy));
 
   rig.copier.reset();
+  rig.set(Health::failed);  // The thread watches for as long as the device may catch up.
   rig.bell.wait();
   EXPECT_EQ(::msync(buffer, kPage, MS_ASYNC), 0);
 }
