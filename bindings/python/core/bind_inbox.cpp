@@ -27,7 +27,15 @@ struct Tenancy {
 /// The caller makes it, so that nothing is left to allocate once a block has been taken.
 class OwnedBlock {
  public:
+  OwnedBlock() = default;
+  OwnedBlock(const OwnedBlock&) = delete;
+  OwnedBlock& operator=(const OwnedBlock&) = delete;
+  ~OwnedBlock() {
+    if (is_filled && tenancy_) leave_to_views();
+  }
+
   void fill(Block block, std::shared_ptr<Pool> pool) {
+    is_filled = true;
     id = block.id();
     tenancy().block = std::move(block);
     tenancy().pool = std::move(pool);
@@ -48,14 +56,18 @@ class OwnedBlock {
 
   void release() {
     must(get().data());
+    leave_to_views();
+  }
+
+  std::uint64_t id = 0;
+  bool is_filled = false;
+
+ private:
+  void leave_to_views() {
     tenancy_->is_released = true;
     ++tenancy_->pool->kept_by_views;
     tenancy_.reset();
   }
-
-  std::uint64_t id = 0;
-
- private:
   [[nodiscard]] Tenancy& tenancy() const {
     if (tenancy_) return *tenancy_;
     throw Failure(Errc::invalid_argument,
@@ -143,6 +155,7 @@ class OwnedInbox {
 void bind_inbox(py::module_& module) {
   py::class_<OwnedBlock>(module, "Block")
       .def(py::init<>())
+      .def_readonly("is_filled", &OwnedBlock::is_filled)
       .def("label", &OwnedBlock::label)
       .def("memory", &OwnedBlock::memory)
       .def("release", &OwnedBlock::release);

@@ -10,7 +10,7 @@ import time
 import weakref
 from collections.abc import AsyncIterator, Iterator
 
-from . import _core, _waiting
+from . import _core, _waiting, _work
 from ._closing import Closing, Owner
 from ._config import Path
 from ._cuda import DeviceView
@@ -111,6 +111,7 @@ class Inbox(Closing):
             self._begin(_core.Inbox(expect_node(node)._core, *sizes, lent), node._dependents)
         finally:
             del lent  # A traceback must not keep the caller from closing it.
+        self._node = node
         node._adopt(self)
 
     @classmethod
@@ -124,6 +125,7 @@ class Inbox(Closing):
         self._core, self._bell, self._siblings = core, core.new_bell(), siblings
         self._slots = core.status()["slots"]
         self._jammed_at: float | None = None
+        self._put_back: list[Block] = []
 
     def status(self) -> InboxStatus:
         """What its slots hold now."""
@@ -131,30 +133,34 @@ class Inbox(Closing):
 
     def poll(self) -> Block | None:
         """Takes the oldest block, if there is one."""
+        # A signal handler can raise only at a call, so none may come between taking and `try`.
         block = Block()
-        if not self._core.take(block._core):
-            return None
-        block.id, sender, block.offset, block.size_bytes = block._core.label()
-        block.sender = _address_of(sender)
-        self._jammed_at = None
-        return block
+        if self._put_back:
+            block = self._put_back[0]
+            del self._put_back[0]
+        try:
+            if not (block._core.is_filled or self._core.take(block._core)):
+                return None
+            block.id, sender, block.offset, block.size_bytes = block._core.label()
+            block.sender = _address_of(sender)
+            self._jammed_at = None
+            return block
+        except BaseException:
+            if block._core.is_filled:
+                self._put_back.insert(0, block)
+            del block  # A traceback must not keep its slot.
+            raise
 
     def receive(self, timeout: float | None = None) -> Block:
         """Takes the oldest block, and sleeps while there is none.
 
         Raises Timeout after `timeout` seconds, and Closed once the inbox is and none is left.
         """
-        block = self.poll()
-
-        def arrives(seconds: float) -> bool:
-            nonlocal block
-            return self._wait(seconds) and (block := self.poll()) is not None
-
-        if block is None:
-            _waiting.block(arrives, timeout)
-        if block is None:
-            why = f"; {self._about_views()}" if self._core.kept_by_views() else ""
-            raise Timeout(f"no block came in {timeout} s{why}")
+        patience = _waiting.Patience(timeout)
+        while (block := self.poll()) is None:
+            if not patience.block(self._wait):
+                why = f"; {self._about_views()}" if self._core.kept_by_views() else ""
+                raise Timeout(f"no block came in {timeout} s{why}")
         return block
 
     async def receive_async(self) -> Block:
@@ -179,7 +185,11 @@ class Inbox(Closing):
         self._siblings.discard(self)
 
     def _wait(self, seconds: float = 0) -> bool:
-        if self._core.wait(seconds):
+        if kept := self._core.kept_by_views():
+            _work.let_go_of_buffers()  # The views may be those of blocks that were passed on.
+            if kept >= self._slots:
+                seconds = min(seconds, _waiting.POLL_S)
+        if self._put_back or self._core.wait(seconds):
             return True
         if self._core.kept_by_views() < self._slots:
             self._jammed_at = None

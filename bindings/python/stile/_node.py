@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import enum
+import os
 import sys
 import threading
 import weakref
@@ -63,6 +64,7 @@ class Node(Parent):
         if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
             self.close()
             raise Closed("the interpreter is exiting")
+        _register_exit_handlers()
         _exit.in_place_of_an_exit(_at_exit)
         _exit.before_a_pools_results(_work.before_a_sudden_end)
 
@@ -227,7 +229,6 @@ def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
             members.pop().close()
 
 
-@atexit.register
 def _at_exit() -> None:
     global _closing_thread
     try:
@@ -247,11 +248,21 @@ class _AfterTheLastHandler:
         pass
 
     def __del__(self) -> None:
-        if sys._getframe().f_back is None:  # Or it is `atexit._clear()`, and no exit.
+        if sys._getframe().f_back is None or _work.is_exiting():  # Or it is `atexit._clear()`.
             _at_exit()
 
 
-atexit.register(_AfterTheLastHandler())
+def _register_exit_handlers() -> None:
+    """Once in each process. From Python 3.13, a child of multiprocessing clears its parent's."""
+    global _registered_in
+    if _registered_in != os.getpid():
+        atexit.register(_at_exit if _registered_in is None else _work.at_exit)
+        atexit.register(_AfterTheLastHandler())
+        _registered_in = os.getpid()
+
+
+_registered_in: int | None = None
+_register_exit_handlers()
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.

@@ -31,42 +31,51 @@ class Notifications(Owner):
     they are not taken, their senders wait. `async for` gives them until the node is closed.
     """
 
-    __slots__ = ("_core",)
+    __slots__ = ("_core", "_node", "_put_back", "_readers")
 
     def __init__(self, node: _core.Node):
         self._core = _core.Notifications(node)
+        self._node = node
+        self._put_back: list[list[Any]] = []
+        # For each loop in which tasks wait: its descriptor, and an event for each task.
+        self._readers: dict[asyncio.AbstractEventLoop, tuple[int, set[asyncio.Event]]] = {}
 
     @property
     def waiting(self) -> int:
         """How many are there to be taken."""
-        return self._core.size()
+        return self._core.size() + len(self._put_back)
 
     def poll(self) -> Notification | None:
         """Takes the oldest, if there is one."""
         taken: list[Any] = [None, None]
-        return Notification(Address(taken[0]), taken[1]) if self._core.take(taken) else None
+        # A signal handler can raise only at a call, so none may come between taking and `try`.
+        if self._put_back:
+            taken = self._put_back[0]
+            del self._put_back[0]
+        try:
+            if taken[1] is None and not self._core.take(taken):
+                return None
+            return Notification(Address(taken[0]), taken[1])
+        except BaseException:
+            if taken[1] is not None:
+                self._put_back.insert(0, taken)
+            raise
 
     def receive(self, timeout: float | None = None) -> Notification:
         """Takes the oldest, and sleeps while there is none.
 
         Raises Timeout after `timeout` seconds, and Closed once the node is and none is left.
         """
-        note = self.poll()
-
-        def arrives(seconds: float) -> bool:
-            nonlocal note
-            return self._core.wait(seconds) and (note := self.poll()) is not None
-
-        if note is None:
-            _waiting.block(arrives, timeout)
-        if note is None:
-            raise Timeout(f"no notification came in {timeout} s")
+        patience = _waiting.Patience(timeout)
+        while (note := self.poll()) is None:
+            if not patience.block(self._wait):
+                raise Timeout(f"no notification came in {timeout} s")
         return note
 
     async def receive_async(self) -> Notification:
         """As `receive()`, for a task. One that is cancelled has taken nothing."""
         while (note := self.poll()) is None:
-            if not self._core.wait(0):
+            if not self._wait(0):
                 await self._readable()
         return note
 
@@ -79,15 +88,30 @@ class Notifications(Owner):
         """For `select`: readable while `receive()` would not sleep. Do not read or close it."""
         return self._core.descriptor()
 
+    def _wait(self, seconds: float) -> bool:
+        return bool(self._put_back) or self._core.wait(seconds)
+
     async def _readable(self) -> None:
-        try:
-            descriptor = os.dup(self.fileno())  # A loop has one reader for each.
-        except (OSError, SystemFailure):
-            return await asyncio.sleep(_waiting.POLL_S)
         loop, ready = asyncio.get_running_loop(), asyncio.Event()
         try:
-            loop.add_reader(descriptor, ready.set)
+            if loop not in self._readers:  # A copy, since the program may be watching `fileno()`.
+                self._readers[loop] = os.dup(self.fileno()), set()
+        except (OSError, SystemFailure):
+            return await asyncio.sleep(_waiting.POLL_S)
+        descriptor, events = self._readers[loop]
+        try:
+            if not events:
+                loop.add_reader(descriptor, _set_all, events)
+            events.add(ready)
             await ready.wait()
         finally:
-            loop.remove_reader(descriptor)
-            os.close(descriptor)
+            events.discard(ready)
+            if not events:
+                del self._readers[loop]
+                loop.remove_reader(descriptor)
+                os.close(descriptor)
+
+
+def _set_all(events: set[asyncio.Event]) -> None:
+    for event in events:
+        event.set()

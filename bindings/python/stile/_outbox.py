@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Generator
+from collections.abc import Callable, Generator, Hashable
 from typing import Any
 
 from . import _core, _waiting
@@ -28,7 +28,14 @@ class _OutboxWork(DroppableWork):
         return self.core.wait(self.core.sent(), seconds)
 
     def finish(self) -> None:
-        _waiting.block(functools.partial(self.has_sent, self.core.sent()), None)
+        _waiting.block(self.end_waiter(), None)
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        return functools.partial(self.has_sent, self.core.sent())
+
+    def standstill(self) -> Hashable:
+        is_held = TransferState(self.core.state()) is TransferState.HELD
+        return self.core.sent() - self.core.pending() if is_held else None
 
     def has_sent(self, count: int, seconds: float = 0) -> bool:
         while self.core.reap():

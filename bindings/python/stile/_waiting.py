@@ -34,6 +34,19 @@ def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
     return True
 
 
+class Patience:
+    """One timeout for several waits, as when other threads take what this one was woken for."""
+
+    __slots__ = ("_deadline",)
+
+    def __init__(self, timeout: float | None):
+        self._deadline = None if timeout is None else time.monotonic() + timeout
+
+    def block(self, wait: Callable[[float], bool]) -> bool:
+        """As `block()`, for the time that is left."""
+        return block(wait, None if self._deadline is None else self._deadline - time.monotonic())
+
+
 async def suspend(
     bell: _core.Bell, ready: Callable[[], bool], line: Hashable, rank: int, *, polls: bool = False
 ) -> None:

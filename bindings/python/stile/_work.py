@@ -12,15 +12,17 @@ from __future__ import annotations
 
 import _thread
 import abc
+import contextlib
 import functools
 import logging
 import os
 import sys
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
-from . import _core, _waiting
+from . import _core, _snapshot, _waiting
+from ._errors import Closed
 from ._values import Address
 
 _log = logging.getLogger("stile")
@@ -31,6 +33,10 @@ _SWEEP_EVERY_S = 0.01
 _LONGEST_START_S = 5
 # How long an exec, or a pool's result, waits for another thread to log a failure.
 _LONGEST_LOGGING_S = 1
+# For how long work may be held, and get no further, before the process's end cancels it.
+_LONGEST_STANDSTILL_S: float = 30
+_LOOK_FOR_STANDSTILLS_EVERY_S = 0.5
+_HELD = 1  # As in TransferState.
 
 
 class Work(abc.ABC):
@@ -43,6 +49,23 @@ class Work(abc.ABC):
     @abc.abstractmethod
     def finish(self) -> None:
         """Waits for all that has been accepted so far. Other threads cannot prolong that."""
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        """For the process's end: `finish()` in steps of about so many seconds. True when done."""
+
+        def wait(_seconds: float) -> bool:
+            self.finish()
+            return True
+
+        return wait
+
+    def standstill(self) -> Hashable:
+        """While it is held, and so runs no deadline, a mark of how far it has got. Or else None."""
+        return None
+
+    def give_up(self) -> None:
+        """Cancels what is held, and no other work."""
+        self.abandon()
 
     @abc.abstractmethod
     def report(self) -> None:
@@ -82,6 +105,23 @@ class DroppableWork(Work):
             self._log(taken)
             raise
 
+    def end_waiter(self) -> Callable[[float], bool]:
+        return self.wait
+
+    def standstill(self) -> Hashable:
+        if isinstance(self.core, _core.PageTransfer) and self.core.state() == _HELD:
+            return self.core.landed_bytes()
+        return None
+
+    def give_up(self) -> None:
+        if isinstance(self.core, _core.PageTransfer):  # Abandoning one ends all of its node's.
+            self.core.cancel()
+        else:
+            self.abandon()
+
+    def __str__(self) -> str:
+        return f"{self._noun}(s) to {self.peer.lanes[0]}"
+
     def take_over_report(self) -> None:
         """Logs what another thread is stuck in logging."""
         losses, self._being_logged = self._being_logged.copy(), []
@@ -99,7 +139,7 @@ class DroppableWork(Work):
         if self.core.is_settled():
             return
         if is_exiting():  # Nobody would wait for the thread.
-            self.finish()
+            _end([self])
         if self.wait(0):
             self.report()
             return
@@ -123,6 +163,22 @@ class EndpointWork(DroppableWork):
         if last := self.core.last_outstanding():
             _waiting.block(functools.partial(self.core.wait, last), None)
 
+    def end_waiter(self) -> Callable[[float], bool]:
+        last = self.core.last_outstanding()
+        return lambda seconds: last is None or self.core.wait(last, seconds)
+
+    def standstill(self) -> Hashable:
+        if self.wait(0):
+            return None
+        # A snapshot does not say which endpoint is this one, so all to its peer must stand still.
+        busy = [
+            (each.held, each.queued_operations, each.unacknowledged_operations)
+            for each in _snapshot.from_core(getattr(self.node, "_core").snapshot()).endpoints
+            if each.queued_operations + each.unacknowledged_operations > 0
+            and not set(each.peer.lanes).isdisjoint(self.peer.lanes)
+        ]
+        return tuple(busy) if busy and all(held != "no" for held, _, _ in busy) else None
+
     def abandon(self) -> None:
         self.core.close()
         if not self.core.can_hear_of_loss():
@@ -142,6 +198,13 @@ def of(node: object | None) -> list[Work]:
     # Other threads may change the dictionary meanwhile, which an iterator would not survive.
     alive = (reference() for reference in _everything.valuerefs())
     return [work for work in alive if work and (node is None or work.node is node)]
+
+
+def let_go_of_buffers() -> None:
+    """Of work that is done. Otherwise that waits for its owner's next call."""
+    for work in of(None):
+        if isinstance(work, DroppableWork):
+            work.wait(0)
 
 
 def is_exiting() -> bool:
@@ -172,17 +235,54 @@ def start_thread(call: Callable[[], None]) -> int | None:
     return started
 
 
-def _finish_all() -> None:
-    for work in of(None):
-        work.finish()
-        work.report()
+class _Standstills:
+    """Cancels work that stays held. It watches all at once, so that their times do not add up."""
+
+    def __init__(self, works: list[Work]):
+        self._works = works
+        self._marks: dict[int, tuple[Hashable, float]] = {}
+        self._looked_at = time.monotonic()
+
+    def wait(self, waiter: Callable[[float], bool], seconds: float) -> bool:
+        if waiter(seconds):
+            return True
+        if time.monotonic() - self._looked_at >= _LOOK_FOR_STANDSTILLS_EVERY_S:
+            for work in self._works:
+                with contextlib.suppress(Closed):
+                    self._look_at(work)
+            self._looked_at = time.monotonic()
+        return False
+
+    def _look_at(self, work: Work) -> None:
+        mark, now = work.standstill(), time.monotonic()
+        known, since = self._marks.get(id(work), (None, now))
+        if mark is None or mark != known:
+            self._marks[id(work)] = mark, now
+        elif now - since >= _LONGEST_STANDSTILL_S:
+            line = "the process is ending, so it cancels %s: held for %d s with no progress"
+            _log.error(line, str(work), now - since)
+            work.give_up()
+
+
+def _end(works: list[Work]) -> None:
+    """Sees each to its outcome, and logs failures. Every way for a process to end comes here."""
+    try:
+        standstills = _Standstills(works)
+        for work in works:
+            _waiting.block(functools.partial(standstills.wait, work.end_waiter()), None)
+            work.report()
+    except BaseException:
+        for work in works if is_exiting() else ():  # Or else the process goes on, and so do they.
+            work.abandon()
+            work.report()
+        raise
 
 
 def before_a_sudden_end(is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
     """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
     if is_finalizing():  # The nodes are closed, and this module's names may be gone.
         return
-    _finish_all()
+    _end(of(None))
     # A signal handler may have interrupted `logging`, whose lock the sweep is then waiting for.
     give_up_at = time.monotonic() + _LONGEST_LOGGING_S
     while _sweeping.locked() and time.monotonic() < give_up_at:
@@ -196,7 +296,7 @@ def at_exit() -> None:
     """Other exit handlers may yet make more work."""
     global _exiting
     _exiting = True
-    _finish_all()
+    _end(of(None))
     with _sweeping:
         pass
     give_up_at = time.monotonic() + _LONGEST_START_S

@@ -12,6 +12,8 @@ using Kind = InboxRequest::Kind;
 
 /// An endpoint gives up sooner on a peer to which it can deliver nothing.
 constexpr Duration kLongestSilenceAllowed = 32s;
+/// On a link that is full, a living sender may be paced to one piece in eight seconds.
+constexpr Duration kSilenceAllowedWhileSlow = 16s;
 constexpr Duration kReclaimEvery = 1ms;
 constexpr Duration kShortestRetry = 50us;
 constexpr Duration kLongestRetry = 20ms;
@@ -51,7 +53,7 @@ CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now) 
   if (!found) return {.status = found.error().code()};
   Stream& stream = **found;
   stream.heard_at = now;
-  by_age_.splice(by_age_.end(), by_age_, by_age_.iterator_to(stream));
+  make_youngest(stream);
 
   if (request.kind <= Kind::resume) {
     stream.lapsed = false;
@@ -73,24 +75,40 @@ Result<SlotTable::Stream*> SlotTable::find(const Address& sender, const InboxReq
   const std::pair name(sender.incarnation, request.stream);
   if (const auto known = streams_.find(name); known != streams_.end()) return &known->second;
   if (request.kind != Kind::open) return fail(Errc::peer_restarted);
-  if (streams_.size() == most_streams_) {
-    Stream& oldest = by_age_.front();
-    if (!is_quiet(oldest, now)) {
-      by_age_.splice(by_age_.end(), by_age_, by_age_.begin());
-      return fail(Errc::try_again);
-    }
-    dispossess(oldest);
-    by_age_.pop_front();
-    streams_.erase({oldest.sender->incarnation, oldest.number});
-  }
+  if (streams_.size() == most_streams_ && !forget_one(now)) return fail(Errc::try_again);
   auto address = std::make_shared<const Address>(sender);
+  Process& process = processes_[sender.incarnation];
   Stream& stream = streams_[name];
   stream.sender = std::move(address);
   stream.number = request.stream;
-  by_age_.push_back(stream);
+  process.by_age.push_back(stream);
   return &stream;
 } catch (const std::bad_alloc&) {
   return fail(Errc::try_again);
+}
+
+void SlotTable::make_youngest(Stream& stream) {
+  Process& process = processes_.find(stream.sender->incarnation)->second;
+  process.by_age.splice(process.by_age.end(), process.by_age, process.by_age.iterator_to(stream));
+  process.turn = ++turns_;
+}
+
+// An outbox does not say when it closes, so one process's closed ones must not push out another's.
+bool SlotTable::forget_one(Instant now) {
+  const auto most = std::ranges::max_element(processes_, {}, [](const auto& each) {
+    return std::pair(each.second.by_age.size(), ~each.second.turn);
+  });
+  auto& by_age = most->second.by_age;
+  Stream& oldest = by_age.front();
+  if (!is_quiet(oldest, now)) {
+    make_youngest(oldest);
+    return false;
+  }
+  dispossess(oldest);
+  by_age.pop_front();
+  streams_.erase({oldest.sender->incarnation, oldest.number});
+  if (by_age.empty()) processes_.erase(most);
+  return true;
 }
 
 // The call ends the block's batch, so it is handled only if all of the block has landed.
@@ -210,6 +228,11 @@ void SlotTable::refile(Stream& stream) {
 
 void SlotTable::reclaim_for(const Stream& needy, Instant now) {
   if (now - searched_in_vain_at_ < kReclaimEvery) return;
+  const auto trickles = [now](const Stream& holder) {
+    return now - holder.heard_at >= kSilenceAllowed / 2 &&
+           now - advanced_at(holder) < kSilenceAllowed / 4;
+  };
+  if (std::ranges::any_of(holders_, trickles)) slow_until_ = now + kSilenceAllowed;
   for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
     Stream& holder = holders_.front();
     holders_.splice(holders_.end(), holders_, holders_.begin());
@@ -222,14 +245,21 @@ void SlotTable::reclaim_for(const Stream& needy, Instant now) {
 }
 
 // On a slow link a block may take longer than any allowance, so its bytes count as well as calls.
-bool SlotTable::is_quiet(const Stream& stream, Instant now) {
-  if (now - stream.heard_at < (stream.demand > 0 ? stream.silence_allowed : kIdlenessAllowed))
-    return false;
-  Instant advanced_at{};
+// While others' blocks trickle in, the link is full: more senders would only slow every block.
+bool SlotTable::is_quiet(const Stream& stream, Instant now) const {
+  Duration allowed = stream.silence_allowed;
+  if (stream.demand > 0 && now < slow_until_) allowed = std::max(allowed, kSilenceAllowedWhileSlow);
+  if (now - stream.heard_at < (stream.demand > 0 ? allowed : kIdlenessAllowed)) return false;
+  const Instant advanced = advanced_at(stream);
+  return advanced == Instant() || now - advanced >= allowed;
+}
+
+Instant SlotTable::advanced_at(const Stream& stream) {
+  Instant latest{};
   for (const Slot& slot : stream.granted) {
-    if (slot.grant) advanced_at = std::max<Instant>(advanced_at, slot.grant->advanced_at());
+    if (slot.grant) latest = std::max<Instant>(latest, slot.grant->advanced_at());
   }
-  return advanced_at == Instant() || now - advanced_at >= stream.silence_allowed;
+  return latest;
 }
 
 void SlotTable::dispossess(Stream& stream) {

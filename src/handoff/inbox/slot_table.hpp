@@ -26,7 +26,7 @@ namespace stile::handoff {
 /// either: slots are taken back only for a sender that waits, and that one keeps asking.
 class SlotTable {
  public:
-  /// Beyond this, the stream that has been quiet for longest is forgotten.
+  /// Beyond this, the process with most streams loses the one that has been quiet for longest.
   static constexpr std::size_t kMostStreams = 1 << 14;
 
   SlotTable(const Region& region, std::size_t slots, std::size_t block_bytes,
@@ -75,6 +75,13 @@ class SlotTable {
     Duration silence_allowed = kSilenceAllowed;
   };
 
+  struct Process {
+    List<Stream, ByAge> by_age;
+    std::uint64_t turn = 0;  ///< Of those with equally many streams, the lowest loses one first.
+  };
+
+  void make_youngest(Stream& stream);
+  [[nodiscard]] bool forget_one(Instant now);
   [[nodiscard]] Result<Stream*> find(const Address& sender, const InboxRequest& request,
                                      Instant now);
   [[nodiscard]] Errc commit(Stream& stream, const InboxRequest& request);
@@ -86,7 +93,8 @@ class SlotTable {
   void allot(Stream& stream);
   void refile(Stream& stream);
   void reclaim_for(const Stream& needy, Instant now);
-  [[nodiscard]] static bool is_quiet(const Stream& stream, Instant now);
+  [[nodiscard]] bool is_quiet(const Stream& stream, Instant now) const;
+  [[nodiscard]] static Instant advanced_at(const Stream& stream);
   void dispossess(Stream& stream);
   void recycle(Slot& slot);
 
@@ -105,12 +113,14 @@ class SlotTable {
   Slots ready_;
 
   std::map<std::pair<std::uint64_t, std::uint64_t>, Stream> streams_;  // By process and number.
-  List<Stream, ByAge> by_age_;
+  std::map<std::uint64_t, Process> processes_;
+  std::uint64_t turns_ = 0;
   List<Stream, InLine> line_;  // Those that are short of slots get one each, in turn.
   List<Stream, Holding> holders_;
   std::size_t busy_streams_ = 0;  // Those with any demand.
 
   Instant searched_in_vain_at_{};  // For slots to take back.
+  Instant slow_until_{};           // Blocks have lately been seen to trickle in.
   Instant moved_at_{};             // When a slot last came free, or went to the line.
   InboxStatus counts_;
 };

@@ -16,6 +16,7 @@ class EngineBase(Owner):
     def __init__(self) -> None:
         self._state: Running | None = None
         self._inner = InnerTransferEngine()
+        self._put_back: list[bytes] = []
 
     __del__ = _core.finalizer
 
@@ -85,7 +86,15 @@ class EngineBase(Owner):
         if self._state is None or self._state.node.closed:
             return []
         queue = self._state.node.notifications
-        return [unpack(note.data) for _ in range(queue.waiting) if (note := queue.poll())]
+        taken, self._put_back = self._put_back, []
+        try:
+            for _ in range(queue.waiting):
+                if (note := queue.poll()) is not None:
+                    taken.append(note.data)
+            return [unpack(data) for data in taken]
+        except BaseException:  # A signal handler's, say. The next call gives them.
+            self._put_back[:0] = taken
+            raise
 
     # What Mooncake itself answers where it has no such hardware or transport.
 

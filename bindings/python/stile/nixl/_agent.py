@@ -1,11 +1,10 @@
 """NIXL's agent. The logic is in src/nixl; this gives it NIXL's names and exceptions."""
 
 import collections
-import weakref
 from collections.abc import Sequence
 from typing import Any
 
-from .. import _core, _exit
+from .. import _core, _work
 from .._closing import Closing
 from .._config import Config
 from .._errors import NotFound
@@ -30,14 +29,23 @@ _THIS_AGENT = ("NIXL_INIT_AGENT", "")
 _STRIDED_COLUMNS = 5
 
 
-class _Session(Closing):
+class _Session(Closing, _work.Work):
     """The node closes it. So it, and not the agent, keeps the tensors that are registered."""
 
     def __init__(self, node: Node, name: Name):
         self.tensors: dict[tuple[int, ...], list[Any]] = collections.defaultdict(list)
         self._core = _core.NixlAgent(node._core, name)
         node._adopt(self)
-        _sessions.add(self)
+        _work.Work.__init__(self, None)  # The process's end waits for it, and its node's does not.
+
+    def finish(self) -> None:
+        self._core.flush()
+
+    def report(self) -> None:
+        """The core logs failures as it flushes and as it closes."""
+
+    def abandon(self) -> None:
+        self.close()
 
     def close(self, raises: bool = False) -> None:
         self._core.close(self.tensors, raises)
@@ -303,12 +311,3 @@ def _is_write(operation: str) -> bool:
     if operation not in ("READ", "WRITE"):
         raise nixlInvalidParamError(f'the operation must be "READ" or "WRITE", not {operation!r}')
     return operation == "WRITE"
-
-
-def _flush_all() -> None:
-    for session in list(_sessions):
-        session._core.flush()
-
-
-_sessions: weakref.WeakSet[_Session] = weakref.WeakSet()
-_exit.after_threads(_flush_all)  # A child of multiprocessing closes nothing as it ends.
