@@ -85,9 +85,12 @@ class BatchCalls(EngineBase):
         return 0
 
     def _submit(self, name: str, ranges: Ranges, opcode: int) -> LastStep:
+        return self._submit_spans(name, lambda: _core.Spans(*ranges), opcode)
+
+    def _submit_spans(self, name: str, spans: Callable[[], _core.Spans], opcode: int) -> LastStep:
         running = self._running()
         serial = running.core.next_serial()
-        transfer = _bind(running, name, lambda: _core.Spans(*ranges), opcode)
+        transfer = _bind(running, name, spans, opcode)
         batch_id = next(self._batch_ids)
 
         def submit() -> int:

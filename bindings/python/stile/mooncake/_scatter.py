@@ -2,15 +2,13 @@
 
 from __future__ import annotations
 
-import functools
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from .. import InvalidArgument, _core
-from ._batches import BatchCalls, Ranges
+from ._batches import BatchCalls
 from ._codes import on_error
-from ._setup import log
 from ._types import ScatterTransferTicket, TransferOpcode
 
 _Lists = Sequence[Sequence[int]]
@@ -46,10 +44,13 @@ class ScatterCalls(BatchCalls):
         A field is a local base and stride, a remote base and stride, and a length. `src_pages` are
         the local ones, in a read too.
         """
-        if any(len(field) != _FIELD_COLUMNS for field in fields):
-            raise TypeError(f"fields must have {_FIELD_COLUMNS} columns")
-        table = [number for field in fields for number in field]
-        spans = functools.partial(_core.Spans.of_pages, src_pages, dst_pages, table)
+
+        def spans() -> _core.Spans:
+            if any(len(field) != _FIELD_COLUMNS for field in fields):
+                raise TypeError(f"fields must have {_FIELD_COLUMNS} columns")
+            table = [number for field in fields for number in field]
+            return _core.Spans.of_pages(src_pages, dst_pages, table)
+
         return self._carry(target_hostname, spans, opcode)
 
     def _scatter(
@@ -66,23 +67,22 @@ class ScatterCalls(BatchCalls):
         lengths: _Lists,
     ) -> ScatterTransferTicket:
         """Moves fragments of pairs of allocations. Each must fit in both capacities."""
-        try:
+
+        def spans() -> _core.Spans:  # It takes time, so it runs after the call's moment is taken.
             local = _addresses(local_base_addresses, local_capacities, local_offsets, lengths)
             remote = _addresses(remote_base_addresses, remote_capacities, remote_offsets, lengths)
-        except InvalidArgument as error:
-            log.error("a scatter transfer failed: %s", str(error))
-            return ScatterTransferTicket(self, False)
-        ranges = local, remote, [size for sizes in lengths for size in sizes]
+            return _core.Spans(local, remote, [size for sizes in lengths for size in sizes])
+
         if waits:
-            return ScatterTransferTicket(self, self._scatter_sync(endpoint, ranges, opcode) == 0)
-        batch_id = self._scatter_async(endpoint, ranges, opcode)
+            return ScatterTransferTicket(self, self._scatter_sync(endpoint, spans, opcode) == 0)
+        batch_id = self._scatter_async(endpoint, spans, opcode)
         return ScatterTransferTicket(self, batch_id > 0 and self._running().batches.pop(batch_id))
 
     @on_error(-1)
-    def _scatter_sync(self, name: str, ranges: Ranges, opcode: int) -> int:
-        return self._carry(name, lambda: _core.Spans(*ranges), opcode)
+    def _scatter_sync(self, name: str, spans: Callable[[], _core.Spans], opcode: int) -> int:
+        return self._carry(name, spans, opcode)
 
-    _scatter_async = on_error(0)(BatchCalls._submit)
+    _scatter_async = on_error(0)(BatchCalls._submit_spans)
 
     batch_transfer_sync_write_pages = _fixing(_transfer_pages, TransferOpcode.Write)
     batch_transfer_sync_read_pages = _fixing(_transfer_pages, TransferOpcode.Read)

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import enum
+import os
+import sys
 from dataclasses import dataclass
 
 from .. import _core, _waiting
@@ -66,11 +68,18 @@ class ScatterTransferCompletionStatus(enum.IntEnum):
 
 
 class ScatterTransferTicket:
-    """A scatter transfer. It keeps its engine from being dropped."""
+    """A scatter transfer. It keeps its engine from being dropped. Dropping it waits for its end."""
 
     def __init__(self, engine: object, transfer: _core.Transfer | bool):
         self._engine = engine
         self._transfer = transfer  # Or whether it has succeeded.
+        self._pid = os.getpid()
+
+    def __del__(self) -> None:
+        if isinstance(self._transfer, bool) or sys.is_finalizing() or self._pid != os.getpid():
+            return
+        _waiting.block(self._transfer.wait, None)
+        self.drain(0)
 
     @property
     def status(self) -> ScatterTransferCompletionStatus:

@@ -1,0 +1,36 @@
+"""No transfer of the Mooncake engine touches memory that has since been put to another use."""
+
+from engines import SIZE, Worker
+from stile.mooncake import ScatterTransferCompletionStatus
+
+
+def registered():
+    worker = Worker()
+    assert worker.engine.register_memory(worker.base, SIZE) == 0
+    return worker
+
+
+def test_dropping_a_ticket_waits_for_its_transfer(near):
+    peer = registered()
+    pair = peer.name, [near.base], [SIZE], [peer.base], [SIZE]
+    ticket = near.engine.submit_scatter_read(*pair, [[0]], [[0]], [[SIZE]])
+    transfer = ticket._transfer
+    del ticket
+    assert transfer.wait(0)
+
+
+def test_a_scatter_write_does_not_take_what_is_registered_while_its_lists_are_read(near):
+    peer = registered()
+
+    class Offset:
+        def __index__(self):
+            assert peer.engine.unregister_memory(peer.base) == 0
+            for _ in range(100):  # Longer than a round trip, within which clocks cannot tell.
+                assert near.engine.send_probe(peer.name) == 0
+            assert peer.engine.register_memory(peer.base, SIZE) == 0
+            return 0
+
+    pair = peer.name, [near.base], [SIZE], [peer.base], [SIZE]
+    ticket = near.engine.scatter_transfer_sync_write_with_ticket(*pair, [[Offset()]], [[0]], [[8]])
+    assert ticket.status == ScatterTransferCompletionStatus.FAILED_DRAINED
+    assert peer.read(0, 8) == bytes(8)
