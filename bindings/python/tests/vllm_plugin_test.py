@@ -1,6 +1,6 @@
-"""The plugin for vLLM, on a stand-in for the little of vLLM that it touches.
+"""The plugin for vLLM after 0.10.2, on a stand-in for the little of vLLM that it touches.
 
-`./dev vllm` runs it in the real one.
+tests/vllm has the tests with the real 0.10.2.
 """
 
 import importlib.metadata
@@ -50,7 +50,7 @@ def runnable_and_freed(connector, filled, sent=None):
 
 
 def test_an_aborted_requests_blocks_are_kept_until_its_read_has_ended(connector_in):
-    connector = connector_in(0, 10, 2)
+    connector = connector_in(0, 11, 0)
     connector.build_connector_meta({"aborted": [1], "wanted": [2]})
     assert keeps_blocks(connector, "aborted")
     assert runnable_and_freed(connector, None) == (None, None)
@@ -59,7 +59,7 @@ def test_an_aborted_requests_blocks_are_kept_until_its_read_has_ended(connector_
 
 
 def test_blocks_that_no_read_is_to_fill_are_freed_as_before(connector_in):
-    connector = connector_in(0, 10, 2)
+    connector = connector_in(0, 11, 0)
     connector.build_connector_meta({"filled": [1], "cached": []})
     assert runnable_and_freed(connector, {"filled"}) == ({"filled"}, None)
     assert not any(keeps_blocks(connector, name) for name in ("filled", "cached", "local"))

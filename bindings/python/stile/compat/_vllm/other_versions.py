@@ -1,27 +1,14 @@
-"""A plugin for vLLM before 0.17, whose scheduler may free blocks that a READ is to fill.
+"""The one protection that needs only a connector's public calls, for vLLM before 0.17.
 
-When a request is aborted, vLLM gives its blocks to another at once, and the READ then overwrites
-that one's cache. No transport can stop that, since vLLM may even post the READ afterwards. But a
-connector may ask the scheduler to keep a request's blocks, and this makes NIXL's connector do so.
-vLLM finds it by the entry point in site-packages/.
+vLLM gives an aborted request's blocks to another at once, and the READ then overwrites that one's
+cache. This makes NIXL's connector ask the scheduler to keep them.
 """
 
 import functools
-from importlib import import_module
 from typing import Any
 
-_CONNECTOR = "NixlConnector"
 
-
-def register() -> None:
-    if (0, 10) <= import_module("vllm").__version_tuple__[:2] < (0, 17):
-        factory = import_module("vllm.distributed.kv_transfer.kv_connector.factory")
-        loaders = factory.KVConnectorFactory._registry
-        load = loaders[_CONNECTOR]
-        loaders[_CONNECTOR] = functools.cache(lambda: _keeping_blocks(load()))
-
-
-def _keeping_blocks(base: type[Any]) -> type[Any]:
+def keeping_blocks(base: type[Any]) -> type[Any]:
     if not hasattr(base, "update_connector_output"):  # It would never hear that a READ has ended.
         return base
 

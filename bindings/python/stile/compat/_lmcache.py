@@ -1,0 +1,61 @@
+"""Makes LMCache keep a transfer's pages until that transfer has ended.
+
+At its own timeout LMCache frees them, here or at the peer, and lets the transfer run on. With this
+it cancels the transfer first. Where its channel cannot cancel, it waits for the end.
+"""
+
+import logging
+import math
+import time
+from collections.abc import Callable
+from typing import Any
+
+from ._patching import around, when_imported
+
+_Call = Callable[..., Any]
+
+
+def guard(module: Any) -> None:
+    owner = getattr(module, "P2PL2Adapter", None)
+    if not all(hasattr(owner, name) for name in ("query_load_result", "_check_write")):
+        log = logging.getLogger("stile.compat")
+        log.warning("In this LMCache, a transfer that times out may overwrite another's cache.")
+        return
+
+    @around(owner)
+    def query_load_result(self: Any, old: _Call, task_id: int) -> Any:
+        task = self._load_tasks.get(task_id)
+        if task is None or task.failed:
+            return old(task_id)
+        result = _without_deadline(task, lambda: old(task_id))
+        if result is None and _is_given_up(self._tc_client, task, task.read_task_id):
+            task.failed = True
+            return old(task_id)
+        return result
+
+    @around(owner)
+    def _check_write(self: Any, old: _Call, task: Any, transfer: int, now: float) -> Any:
+        result = _without_deadline(task, lambda: old(task, transfer, now))
+        if result is None and _is_given_up(self._tc_client, task, transfer):
+            self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
+            return module.L2StoreResult(False, 0)
+        return result
+
+
+def _without_deadline(task: Any, poll: _Call) -> Any:
+    deadline, task.deadline = task.deadline, math.inf
+    try:
+        return poll()
+    finally:
+        task.deadline = deadline
+
+
+def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
+    if time.monotonic() <= task.deadline or not hasattr(channel, "cancel"):
+        return False
+    if is_cancelled := bool(channel.cancel(transfer)):
+        logging.getLogger("stile.compat").warning("An LMCache transfer timed out: cancelled it.")
+    return is_cancelled
+
+
+when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)

@@ -1,0 +1,130 @@
+"""What vLLM's scheduler must keep to, whichever connector fills its blocks.
+
+An id names one request. Blocks are not freed while a transfer may fill them, and are not used
+unless every rank vouches for that transfer.
+"""
+
+import functools
+import logging
+import uuid
+from collections.abc import Callable, Iterable
+from importlib import import_module
+from typing import Any
+
+from .._patching import around
+
+GUARDED = "_is_guarded_by_stile"
+_Call = Callable[..., Any]
+_SOUND = "\0sound"
+
+
+def report(ended: set[str], failed: set[str]) -> set[str]:
+    """A rank's `finished_recving`. vLLM passes on only the names that every rank has given."""
+    return ended | {name + _SOUND for name in ended - failed}
+
+
+class _Guard:
+    """Each public method stands in for the scheduler's, which is its first argument."""
+
+    def __init__(self, scheduler: Any):
+        self._scheduler = scheduler
+        self._statuses = import_module("vllm.v1.request").RequestStatus
+        self._ours: dict[str, str] = {}  # By the client's id, for unfinished requests.
+        self._clients: dict[str, str] = {}  # The other way.
+        self._just_finished: dict[str, str] = {}  # Likewise, until the step's outputs are made.
+        self._filling: set[str] = set()
+        self._filled: dict[str, Any] = {}  # Until they run.
+
+    def add_request(self, add: _Call, request: Any) -> None:
+        name, params = request.request_id, request.kv_transfer_params or {}
+        if params.get("do_remote_prefill") and not params.get("remote_request_id"):
+            params["remote_request_id"] = name
+        # Prefill keeps an id that is free, since a proxy need not pass `remote_request_id` on.
+        is_taken = name in self._scheduler.requests or name in self._scheduler.finished_req_ids
+        if is_taken or not params.get("do_remote_decode"):
+            request.request_id = f"{name}-{uuid.uuid4().hex}"
+        self._ours[name], self._clients[request.request_id] = request.request_id, name
+        add(request)
+
+    def finish_requests(self, finish: _Call, names: str | Iterable[str], status: Any) -> None:
+        names = [names] if isinstance(names, str) else names
+        finish([self._ours[name] for name in names if name in self._ours], status)
+
+    def connector_finished(self, finished: _Call, request: Any) -> tuple[bool, Any]:
+        name = request.request_id
+        client = self._just_finished[name] = self._clients.pop(name)
+        if self._ours.get(client) == name:
+            del self._ours[client]
+        self._filled.pop(name, None)
+        self._scheduler.finished_recving_kv_req_ids.discard(name)
+        keeps_blocks, reply = finished(request)
+        return keeps_blocks or name in self._filling, reply
+
+    def has_finished_requests(self, has: _Call) -> bool:
+        """Keeps the engine stepping until an aborted request's transfer has been seen to end."""
+        return bool(has() or self._filling)
+
+    def schedule(self, schedule: _Call) -> Any:
+        # vLLM stops at the first request that gets no blocks, and these may hold them all.
+        if filled := list(self._filled.values()):
+            self._scheduler.waiting.remove_requests(filled)
+            for request in reversed(filled):
+                self._scheduler.waiting.prepend_request(request)
+        step = schedule()
+        for name in self._filled.keys() & step.num_scheduled_tokens.keys():
+            del self._filled[name]
+        for name, transfer in step.kv_connector_metadata.reqs_to_recv.items():
+            if transfer.local_block_ids:
+                self._filling.add(name)
+        return step
+
+    def update_from_kv_xfer_finished(self, update: _Call, output: Any) -> None:
+        reported, output.finished_recving = output.finished_recving or set(), set()
+        for name in self._filling & reported:
+            self._filling.remove(name)
+            request = self._scheduler.requests[name]
+            if request.is_finished():
+                self._scheduler._free_blocks(request)
+            elif name + _SOUND in reported:
+                output.finished_recving.add(name)
+                self._filled[name] = request
+            else:
+                log = logging.getLogger("vllm.stile")
+                log.warning("The cache of %s expired or did not arrive. Computing it here.", name)
+                self._scheduler.kv_cache_manager.free(request)
+                request.status = self._statuses.WAITING
+        update(output)
+
+    def update_from_output(self, update: _Call, step: Any, output: Any) -> Any:
+        batches = update(step, output)
+        for batch in batches.values():
+            for each in batch.outputs:
+                each.request_id = self._for_client(each.request_id)
+            if batch.finished_requests:
+                batch.finished_requests = set(map(self._for_client, batch.finished_requests))
+        self._just_finished.clear()
+        return batches
+
+    def _for_client(self, name: str) -> str:
+        return self._clients[name] if name in self._clients else self._just_finished[name]
+
+
+@functools.cache
+def guard() -> None:
+    owner = import_module("vllm.v1.core.sched.scheduler").Scheduler
+    public = "add_request", "finish_requests", "schedule", "update_from_output"
+    private = "_connector_finished", "_update_from_kv_xfer_finished"
+    for name in (*public, "has_finished_requests", *private):
+        around(owner)(_forwarding(name))
+
+
+def _forwarding(name: str) -> _Call:
+    def method(self: Any, old: _Call, *arguments: Any) -> Any:
+        if not hasattr(self.connector, GUARDED):
+            return old(*arguments)
+        if not hasattr(self, "_stile"):
+            self._stile = _Guard(self)
+        return getattr(self._stile, name.lstrip("_"))(old, *arguments)
+
+    method.__name__ = name
+    return method

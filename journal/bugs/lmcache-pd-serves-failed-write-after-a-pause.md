@@ -1,0 +1,13 @@
+# After decode is paused for 12 s, LMCache 0.4 serves chunks that never arrived
+
+**Status:** open.
+
+**Found by** an independent model that tested other projects' connectors, on 8b727486.
+
+**How it showed.** The PD backend of LMCache 0.4.7. Decode is paused for 12 s under a WRITE, and the prompt is sent again. The control pauses for 3 s. It succeeds, and 99 of decode's 100 chunks are wrong: 2 runs of 2. The script needs `LMCACHE_SOURCE`, at that version.
+
+**Cause.** The fault is LMCache's. Decode lists a key when it allocates (pd_backend.py:945), keeps it if the WRITE fails, and then answers "already sent" (:919). Any failed WRITE would do the same with NIXL. But NIXL's source has no deadline, so it is Stile's 10 s (src/nixl/backend.cpp:66) that lets a mere pause do it.
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** None yet.

@@ -1,0 +1,135 @@
+"""The plugin in vLLM's real scheduler and NIXL connector. The test plays the ranks."""
+
+import array
+import json
+import tempfile
+import unittest
+from pathlib import Path
+from types import SimpleNamespace as Record
+
+import stile.nixl
+import torch
+from stile.compat import _vllm
+from stile.compat._vllm.nixl import _Rank
+from stile.compat._vllm.scheduler import report
+from vllm import SamplingParams, config
+from vllm.v1 import kv_cache_interface as caches
+from vllm.v1.core.sched.scheduler import Scheduler
+from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
+from vllm.v1.request import Request, RequestStatus
+from vllm.v1.structured_output import StructuredOutputManager
+
+ABORTED = RequestStatus.FINISHED_ABORTED
+BLOCKS, BLOCK = 9, 16  # vLLM keeps one block for itself.
+_vllm.register()
+
+
+class Scheduling(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = self.enterContext(tempfile.TemporaryDirectory())
+        llama = {"architectures": ["LlamaForCausalLM"], "model_type": "llama"}
+        Path(folder, "config.json").write_text(json.dumps(llama))
+        whole = config.VllmConfig(
+            model_config=config.ModelConfig(folder, skip_tokenizer_init=True, dtype="float32"),
+            cache_config=config.CacheConfig(block_size=BLOCK, enable_prefix_caching=False),
+            kv_transfer_config=config.KVTransferConfig("NixlConnector", kv_role="kv_both"),
+        )
+        whole.cache_config.num_gpu_blocks = BLOCKS
+        spec = caches.FullAttentionSpec(BLOCK, 1, 1, torch.float32, False)
+        cache = caches.KVCacheConfig(BLOCKS, [], [caches.KVCacheGroupSpec(["layer"], spec)])
+        self.scheduler = Scheduler(whole, cache, StructuredOutputManager(whole))
+        self.reads: list[str] = []
+
+    def add(self, name: str, blocks: int, tokens: int = 40, **params: object) -> None:
+        sampling = SamplingParams(max_tokens=tokens, extra_args={"kv_transfer_params": params})
+        self.scheduler.add_request(Request(name, [1] * (blocks * BLOCK - 1), sampling, None, None))
+
+    def hand_off(self, name: str, blocks: int, tokens: int = 40) -> None:
+        source = {"remote_engine_id": "prefill", "remote_host": "", "remote_port": 0}
+        self.add(name, blocks, tokens, do_remote_prefill=True, remote_block_ids=[1], **source)
+
+    def step(self, filled: set[str] | None = None, sent: set[str] | None = None) -> list[str]:
+        """The clients' ids that got a token."""
+        step = self.scheduler.schedule()
+        self.reads += step.kv_connector_metadata.reqs_to_recv
+        self.computed, names = step.total_num_scheduled_tokens, list(step.num_scheduled_tokens)
+        places = {name: at for at, name in enumerate(names)}
+        output = ModelRunnerOutput(names, places, [[1] for _ in names], None, {}, [])
+        output.kv_connector_output = KVConnectorOutput(sent, filled)
+        batches = self.scheduler.update_from_output(step, output).values()
+        return [each.request_id for batch in batches for each in batch.outputs]
+
+    def in_use(self) -> int:
+        return BLOCKS - 1 - self.scheduler.kv_cache_manager.block_pool.get_num_free_blocks()
+
+    def test_an_aborted_reads_blocks_are_kept_even_from_a_request_of_the_same_id(self) -> None:
+        self.hand_off("a", 3)
+        self.step()
+        self.scheduler.finish_requests("a", ABORTED)
+        self.add("a", 2, tokens=2)
+        self.assertEqual((self.step(), self.in_use()), (["a"], 5))
+        self.assertEqual((self.step(report(set(self.reads), set())), self.in_use()), (["a"], 0))
+
+    def test_a_retry_waits_for_its_own_read(self) -> None:
+        self.hand_off("a", 3)
+        self.step()
+        self.step(report({self.reads[0]}, set()))
+        self.scheduler.finish_requests("a", ABORTED)
+        self.hand_off("a", 3)
+        self.assertEqual(self.step() + self.step(report({self.reads[1]}, set())), [])
+        self.assertEqual((self.step(), self.computed), (["a"], 1))
+
+    def test_an_abort_after_prefill_has_finished_frees_nothing(self) -> None:
+        self.add("a", 2, tokens=1, do_remote_decode=True)
+        self.step()
+        self.scheduler.finish_requests("a", ABORTED)
+        self.assertEqual(self.in_use(), 2)
+        self.assertEqual((self.step(sent={"a"}), self.in_use()), ([], 0))
+
+    def test_a_prompt_is_computed_here_if_its_read_was_not_sound(self) -> None:
+        self.hand_off("a", 3)
+        self.step()
+        self.step(report(set(self.reads), set(self.reads)))
+        self.assertEqual((self.step(), self.computed), (["a"], 3 * BLOCK - 1))
+
+    def test_a_filled_request_passes_a_preempted_one(self) -> None:
+        self.add("a", 1)
+        self.hand_off("b", 7, tokens=1)
+        while self.step():
+            pass
+        self.step(report(set(self.reads), set()))
+        self.assertEqual(self.step() + self.step(), ["b", "a"])
+
+
+class Reading(unittest.TestCase):
+    def test_a_read_is_sound_only_if_prefill_has_not_released_its_blocks(self) -> None:
+        agents = [stile.nixl.nixl_agent(name) for name in ("prefill", "decode")]
+        blocks, places = [array.array("Q", [0]) for _ in agents], []
+        for agent, block in zip(agents, blocks):
+            self.addCleanup(agent.close)
+            agent.register_memory([(block.buffer_info()[0], 8, 0, "")], "DRAM")
+            places.append(agent.get_xfer_descs([(block.buffer_info()[0], 8, 0)], "DRAM"))
+        worker = Record(nixl_wrapper=agents[1], engine_id="d", tp_rank=0, _recving_transfers={})
+        prefill, decode = _Rank(Record(nixl_wrapper=agents[0])), _Rank(worker)
+        source = agents[1].add_remote_agent(agents[0].get_agent_metadata())
+        worker._tp_size, worker._remote_agents = {"p": 1, "d": 1}, {"p": {0: source}}
+        prefill.numbers, decode.tables = {"held": 1, "expired": 2}, {"p": prefill.address}
+
+        def post(name: str, meta: object) -> None:
+            handle = agents[1].initialize_xfer("READ", places[1], places[0], source)
+            agents[1].transfer(handle)
+            worker._recving_transfers[name] = [(handle, 0)]
+
+        for name, number in prefill.numbers.items():
+            meta = Record(local_block_ids=[1], remote_engine_id="p")
+            meta.stile_name, meta.stile_number = name, number
+            decode.begin(name, meta, post)
+        prefill.release("expired")
+        ended: set[str] = set()
+        while len(ended) < 2:
+            ended |= decode.take_ended()
+        self.assertEqual(decode.failed, {"expired"})
+
+
+if __name__ == "__main__":
+    unittest.main()
