@@ -47,6 +47,8 @@ Holding Holding::among(std::span<const Entry> entries, const std::string& key) {
   };
   Holding holding{at(key), at(key + " claim"), std::nullopt};
   holding.claim = Claim::parse(holding.record.value);
+  holding.replaced_below =
+      values::parse_digits<std::uint64_t>(at(replaced_key(key)).value).value_or(0);
   return holding;
 }
 

@@ -45,7 +45,8 @@ struct Holding {
   Entry entry;   ///< At Revision::never if the name is vacant.
   Entry record;  ///< The key that has the claim, likewise.
   std::optional<Claim> claim;
-  std::uint64_t term = 0;  ///< Of etcd's leader then, if this is from read().
+  std::uint64_t term = 0;            ///< Of etcd's leader then, if this is from read().
+  std::uint64_t replaced_below = 0;  ///< See replaced_key().
 
   [[nodiscard]] static KeyRange keys_of(const std::string& key);
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
@@ -74,6 +75,12 @@ struct Holding {
 /// The highest generation under the prefix, in digits of a fixed width.
 [[nodiscard]] inline std::string generation_key(const std::string& prefix) {
   return prefix + " generation";
+}
+
+/// The generation of the last claim that took the name from another, likewise. It has no lease:
+/// the replaced node may wake at any time, even after its successor has released the name.
+[[nodiscard]] inline std::string replaced_key(const std::string& key) {
+  return key + " replaced";
 }
 
 /// Gets a new, random value whenever a node writes an entry under the prefix.

@@ -202,6 +202,14 @@ Status Tenure::check_entry(const Patience& patience) {
     if (holding->claim && holding->claim->is_later_than(claim_)) {
       ousted_ = held_by(key_, holding->claim->address,
                         "which took it while this node was out of touch; this claim has ended");
+    } else if (claim_.generation < holding->replaced_below) {
+      ousted_ = fail(
+          Errc::access_denied,
+          fmt::format(
+              "another node took {} in etcd while this one was out of touch; this claim has ended",
+              key_));
+    }
+    if (!ousted_) {
       withdraw(patience);
       return ousted_;
     }
@@ -259,6 +267,8 @@ Result<bool> Tenure::write_over(const Holding& holding, const Patience& patience
                {holding.record.key, claim_.to_string(), record_lease_},
                {edition_key(terms_.prefix), std::to_string(random_id())}},
       .raises = {{generation_key(terms_.prefix), fmt::format("{:020}", claim_.generation)}}};
+  if (holding.claim && holding.claim->standing != claim_.standing) has_predecessor_ = true;
+  if (has_predecessor_) change.raises.push_back({replaced_key(key_), change.raises.front().value});
   if (terms_.transfer_lease != 0ms) {
     change.puts.push_back({transfer_lease_key(terms_) + terms_.name, "", claim_.lease});
   }

@@ -64,8 +64,9 @@ class Tenure {
   std::shared_ptr<node::Context> node_;
   std::unique_ptr<Standing> standing_;
   Claim claim_;
-  Status ousted_;               // An error, once a later claim has been met.
-  bool answers_to_it_ = false;  // The node counts it among its claimed names.
+  Status ousted_;                 // An error, once a later claim has been met.
+  bool answers_to_it_ = false;    // The node counts it among its claimed names.
+  bool has_predecessor_ = false;  // It has written over a claim that was never released.
   // We choose the id, so that grants whose answers are lost do not pile up for a day.
   LeaseId record_lease_ = LeaseId::none;
   // By values::boot_time().
