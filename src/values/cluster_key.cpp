@@ -43,8 +43,10 @@ std::string_view kind_of(char stray) {
 }
 
 bool may_contain_a_key(std::string_view text) {
-  const auto is_digit = [](char each) { return kHexadecimal.find(each) != std::string_view::npos; };
-  return !std::ranges::search_n(text, kDigits, true, {}, is_digit).empty();
+  const auto is_among = [](char each, std::string_view digits) {
+    return digits.find(each) != std::string_view::npos;
+  };
+  return std::search_n(text.begin(), text.end(), kDigits, kHexadecimal, is_among) != text.end();
 }
 
 /// A key that was read from a file. The list only grows, and has no lock that a fork could strand.
