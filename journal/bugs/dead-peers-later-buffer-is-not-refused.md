@@ -1,13 +1,15 @@
-# A write to a dead process's buffer lands in its successor, with no probe
+# A write to a dead process's buffer landed in its successor, with no probe
 
-**Status:** open.
+**Status:** fixed, for every buffer that the process had at the sender's last call to it.
 
-**Found by** an independent model that tested Mooncake and names, on 8b727486.
+**Found by** an independent model that tested Mooncake and names.
 
-**How it showed.** A peer with a fixed port registers a second buffer after the sender's first transfer. The sender makes 100 more transfers to the first buffer. The peer then crashes, and restarts with the same addresses, as GPU caches have. The sender goes on with the dead process's request. -1 for the first, with "has restarted". The next write, to the second, gives 0 and overwrites 1 MiB of the successor's memory. 4 runs of 4.
+**How it showed.** A peer with a fixed port registered a second buffer after the sender's first transfer, and later restarted with the same addresses. A write to the first buffer was refused. One to the second overwrote the successor's memory.
 
-**Cause.** The table's edition counts only removals (bindings/python/core/mooncake/table.cpp:114), so the sender never reads it again (stile/mooncake/_process.py:92). `ever_registered` (_process.py:84) therefore lacks the second buffer, and only that set is refused (_peer.py:53).
+**Cause.** The table's edition counted only removals, so the sender never read the table again, and did not know to refuse that buffer.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The edition counts additions too. So each registration now costs each sender one reading of the table, as each removal did.
 
-**Test.** None yet.
+**What remains.** A buffer that was registered after the sender's last call cannot be known to it. To refuse every address until a probe would lock out all successors of senders that never probe, and would still not cover a sender that had never called the dead process. A name that belongs to one process has neither fault.
+
+**Test.** `test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too` in bindings/python/tests/mooncake_reuse_test.py, which fails without the fix.

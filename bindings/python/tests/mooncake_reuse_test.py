@@ -1,7 +1,8 @@
 """No transfer of the Mooncake engine touches memory that has since been put to another use."""
 
 from engines import SIZE, Worker
-from stile.mooncake import ScatterTransferCompletionStatus
+from stile.mooncake import ScatterTransferCompletionStatus, TransferEngine
+from support import MIB, private_host
 
 
 def registered():
@@ -34,3 +35,15 @@ def test_a_scatter_write_does_not_take_what_is_registered_while_its_lists_are_re
     ticket = near.engine.scatter_transfer_sync_write_with_ticket(*pair, [[Offset()]], [[0]], [[8]])
     assert ticket.status == ScatterTransferCompletionStatus.FAILED_DRAINED
     assert peer.read(0, 8) == bytes(8)
+
+
+def test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too(near):
+    peer = Worker(private_host())
+    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
+    assert peer.engine.register_memory(peer.base + MIB, MIB) == near.write(peer) == 0
+    peer.engine = None
+    peer.engine = TransferEngine()
+    assert peer.engine.initialize(peer.name, "P2PHANDSHAKE", "tcp", "") == 0
+    assert peer.engine.register_memory(peer.base, SIZE) == 0
+    assert near.write(peer, MIB) == -1
+    assert not peer.pool[MIB:].any()

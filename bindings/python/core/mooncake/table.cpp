@@ -106,6 +106,7 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   row.checksum = checksum_of(row);
   time(place).store(boot_time_ns());
   std::memcpy(at(place), &row, sizeof row);
+  edition().fetch_add(1);
   return place;
 }
 

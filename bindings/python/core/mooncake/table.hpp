@@ -4,8 +4,8 @@
 // however many buffers there are, and a reader never has to start again. A row that changes while
 // it is read fails its checksum and is left out, which is right: it was coming or going anyway.
 //
-// Before the rows comes the edition, a count of removals. While it stays the same, every row that
-// a reader has is still right.
+// Before the rows comes the edition, a count of changes. While it stays the same, a reader's copy
+// is right, and whole: a sender must know every address that it would refuse to a successor.
 //
 // A second region tells when each row was filled, by the node's clock. That is written first.
 #pragma once
