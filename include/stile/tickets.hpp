@@ -20,7 +20,8 @@ namespace node {
 class Ledger;
 }
 
-/// The owner's side. A node can have one at a time.
+/// The owner's side. A node can have one at a time. Tickets are ordered across all the nodes of a
+/// process, which may therefore register the same memory.
 class Tickets {
  public:
   [[nodiscard]] static Result<Tickets> serve(Node& node);

@@ -1,13 +1,13 @@
-# A dead sender's write lands through a second engine
+# A dead sender's write landed through a second engine
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested Mooncake and names.
 
-**How it showed.** With one pool in two engines, a confirmed write was overwritten.
+**How it showed.** One process registered its pool with two engines. A sender was killed in the middle of a write by the first. Another wrote the same bytes by the second and got 0, and then up to 300 KB of them were overwritten.
 
-**Cause.** Each engine has a ledger of its own.
+**Cause.** Each engine had a ledger of its own, so neither knew what the other's tickets had written.
 
-**Fix.** None was tried, for lack of time. One ledger for the process should do, renewed after a fork.
+**Fix.** A process has one ledger, which already went by virtual address. A forked child makes its own. The engines of a process now share that ledger's lock and its bounds. Two mappings of one file have different addresses, and are still not ordered.
 
-**Test.** None in the repository yet.
+**Test.** `test_nor_on_a_write_through_another_engine_that_has_the_same_memory` in bindings/python/tests/mooncake_senders_test.py, which fails without the fix.

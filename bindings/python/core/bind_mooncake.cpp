@@ -22,7 +22,9 @@ constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
   Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life)
-      : node(its_node), buffers(*its_node), peers(copy_life), transfers(*its_node) {}
+      : node(its_node), buffers(*its_node), peers(copy_life), transfers(*its_node) {
+    transfers.make_failures_final();  // The peer has no grant to revoke.
+  }
 
   std::weak_ptr<Node> node;
   Buffers buffers;

@@ -1,6 +1,7 @@
 """Mooncake engines for the tests, in this process and in others."""
 
 import contextlib
+import os
 import socket
 import threading
 import time
@@ -47,6 +48,14 @@ class Worker:
 
     def read(self, offset=0, size=SIZE):
         return self.pool[offset : offset + size].tobytes()
+
+    def add_engine(self):
+        """Gives the name of a second one, on another port, which has all of the pool too."""
+        self.second = TransferEngine()
+        with mock.patch.dict(os.environ, STILE_CONFIG=""):
+            assert self.second.initialize("127.0.0.1", "P2PHANDSHAKE", "rdma", "") == 0
+        assert self.second.register_memory(self.base, SIZE) == 0
+        return f"127.0.0.1:{self.second.get_rpc_port()}"
 
     def publish_pool(self):
         self.region = self.node.register(self.pool)

@@ -4,6 +4,7 @@ import contextlib
 import signal
 import socket
 import threading
+import time
 import types
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -35,6 +36,11 @@ class DeliveringRelay(HoldingRelay):
                 peer.shutdown(socket.SHUT_WR)
                 while peer.recv(1 << 16):
                     pass
+
+    def hang_up(self):
+        for each in self._sockets[1:]:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
 
     def _pass(self, source, sink):
         with contextlib.suppress(OSError):
@@ -86,6 +92,36 @@ def test_a_dead_senders_write_never_lands_on_its_successors(held, near, spawn, i
         eventually(lambda: relay.holds)
     old.process.kill()
     assert_that_a_write_works_at_once_and_stays(near, far, relay)
+
+
+def test_nor_on_a_write_through_another_engine_that_has_the_same_memory(held, near, spawn):
+    (far, relay), old = held, Far(spawn).register()
+    second = types.SimpleNamespace(name=far.process.add_engine(), base=far.base, read=far.read)
+    assert old.process.call("write_bytes_to_buffer", old.base, ONES, PAGE) == 0
+    assert near.engine.send_probe(second.name) == 0
+    assert old.process.call("transfer_submit_write", far.name, old.base, far.base, PAGE) > 0
+    eventually(lambda: relay.holds)
+    old.process.kill()
+    assert_that_a_write_works_at_once_and_stays(near, second, relay)
+
+
+def test_a_write_that_has_failed_never_lands_on_what_its_receiver_puts_there(held, near):
+    far, relay = held
+    assert near.write(far) == 0
+    near.pool[:PAGE] = 1
+    hold, hangs_up_until = relay._hold, time.monotonic() + 1
+
+    def hold_a_late_copy(data, sink):  # That one's lease outlasts the write's deadline.
+        if time.monotonic() >= hangs_up_until:
+            return hold(data, sink)
+        time.sleep(max(hangs_up_until - time.monotonic(), 0))
+        relay.hang_up()
+
+    with mock.patch.object(relay, "_hold", hold_a_late_copy):
+        assert near.write(far) == -1
+    assert far.process.call("write_bytes_to_buffer", far.base, bytes(PAGE), PAGE) == 0
+    relay.deliver()
+    assert far.read(0, PAGE) == bytes(PAGE)
 
 
 def an_engine_whose_write_is_held(far, relay, has_failed):

@@ -1,16 +1,41 @@
 #include "stile/tickets.hpp"
 
+#include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "node/regions/region_table.hpp"
 #include "node/tickets/ledger.hpp"
 
 namespace stile {
+namespace {
 
 using Verb = node::TicketCall::Verb;
 
+/// Two nodes may register the same memory, so a process has one.
+std::shared_ptr<node::Ledger> ledger_of_this_process() {
+  struct Holder {
+    Birth birth;
+    node::Mutex mutex;
+    std::weak_ptr<node::Ledger> ledger;
+  };
+  static std::atomic<Holder*> current{nullptr};
+  Holder* holder = current.load();
+  // A forked child leaves its parent's alone, since the lock may be held.
+  while (holder == nullptr || holder->birth.inherited()) {
+    auto fresh = std::make_unique<Holder>();
+    if (current.compare_exchange_strong(holder, fresh.get())) holder = fresh.release();
+  }
+  const std::lock_guard lock(holder->mutex);
+  std::shared_ptr<node::Ledger> ledger = holder->ledger.lock();
+  if (!ledger) holder->ledger = ledger = std::make_shared<node::Ledger>();
+  return ledger;
+}
+
+}  // namespace
+
 Result<Tickets> Tickets::serve(Node& node) {
-  auto ledger = std::make_shared<node::Ledger>();
+  auto ledger = ledger_of_this_process();
   return node.serve(Service::tickets, *ledger).map([&](Serving serving) {
     return Tickets(std::move(ledger), std::move(serving));
   });
