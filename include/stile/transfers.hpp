@@ -130,6 +130,9 @@ class Transfers {
   /// done only once none of it can begin to land: when the peer has confirmed that, or its writes
   /// have expired, usually two seconds later. abandon() and close() still do not wait.
   void make_failures_final();
+  /// From now on a longer deadline than two seconds is only for a peer that is silent. It is not
+  /// for one whose lanes all refuse connections, as when its process has ended.
+  void give_up_on_absent_peers();
 
   /// The process that `peer` names has moved there. Its running transfers go on by that address.
   void redirect(const Address& peer);

@@ -129,6 +129,11 @@ void Dispatcher::make_failures_final() {
   shared_.failures_are_final = true;
 }
 
+void Dispatcher::give_up_on_absent_peers() {
+  const std::lock_guard lock(mutex_);
+  shared_.gives_up_on_absent_peers = true;
+}
+
 void Dispatcher::redirect(const Address& peer) {
   const std::lock_guard lock(mutex_);
   const auto end = feeders_.upper_bound({peer.incarnation, true});

@@ -36,6 +36,7 @@ class Dispatcher {
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);
   void make_failures_final();
+  void give_up_on_absent_peers();
   void redirect(const Address& peer);
   void let_go(std::uint64_t process);
   void close();

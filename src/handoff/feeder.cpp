@@ -360,6 +360,10 @@ void Feeder::handle_failure(Instant now) noexcept {
   const bool is_forgotten = node::Aftermath::of(endpoint_).is_forgotten;
   if (is_forgotten) failure_ = explain(Errc::peer_failed, ": it had forgotten this sender");
   if (failure_.code() != Errc::peer_failed) return fail_all(failure_);
+  if (shared_.gives_up_on_absent_peers && node::Aftermath::of(endpoint_).is_absent) {
+    for (Job& job : jobs_)
+      job.deadline = std::min<Duration>(job.deadline, TransferOptions::kLeastDeadline);
+  }
   // That is no silence, but a peer that always forgets must not be tried for ever.
   const Duration silence = is_forgotten ? kLongestTick : Duration(TransferOptions::kLeastDeadline);
   if (silence_counted_to_) return;

@@ -33,6 +33,7 @@ class Feeder {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
     bool failures_are_final = false;
+    bool gives_up_on_absent_peers = false;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
     std::vector<StridedCopy> strided{};

@@ -110,6 +110,10 @@ void Transfers::make_failures_final() {
   if (dispatcher_.usable()) dispatcher_->make_failures_final();
 }
 
+void Transfers::give_up_on_absent_peers() {
+  if (dispatcher_.usable()) dispatcher_->give_up_on_absent_peers();
+}
+
 void Transfers::redirect(const Address& peer) {
   if (dispatcher_.usable() && peer.incarnation != 0) dispatcher_->redirect(peer);
 }

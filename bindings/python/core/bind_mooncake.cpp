@@ -21,12 +21,15 @@ using Kind = Request::Kind;
 constexpr auto kLongestSleep = 50ms;
 
 struct Engine {
-  Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life)
-      : node(its_node), buffers(*its_node), peers(copy_life), transfers(*its_node) {
+  Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life,
+         std::chrono::nanoseconds its_deadline)
+      : node(its_node), deadline(its_deadline), buffers(*its_node), peers(copy_life), transfers(*its_node) {
     transfers.make_failures_final();  // The peer has no grant to revoke.
+    transfers.give_up_on_absent_peers();
   }
 
   std::weak_ptr<Node> node;
+  const std::chrono::nanoseconds deadline;  ///< Of its transfers, and of its questions.
   Buffers buffers;
   PeerRecords peers;
   std::vector<SharedRequest> submitted;  ///< All that are running, and some that are done.
@@ -94,7 +97,7 @@ std::vector<SharedRequest> unfinished(const Engine& engine) {
 }
 
 /// If it throws, nothing was sent.
-void start(Engine& engine, const SharedRequest& request, const TransferOptions& options) {
+void start(Engine& engine, const SharedRequest& request, TransferOptions options) {
   const std::shared_ptr<Node> node = engine.node.lock();
   if (!node) throw Failure(Errc::closed, "the engine has stopped");
   if (engine.submitted.size() >= engine.prune_at) {
@@ -102,6 +105,7 @@ void start(Engine& engine, const SharedRequest& request, const TransferOptions& 
     engine.prune_at = 2 * engine.submitted.size();
   }
   engine.submitted.push_back(request);
+  options.deadline = engine.deadline;
   Pages& local = request->local;
   Pages& remote = request->remote;
   const Address& peer = request->peer->address;
@@ -358,8 +362,8 @@ void bind_mooncake(py::module_& module) {
   bind_peers(module);
 
   py::class_<Self>(module, "Engine")
-      .def(py::init([](const OwnedNode& node, double copy_life_s) {
-        return Self("engine", node.node().share(), from_seconds(copy_life_s));
+      .def(py::init([](const OwnedNode& node, double copy_life_s, double deadline_s) {
+        return Self("engine", node.node().share(), from_seconds(copy_life_s), from_seconds(deadline_s));
       }))
       .def("claim", &claim)
       .def("outlast_predecessor", &outlast_predecessor)

@@ -18,6 +18,12 @@ def pytest_collection_modifyitems(items):
     items[:] = items[number - 1 :: count]
 
 
+@pytest.fixture(autouse=True)
+def shortest_mooncake_timeout(monkeypatch):
+    """Many tests wait for a silent peer's verdict. mooncake_outage_timed_test.py has the default."""
+    monkeypatch.setenv("MC_TRANSFER_TIMEOUT", "2")
+
+
 @pytest.fixture
 def pair(request):
     """Two nodes, 4 MiB registered at the target, and an endpoint from the origin to it."""

@@ -11,6 +11,8 @@ struct Aftermath {
 
   /// Its `peer_restarted` came from the same process, which no longer has the session.
   bool is_forgotten = false;
+  /// Since the process last spoke, every lane has refused a connection, or led to another node.
+  bool is_absent = false;
   /// From then on no write that has failed can begin to land, even without a reset.
   Instant writes_expire_at{};
 };

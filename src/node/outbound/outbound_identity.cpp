@@ -35,6 +35,7 @@ protocol::Incarnation Outbound::wanted() const {
 Aftermath Outbound::aftermath() const {
   const std::lock_guard lock(mutex_);
   return {.is_forgotten = origin_.failure() && origin_.failure()->forgotten,
+          .is_absent = identity_.was_nowhere(),
           .writes_expire_at = origin_.writes_expire_at()};
 }
 

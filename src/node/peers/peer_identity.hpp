@@ -66,6 +66,7 @@ class PeerIdentity {
   [[nodiscard]] protocol::Incarnation pin() const { return pin_; }
   /// It got the pin with only some of the lanes, so it may be a neighbour.
   [[nodiscard]] bool is_presumed() const { return is_presumed_; }
+  [[nodiscard]] bool was_nowhere() const { return was_nowhere_; }
 
   /// `who` has admitted a dial on that lane.
   [[nodiscard]] Verdict judge(protocol::LaneId lane, protocol::Incarnation who, Match match,

@@ -40,6 +40,7 @@ class Client:
         self._history = os.open(options.directory / f"life-{options.life}.jsonl", flags, 0o644)
         self.node = stile.Node(stile.Config.load(self._settings(None)))
         os.environ["STILE_CONFIG"] = str(self._settings(ENGINE_PORT))
+        os.environ["MC_TRANSFER_TIMEOUT"] = "2"  # As for an endpoint, so one rule judges both.
         self.engine = TransferEngine()
         name = self.engine_name(options.node)
         assert self.engine.initialize(name, "P2PHANDSHAKE", "rdma", "") == 0

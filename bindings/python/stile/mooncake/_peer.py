@@ -33,12 +33,13 @@ _PATIENCE_S = 0.5
 class Peer:
     """Whichever process has a name. Any thread may use it."""
 
-    def __init__(self, node: Node, engine: _core.Engine, name: str, in_etcd: bool):
+    def __init__(self, node: Node, engine: _core.Engine, name: str, in_etcd: bool, timeout_s: int):
         self.used_at = time.monotonic()
         self._engine = engine
         self._name = name
         self._in_etcd = in_etcd
         self._node = node
+        self._timeout_s = timeout_s
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
 
@@ -93,6 +94,18 @@ class Peer:
 
     def _reach(
         self, known: Process | None, slow: Question | None = None, only_known: bool = False
+    ) -> Process:
+        """A search gives up after two seconds. With no process to wait for, another follows."""
+        give_up_at = time.monotonic() + self._timeout_s
+        while True:
+            try:
+                return self._search_once(known, slow, only_known)
+            except PeerFailed as error:
+                if known or not _search.was_silence(error) or time.monotonic() >= give_up_at:
+                    raise
+
+    def _search_once(
+        self, known: Process | None, slow: Question | None, only_known: bool
     ) -> Process:
         """Tries the name and the known process side by side.
 

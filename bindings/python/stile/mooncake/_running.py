@@ -54,7 +54,8 @@ class Running(_work.Work):
         self._allocated: dict[int, tuple[_core.Memory, int]] = {}
         self._places = Places()
         self._pid = os.getpid()
-        self.core = _core.Engine(self.node._core, _COPY_LIFE_S)
+        self._timeout_s = _setup.timeout_s()
+        self.core = _core.Engine(self.node._core, _COPY_LIFE_S, self._timeout_s)
         super().__init__(self.node)
         try:
             Monitoring(self.node, warns=False)
@@ -91,7 +92,8 @@ class Running(_work.Work):
                 for other, known in self._peers.copy().items():
                     if now - known.used_at > _NAME_LIFE_S:
                         self._peers.pop(other, None)
-            peer = self._peers.setdefault(name, Peer(self.node, self.core, name, self._in_etcd))
+            peer = Peer(self.node, self.core, name, self._in_etcd, self._timeout_s)
+            peer = self._peers.setdefault(name, peer)
         peer.used_at = now
         return peer
 

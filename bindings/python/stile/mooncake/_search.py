@@ -4,17 +4,20 @@ from __future__ import annotations
 
 import _thread
 import copy
+import errno
 import functools
+import os
 import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
-from .. import Address, Node, NotFound, PeerRestarted, RegionHandle, _core, _work
+from .. import Address, Node, NotFound, PeerFailed, PeerRestarted, RegionHandle, _core, _work
 from . import _names
 
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
+_SILENCES = "no answer", *map(os.strerror, (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH))
 
 _Result = TypeVar("_Result")
 
@@ -44,6 +47,11 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
     standing = holder.standing() if holder else None
     return Found(address, table, times, engine.record_of(table.owner), standing)
+
+
+def was_silence(error: PeerFailed) -> bool:
+    """As in an outage. A lane that refuses a connection, or our key, has answered."""
+    return any(reason in str(error) for reason in _SILENCES)
 
 
 def pauses() -> Iterator[float]:

@@ -4,6 +4,7 @@ import dataclasses
 import errno
 import logging
 import os
+import re
 import tomllib
 from pathlib import Path
 from typing import NamedTuple
@@ -21,6 +22,9 @@ _NAME_LEASE_S = 10
 _SHORTEST_NAME_LEASE_S, _LONGEST_NAME_LEASE_S = 3, 24 * 3600
 # An engine's entry in etcd lasts as long as its name lease, and at least so long.
 _ENTRY_LEASE_S = 10
+# Mooncake's: with no MC_TRANSFER_TIMEOUT, and with one that it cannot use.
+_TIMEOUT_S, _FALLBACK_TIMEOUT_S = 30, 5
+_SHORTEST_TIMEOUT_S, _LONGEST_TIMEOUT_S = 2, 1 << 31
 
 
 class Etcd(NamedTuple):
@@ -112,6 +116,18 @@ def _everywhere() -> str:
 
 def _means_loopback(host: str) -> bool:
     return host == "localhost" or _names.is_loopback(host)
+
+
+def timeout_s() -> int:
+    """For how long a peer may be silent."""
+    if (text := os.environ.get("MC_TRANSFER_TIMEOUT")) is None:
+        return _TIMEOUT_S
+    digits = re.match(r"\s*\+?([0-9]{1,20})", text)
+    if digits and int(digits[1]) >= _SHORTEST_TIMEOUT_S:
+        return min(int(digits[1]), _LONGEST_TIMEOUT_S)
+    line = "MC_TRANSFER_TIMEOUT must be %d seconds or more, not %r; using %d"
+    log.warning(line, _SHORTEST_TIMEOUT_S, text, _FALLBACK_TIMEOUT_S)
+    return _FALLBACK_TIMEOUT_S
 
 
 def open_etcd(metadata_server: str) -> Etcd | None:
