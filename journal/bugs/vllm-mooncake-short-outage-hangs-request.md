@@ -12,4 +12,6 @@
 
 A longer deadline alone would have made every dead process cost 30 s, where Mooncake fails at the refused connection. So `Transfers::give_up_on_absent_peers()` keeps two seconds for a peer whose lanes all refuse. The cost is that a host that has lost power is now given up after 30 s. Mooncake raises a timeout below 5 to 5; here 2 is taken, which gives the old times. The older tests and the Python history run with that, so their limits are unchanged.
 
-**Test.** bindings/python/tests/mooncake_outage_timed_test.py. Without the fix, all but the dead peer's test fail.
+The first version broke two older cases. With etcd away too, 30 s for a paused peer outlasted its name lease; a transfer that has not begun now gives that peer two seconds. And a first contact was repeated though the host had no route at all.
+
+**Test.** bindings/python/tests/mooncake_outage_timed_test.py. Its outages fail without the fix.

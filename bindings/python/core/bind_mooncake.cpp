@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <thread>
 
 #include "bindings.hpp"
 #include "interruptibly.hpp"
@@ -19,6 +20,8 @@ using Kind = Request::Kind;
 
 /// How late Ctrl-C can be.
 constexpr auto kLongestSleep = 50ms;
+/// How often a waiter looks whether a deferred transfer has started.
+constexpr auto kDeferredPoll = 2ms;
 
 struct Engine {
   Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life,
@@ -48,12 +51,16 @@ std::shared_ptr<Engine> share_of(const Self& self) {
 }
 
 Status outcome_of(const Request& request) {
+  if (request.failure) return tl::unexpected(*request.failure);
   return request.transfer ? request.transfer->wait({}) : fail(Errc::try_again);
 }
 
 /// False if the time ran out first.
 bool wait(Request& request, std::chrono::nanoseconds timeout) {
-  if (request.transfer && request.is_running() && timeout > 0ns) {
+  if (request.is_deferred && timeout > 0ns) {
+    const Unlocked unlocked;
+    std::this_thread::sleep_for(std::min<std::chrono::nanoseconds>(timeout, kDeferredPoll));
+  } else if (request.transfer && request.is_running() && timeout > 0ns) {
     const Unlocked unlocked;
     std::ignore = request.transfer->wait(timeout);
   }
@@ -68,8 +75,14 @@ bool wait(Request& request, std::chrono::nanoseconds timeout) {
   return true;
 }
 
+/// Ends it, if it is deferred.
+void give_up(Request& request, Error error) {
+  if (std::exchange(request.is_deferred, false)) request.failure = std::move(error);
+}
+
 void cancel(std::span<const SharedRequest> requests) {
   for (const SharedRequest& request : requests) {
+    give_up(*request, Error(Errc::cancelled));
     if (request->transfer) request->transfer->abandon();
   }
   for (const SharedRequest& request : requests) {
@@ -96,16 +109,25 @@ std::vector<SharedRequest> unfinished(const Engine& engine) {
   return requests;
 }
 
-/// If it throws, nothing was sent.
-void start(Engine& engine, const SharedRequest& request, TransferOptions options) {
-  const std::shared_ptr<Node> node = engine.node.lock();
-  if (!node) throw Failure(Errc::closed, "the engine has stopped");
+void cancel_deferred(const Engine& engine) {
+  for (const SharedRequest& request : engine.submitted) give_up(*request, Error(Errc::cancelled));
+}
+
+void list(Engine& engine, const SharedRequest& request) {
   if (engine.submitted.size() >= engine.prune_at) {
     std::erase_if(engine.submitted, [](const auto& each) { return !each->is_running(); });
     engine.prune_at = 2 * engine.submitted.size();
   }
   engine.submitted.push_back(request);
+}
+
+/// It must be listed. If this throws, nothing was sent.
+void start(Engine& engine, const SharedRequest& request, TransferOptions options) {
+  const std::shared_ptr<Node> node = engine.node.lock();
+  if (!node) throw Failure(Errc::closed, "the engine has stopped");
   options.deadline = engine.deadline;
+  if (request->opening) options.opening = &*request->opening;
+  if (request->notification) options.notify = std::as_bytes(std::span(*request->notification));
   Pages& local = request->local;
   Pages& remote = request->remote;
   const Address& peer = request->peer->address;
@@ -128,10 +150,19 @@ void submit(const Self& self, const SharedRequest& request, std::uint32_t serial
                   fmt::format("the buffer at {:#x} was registered after the call began", at));
   }
   request->local = own.local_pages(spans->local, spans->sizes_bytes);
-  TransferOptions options{.ticketed = request->kind == Kind::write};
-  if (request->opening) options.opening = &*request->opening;
-  if (request->notification) options.notify = std::as_bytes(std::span(*request->notification));
-  start(*self, request, options);
+  list(*self, request);
+  request->is_deferred = !request->peer;
+  if (request->peer) start(*self, request, {.ticketed = request->kind == Kind::write});
+}
+
+/// Starts it with the process and keys of `bound`, unless it has been cancelled.
+void resume(const Self& self, const SharedRequest& request, Request& bound) {
+  if (!request->is_deferred) return;
+  request->peer = bound.peer;
+  request->remote = std::move(bound.remote);
+  request->opening = bound.opening;
+  start(*self, request, {.ticketed = request->kind == Kind::write});
+  request->is_deferred = false;
 }
 
 void carry(const Self& self, const SharedRequest& request, std::uint32_t serial) {
@@ -186,6 +217,7 @@ LeasedNames::Holder find_holder(const Self& self, OwnedNode& owner, const std::s
 void shut_down(Self& self) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = self.close();
+  cancel_deferred(*engine);
   engine->transfers.close();
   engine->buffers.clear();
   const std::shared_ptr<LeasedNames> names = std::exchange(engine->names, nullptr);
@@ -236,6 +268,7 @@ py::bytes to_bytes(std::span<const std::byte> bytes) {
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
+  cancel_deferred(*engine);
   const Unlocked unlocked;
   engine->transfers.quiesce(from_seconds(seconds));
 }
@@ -252,6 +285,7 @@ SharedRequest ask(const Self& self, const std::shared_ptr<PeerRecord>& peer,
   }
   question->answer.resize(question->remote.size_bytes());
   question->local.append(question->answer);
+  list(*self, question);
   start(*self, question, {.urgent = true, .ticketed = for_write});
   return question;
 }
@@ -322,6 +356,16 @@ void bind_peers(py::module_& module) {
 
   py::class_<Request, SharedRequest>(module, "Transfer")
       .def(py::init(&prepare))
+      .def_static("unbound",
+                  [](bool write, const std::shared_ptr<Spans>& spans) {
+                    return std::make_shared<Request>(Request{
+                        .peer = nullptr, .kind = write ? Kind::write : Kind::read, .spans = spans});
+                  })
+      .def_readonly("is_deferred", &Request::is_deferred)
+      .def("give_up",
+           [](Request& self, const std::string& reason) {
+             give_up(self, {Errc::cancelled, "it could not begin: " + reason});
+           })
       .def("take_ticket",
            [](Request& self, const Request& question) { self.opening = question.transfer; })
       .def("set_notification",
@@ -389,6 +433,7 @@ void bind_mooncake(py::module_& module) {
       .def("kept_copy",
            [](const Self& self, PeerRecord& peer) { return self->peers.kept_copy(peer); })
       .def("submit", &submit)
+      .def("resume", &resume)
       .def("carry", &carry)
       .def("cancel",
            [](const Self& /*self*/, const SharedRequest& request) {

@@ -1,3 +1,4 @@
+import math
 import os
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 import stile
 from agents import Rank
 from engines import Far, Near
+from stile.mooncake import _batches
 from support import MIB, Remote, eventually, ip, private_host
 
 
@@ -20,8 +22,14 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture(autouse=True)
 def shortest_mooncake_timeout(monkeypatch):
-    """Many tests wait for a silent peer's verdict. mooncake_outage_timed_test.py has the default."""
+    """Many wait for a silent peer's verdict. mooncake_outage_timed_test.py has the default."""
     monkeypatch.setenv("MC_TRANSFER_TIMEOUT", "2")
+
+
+@pytest.fixture(autouse=True)
+def mooncake_submits_in_the_caller(monkeypatch):
+    """As with a prompt peer, however busy the machine. mooncake_deferred_test.py has the rest."""
+    monkeypatch.setattr(_batches, "_PROMPT_S", math.inf)
 
 
 @pytest.fixture

@@ -62,6 +62,18 @@ def test_a_silent_peer_is_given_up_at_the_timeout(far, monkeypatch):
         assert 5 <= seconds_to_fail(sender.write, far) + 0.1 < 5 + VERDICT_S
 
 
+def test_a_silent_peer_is_given_up_sooner_while_etcd_is_away(spawn, etcd_server):
+    near, name = Near("127.0.0.1", etcd_server.address), private_host()
+    far = Far(spawn, name, etcd_server.address).register()
+    far.name = name
+    assert near.write(far) == 0
+    etcd_server.stop()
+    far.process.freeze()
+    assert seconds_to_fail(near.write, far) < VERDICT_S
+    far.process.thaw()
+    assert near.write(far) == 0
+
+
 def test_the_timeout_is_read_as_mooncake_reads_it(monkeypatch):
     assert _setup.timeout_s() == 30
     for text, seconds in (("60", 60), (" 7.5s", 7), ("", 5), ("0", 5), ("-9", 5), ("never", 5)):

@@ -9,7 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import stile
 from engines import PAGE, SHORT_LEASE_S, Brief, BriefNear, BriefSuccessor, Far, Relay
-from support import eventually, private_host
+from support import PATIENCE_S, eventually, private_host
+
+
+def ask(process):
+    assert (question := process.ask_edition()).transfer.wait(PATIENCE_S)
+    return process.hear(question)
 
 
 class Way(Relay):
@@ -64,7 +69,7 @@ class Scene:
         self.old.process.thaw()
         if old_learns:
             self.old_way.refuse(False)
-            eventually(lambda: not any(process.hear(process.ask_edition()).standing_and_clock[:8]))
+            eventually(lambda: not any(ask(process).standing_and_clock[:8]))
             self.old_way.refuse()
 
     def restore(self, folder=None):

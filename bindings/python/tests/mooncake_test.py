@@ -23,7 +23,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Worker, outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search
+from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search, _steps
 from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
 
 
@@ -233,7 +233,7 @@ def test_a_transfer_never_goes_on_into_a_later_registration(near, far, arrives_b
     bind = _peer.Peer.bind
 
     def bind_and_stall(peer, request):
-        transfer = bind(peer, request)
+        transfer = yield from bind(peer, request)
         near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=arrives_bytes)
         return transfer
 
@@ -436,7 +436,7 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
         for turn in itertools.takewhile(lambda _: not finished.is_set(), itertools.count()):
             near.write(far, SIZE - PAGE)  # It may go either way.
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
-            table = process.read_table(process.ask_edition())
+            table = _steps.run(process.read_table(process.ask_edition()))
             ranges = [near.base], [far.base + SIZE - 2 * PAGE], [1]
             stale = stile._core.Transfer(process.record, table, True, stile._core.Spans(*ranges))
             far.unregister(SIZE - 2 * PAGE)
@@ -610,7 +610,7 @@ def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused
     read = process._read
 
     def read_and_be_overtaken(key, *part):
-        answer = read(key, *part)
+        answer = yield from read(key, *part)
         if key != process.table.key:  # The times come last.
             restart(peer)
             assert peer.engine.register_memory(peer.base, SIZE) == near.write(peer, MIB) == 0

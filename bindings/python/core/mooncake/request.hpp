@@ -1,4 +1,4 @@
-// One of an engine's transfers, from when its keys are known.
+// One of an engine's transfers.
 #pragma once
 
 #include <memory>
@@ -18,11 +18,13 @@ namespace stile::python {
 struct Request {
   enum class Kind : std::uint8_t { write, read, question };
 
-  [[nodiscard]] bool is_running() const { return transfer && !transfer->done(); }
+  [[nodiscard]] bool is_running() const { return is_deferred || (transfer && !transfer->done()); }
 
   std::shared_ptr<PeerRecord> peer;
   Kind kind = Kind::write;
-  std::optional<Transfer> transfer{};  ///< Once it has been submitted.
+  std::optional<Transfer> transfer{};  ///< Once it has started.
+  bool is_deferred = false;            ///< It has been submitted, but lacks its process and keys.
+  std::optional<Error> failure{};      ///< If it never got them.
 
   // Until then.
   std::shared_ptr<const Spans> spans{};

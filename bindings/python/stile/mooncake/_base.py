@@ -188,4 +188,5 @@ class EngineBase(Owner):
             raise Closed("the engine has not been initialized")
         if self._state.node.closed:
             raise Closed("the engine has stopped, or this process has only inherited it by fork()")
+        self._state.deferred.keep_going()
         return self._state

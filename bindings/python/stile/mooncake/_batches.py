@@ -6,18 +6,22 @@ import itertools
 import operator
 from collections.abc import Callable, Sequence
 
-from .. import InvalidArgument, _core, _waiting
+from .. import InvalidArgument, _core, _waiting, _work
 from .._values import expect
 from . import _clock
 from ._base import EngineBase
 from ._codes import LastStep, on_error
+from ._peer import Peer
 from ._process import Request
 from ._running import Running
 from ._setup import log
+from ._steps import run, run_for
 from ._types import TransferNotify, TransferOpcode, pack
 
 # Local addresses, remote addresses and sizes.
 Ranges = tuple[Sequence[int], Sequence[int], Sequence[int]]
+# A call that submits waits so long for the peer's keys, which spares most transfers a thread.
+_PROMPT_S = 0.1
 
 
 class BatchCalls(EngineBase):
@@ -77,7 +81,8 @@ class BatchCalls(EngineBase):
     ) -> int:
         running = self._running()
         serial = running.core.next_serial()  # It is not meant for what we register from now on.
-        transfer = _bind(running, name, spans, opcode)
+        peer, request = _request(running, name, spans, opcode)
+        transfer = run(peer.bind(request))
         if notify is not None:
             transfer.set_notification(pack(expect(TransferNotify, notify)))
         running.core.carry(transfer, serial)
@@ -90,12 +95,21 @@ class BatchCalls(EngineBase):
     def _submit_spans(self, name: str, spans: Callable[[], _core.Spans], opcode: int) -> LastStep:
         running = self._running()
         serial = running.core.next_serial()
-        transfer = _bind(running, name, spans, opcode)
+        peer, request = _request(running, name, spans, opcode)
+        steps = peer.bind(request)
+        if _work.is_exiting():  # No thread can be relied on.
+            bound: _core.Transfer | None = run(steps)
+        else:
+            bound = run_for(steps, 0 if peer.is_slow else _PROMPT_S)
+        transfer = bound or _core.Transfer.unbound(request.write, request.spans)
         batch_id = next(self._batch_ids)
 
         def submit() -> int:
             running.batches[batch_id] = transfer
             running.core.submit(transfer, serial)
+            if bound is None:
+                peer.is_slow = True
+                running.deferred.add(transfer, steps, lambda: peer.bind(request))
             return batch_id
 
         def cancel() -> None:  # Without its id, the caller could never wait for it.
@@ -117,14 +131,14 @@ class BatchCalls(EngineBase):
         return LastStep(take, lambda: batches.update(known))
 
 
-def _bind(
+def _request(
     running: Running, name: str, spans: Callable[[], _core.Spans], opcode: int
-) -> _core.Transfer:
+) -> tuple[Peer, Request]:
     began_at = _clock.now()  # Before the ranges are read, which takes time.
     if (opcode := operator.index(opcode)) not in (TransferOpcode.Read, TransferOpcode.Write):
         raise InvalidArgument(f"{opcode} is no opcode")
-    request = Request(opcode == TransferOpcode.Write, spans(), began_at)
-    return running.peer(expect(str, name)).bind(request)
+    ranges, peer = spans(), running.peer(expect(str, name))
+    return peer, peer.request(opcode == TransferOpcode.Write, ranges, began_at)
 
 
 def _status(batch_id: int, finished: _core.Transfer | None) -> int:

@@ -8,6 +8,7 @@ entered again anywhere.
 from __future__ import annotations
 
 import contextlib
+import math
 import time
 
 from .. import (
@@ -18,16 +19,19 @@ from .. import (
     PeerFailed,
     PeerRestarted,
     Rejected,
+    SystemFailure,
     _core,
-    _waiting,
 )
-from . import _search
+from . import _clock, _search
 from ._process import Process, Question, Request
+from ._steps import Steps, pause, run, until_done
 
 # A process that has not answered by now may have gone, so its name is looked up as well.
 _SLOW_S = 1
 # For so long, the process that had the name is not preferred to whichever has it now.
 _PATIENCE_S = 0.5
+# While etcd is away the name's lease is running out, so a silent process gets no longer than this.
+_WITHOUT_ETCD_S = 2
 
 
 class Peer:
@@ -35,6 +39,7 @@ class Peer:
 
     def __init__(self, node: Node, engine: _core.Engine, name: str, in_etcd: bool, timeout_s: int):
         self.used_at = time.monotonic()
+        self.is_slow = False  # A call that submits has given up waiting, and none has bound since.
         self._engine = engine
         self._name = name
         self._in_etcd = in_etcd
@@ -43,12 +48,15 @@ class Peer:
         self._process: Process | None = None
         self._search: _search.Search[_search.Found] | None = None
 
-    def bind(self, request: Request) -> _core.Transfer:
-        """Waits until it knows the keys: for one round trip, if nothing has changed."""
+    def request(self, write: bool, spans: _core.Spans, began_at: float) -> Request:
         known = self._process
-        # Taken first: a probe that another thread makes meanwhile does not speak for this call.
-        forbidden = known.inherited if known else ()
-        process, transfer = self._bind(known, request)
+        return Request(write, spans, began_at, known, known.inherited if known else ())
+
+    def bind(self, request: Request) -> Steps[_core.Transfer]:
+        """Learns the keys: in one round trip, if nothing has changed."""
+        known, forbidden = request.known, request.forbidden
+        process, transfer = yield from self._bind(known, request)
+        self.is_slow = False
         if process is not known:
             forbidden += process.inherited + ((known.ever_registered,) if known else ())
         for ranges in forbidden:
@@ -62,30 +70,37 @@ class Peer:
 
     def probe(self) -> _core.TableCopy:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
-        process, asked = self._ask_holder(self._reach(self._process))
-        copy = process.read_table(asked)
+        process, asked = run(self._ask_holder(run(self._reach(self._process))))
+        copy = run(process.read_table(asked))
         process.inherited = ()
         return copy
 
-    def _bind(self, known: Process | None, request: Request) -> tuple[Process, _core.Transfer]:
+    def _bind(
+        self, known: Process | None, request: Request
+    ) -> Steps[tuple[Process, _core.Transfer]]:
         if known is None or known.record.is_lost:
-            process = self._reach(known)
-        elif not _waiting.block((asked := known.ask_edition(request.write)).transfer.wait, _SLOW_S):
-            process = self._reach(known, asked, only_known=known.had(request))
-        else:
+            process = yield from self._reach(known)
+        elif (yield from until_done((asked := known.ask_edition(request.write)).transfer, _SLOW_S)):
             if self._has_its_name(known, asked):
                 with contextlib.suppress(NotFound, Rejected, PeerRestarted, Cancelled):
-                    return known, known.bind(asked, request)
-            process = self._reach(known)  # An address that it lacks may be a successor's.
-        process, asked = self._ask_holder(process, request.write)
-        return process, process.bind(asked, request)
+                    return known, (yield from known.bind(asked, request))
+            # An address that it lacks may be a successor's.
+            process = yield from self._reach(known)
+        else:
+            process = yield from self._reach(known, asked, only_known=known.had(request))
+        process, asked = yield from self._ask_holder(process, request.write)
+        return process, (yield from process.bind(asked, request))
 
-    def _ask_holder(self, process: Process, for_write: bool = False) -> tuple[Process, Question]:
+    def _ask_holder(
+        self, process: Process, for_write: bool = False
+    ) -> Steps[tuple[Process, Question]]:
         """Its lease may have run out since it was reached, if either end has been paused."""
-        if self._is_leased(process, asked := process.ask_edition(for_write)):
+        yield from until_done((asked := process.ask_edition(for_write)).transfer)
+        if self._is_leased(process, asked):
             return process, asked
-        process = self._reach(process)
-        if self._is_leased(process, asked := process.ask_edition(for_write)):
+        process = yield from self._reach(process)
+        yield from until_done((asked := process.ask_edition(for_write)).transfer)
+        if self._is_leased(process, asked):
             return process, asked
         raise PeerRestarted(f"the process that was found as {self._name} may have lost that name")
 
@@ -94,19 +109,19 @@ class Peer:
 
     def _reach(
         self, known: Process | None, slow: Question | None = None, only_known: bool = False
-    ) -> Process:
+    ) -> Steps[Process]:
         """A search gives up after two seconds. With no process to wait for, another follows."""
         give_up_at = time.monotonic() + self._timeout_s
         while True:
             try:
-                return self._search_once(known, slow, only_known)
+                return (yield from self._search_once(known, slow, only_known))
             except PeerFailed as error:
                 if known or not _search.was_silence(error) or time.monotonic() >= give_up_at:
                     raise
 
     def _search_once(
         self, known: Process | None, slow: Question | None, only_known: bool
-    ) -> Process:
+    ) -> Steps[Process]:
         """Tries the name and the known process side by side.
 
         The process may have gone, and its successor be on other ports. Or it may be well, while
@@ -129,13 +144,15 @@ class Peer:
                 return known
             if only_known and asked and isinstance(asked.transfer.error(), PeerFailed):
                 asked.transfer.result()
-            time.sleep(pause_s)
+            yield from pause(pause_s)
         try:
             return self._adopt(search.result(), search.began_at or 0)
-        except Error:
+        except Error as error:
             if known and asked and has_its_name is None:
-                _waiting.block(asked.transfer.wait, None)
-                has_its_name = self._has_its_name(known, asked)
+                is_etcd_away = self._in_etcd and isinstance(error, SystemFailure)
+                left_s = asked.asked_at + _WITHOUT_ETCD_S - _clock.now()
+                if (yield from until_done(asked.transfer, left_s if is_etcd_away else math.inf)):
+                    has_its_name = self._has_its_name(known, asked)
             if known and has_its_name:
                 return known
             raise
@@ -145,7 +162,7 @@ class Peer:
         return not asked.transfer.error() and self._is_leased(process, asked)
 
     def _is_leased(self, process: Process, asked: Question) -> bool:
-        """Waits for the answer. A name that is not in etcd is a socket, and needs no lease."""
+        """Once the question is done. A name that is not in etcd is a socket, and needs no lease."""
         if process.standing is None:
             return True
         answer = process.hear(asked).standing_and_clock

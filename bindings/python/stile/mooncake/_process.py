@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 from typing import NamedTuple
 
-from .. import NotFound, _core, _waiting
+from .. import NotFound, _core
 from . import _clock
 from ._search import Found
+from ._steps import Steps, until_done
 
 # A registration that cannot be told from the call's own moment is taken to be meant, after so many
 # more readings of the peer's clock, and unless it may be later than the call by more than this.
@@ -20,6 +21,9 @@ class Request(NamedTuple):
     write: bool
     spans: _core.Spans
     began_at: float  # By _clock.now().
+    # As they were then: a probe that is made meanwhile does not speak for this call.
+    known: Process | None
+    forbidden: tuple[_core.Ranges, ...]
 
 
 class Question(NamedTuple):
@@ -59,8 +63,8 @@ class Process:
         return Question(self._engine.ask(self.record, parts, for_write), asked_at)
 
     def hear(self, question: Question) -> Answer:
-        """Waits for the answer, and learns from it what it can of the peer's clock."""
-        answer = _finished(question.transfer).result()
+        """Once the question is done. It learns what it can of the peer's clock."""
+        answer = question.transfer.result()
         reading = int.from_bytes(answer[-_core.TIME_BYTES :], "little") * _NANOSECOND
         new = _clock.PeerClock.read(question.asked_at, reading, _clock.now())
         self._clock = (self._clock or new).improved_by(new) or new
@@ -70,37 +74,39 @@ class Process:
         """Whether the request names any address that this process has been seen to register."""
         return self.ever_registered.first_among(request.spans) is not None
 
-    def read_table(self, question: Question) -> _core.TableCopy:
+    def read_table(self, question: Question) -> Steps[_core.TableCopy]:
         """It has every buffer that was registered throughout the call."""
+        yield from until_done(question.transfer)
         copy = _core.TableCopy(self.hear(question).edition)
         start, size_bytes, more = _core.EDITION_BYTES, _FIRST_READ_BYTES, True
         while more and (size_bytes := min(size_bytes, _core.TABLE_BYTES - start)):
-            more = copy.add_rows(self._read(self.table.key, start, size_bytes))
+            more = copy.add_rows((yield from self._read(self.table.key, start, size_bytes)))
             start, size_bytes = start + size_bytes, 4 * size_bytes
         copy.read_at = _clock.now()
         if copy.rows:
             size_bytes = copy.rows * _core.TIME_BYTES
-            copy.set_times(self._read(self._times.key, 0, size_bytes))
+            copy.set_times((yield from self._read(self._times.key, 0, size_bytes)))
         self.ever_registered.add_table(copy)
         self.record.keep_copy(copy)
         return copy
 
-    def bind(self, question: Question, request: Request) -> _core.Transfer:
+    def bind(self, question: Question, request: Request) -> Steps[_core.Transfer]:
         """Raises NotFound unless every remote byte is registered, and was when the call began."""
+        yield from until_done(question.transfer)
         edition, transfer = self.hear(question).edition, None
         copy = self._engine.kept_copy(self.record)
         if copy is not None and copy.edition == edition:
             with contextlib.suppress(NotFound):
                 transfer = _core.Transfer(self.record, copy, request.write, request.spans)
         if copy is None or transfer is None:
-            copy = self.read_table(question)
+            copy = yield from self.read_table(question)
             transfer = _core.Transfer(self.record, copy, request.write, request.spans)
-        if copy.read_at > request.began_at and not self._is_old_enough(copy, request):
+        if copy.read_at > request.began_at and not (yield from self._is_old_enough(copy, request)):
             raise NotFound("that memory was registered after the call began, or may have been")
         transfer.take_ticket(question.transfer)
         return transfer
 
-    def _is_old_enough(self, copy: _core.TableCopy, request: Request) -> bool:
+    def _is_old_enough(self, copy: _core.TableCopy, request: Request) -> Steps[bool]:
         """False if any round trip shows that a buffer was registered after the call began.
 
         None can show it of one that was registered sooner after the call than a message takes to
@@ -111,14 +117,12 @@ class Process:
         least, most = (bound.at(request.began_at) for bound in self._clock)
         for _ in range(_MORE_READINGS):
             if least < made_at <= most:
-                self.hear(self.ask_edition())
+                yield from until_done((question := self.ask_edition()).transfer)
+                self.hear(question)
                 least, most = (bound.at(request.began_at) for bound in self._clock)
         return made_at <= min(most, least + _MOST_DOUBT_S)
 
-    def _read(self, key: int, offset: int, size_bytes: int) -> _core.Transfer:
-        return _finished(self._engine.ask(self.record, [(key, offset, size_bytes)], False))
-
-
-def _finished(transfer: _core.Transfer) -> _core.Transfer:
-    _waiting.block(transfer.wait, None)
-    return transfer
+    def _read(self, key: int, offset: int, size_bytes: int) -> Steps[_core.Transfer]:
+        transfer = self._engine.ask(self.record, [(key, offset, size_bytes)], False)
+        yield from until_done(transfer)
+        return transfer

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
 from .._services import Monitoring
 from . import _setup
+from ._deferred import Deferred
 from ._peer import Peer
 from ._places import Places
 from ._setup import log
@@ -55,7 +56,8 @@ class Running(_work.Work):
         self._places = Places()
         self._pid = os.getpid()
         self._timeout_s = _setup.timeout_s()
-        self.core = _core.Engine(self.node._core, _COPY_LIFE_S, self._timeout_s)
+        core = _core.Engine(self.node._core, _COPY_LIFE_S, self._timeout_s)
+        self.deferred, self.core = Deferred(core), core
         super().__init__(self.node)
         try:
             Monitoring(self.node, warns=False)
@@ -139,6 +141,7 @@ class Running(_work.Work):
 
     def finish(self) -> None:
         for transfer in self.core.unfinished():
+            self.deferred.keep_going()
             _waiting.block(transfer.wait, None)
 
     def report(self) -> None:

@@ -17,7 +17,7 @@ from . import _names
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
-_SILENCES = "no answer", *map(os.strerror, (errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH))
+_SILENCES = "no answer", os.strerror(errno.ETIMEDOUT), os.strerror(errno.EHOSTUNREACH)
 
 _Result = TypeVar("_Result")
 

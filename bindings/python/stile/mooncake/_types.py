@@ -6,9 +6,13 @@ import enum
 import os
 import sys
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 from .. import _core, _waiting
 from ._setup import log
+
+if TYPE_CHECKING:
+    from ._base import EngineBase
 
 _LENGTH_BYTES = 4
 
@@ -70,7 +74,7 @@ class ScatterTransferCompletionStatus(enum.IntEnum):
 class ScatterTransferTicket:
     """A scatter transfer. It keeps its engine from being dropped. Dropping it waits for its end."""
 
-    def __init__(self, engine: object, transfer: _core.Transfer | bool):
+    def __init__(self, engine: EngineBase, transfer: _core.Transfer | bool):
         self._engine = engine
         self._transfer = transfer  # Or whether it has succeeded.
         self._pid = os.getpid()
@@ -78,8 +82,7 @@ class ScatterTransferTicket:
     def __del__(self) -> None:
         if isinstance(self._transfer, bool) or sys.is_finalizing() or self._pid != os.getpid():
             return
-        _waiting.block(self._transfer.wait, None)
-        self.drain(0)
+        self._drain(None)
 
     @property
     def status(self) -> ScatterTransferCompletionStatus:
@@ -93,9 +96,14 @@ class ScatterTransferTicket:
 
     def drain(self, timeout_ms: int) -> ScatterTransferCompletionStatus:
         """Waits so long for it to end, and gives its status."""
+        return self._drain(timeout_ms / 1000)
+
+    def _drain(self, timeout_s: float | None) -> ScatterTransferCompletionStatus:
         statuses, transfer = ScatterTransferCompletionStatus, self._transfer
         if not isinstance(transfer, bool):
-            if not _waiting.block(transfer.wait, timeout_ms / 1000):
+            if self._engine._state is not None:
+                self._engine._state.deferred.keep_going()
+            if not _waiting.block(transfer.wait, timeout_s):
                 return statuses.COMPLETION_UNKNOWN
             if error := transfer.error():
                 log.error("a scatter transfer failed: %s", str(error))
