@@ -87,7 +87,7 @@ int AddressVector::insert_text(const char* text, const char* service, fi_addr_t*
   if (text == nullptr || service != nullptr) return -FI_EINVAL;
   return insert_each(1, index, flags, error, [text](std::size_t) -> std::optional<Spelling> {
     Result<Address> address = Address::parse(text);
-    if (address) return Spelling{std::move(*address)};
+    if (address) return Spelling{.address = std::move(*address), .is_printed = true};
     warn(address.error().message());
     return std::nullopt;
   });

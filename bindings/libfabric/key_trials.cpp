@@ -14,13 +14,15 @@ constexpr RegionKey kFirstRandomKey{16};
 }  // namespace
 
 void KeyTrials::open(const Peer& peer, SentKeys& sent, Operation& operation) {
+  questions_.remove_if([](const Question& each) { return !each.is_open(); });
   try {
     for (const Part& part : operation.parts) {
       const RegionKey key = part.remote.key;
       if (key < kFirstRandomKey || sent.contains(key)) continue;
       if (sent.size() == kMostSentKeys) sent.clear();
       sent.insert(key);
-      operation.trials.push_back(std::make_shared<KeyTrial>(KeyTrial{key, ++last_, &peer}));
+      operation.trials.push_back(
+          std::make_shared<KeyTrial>(KeyTrial{key, ++last_, &peer, operation.relay}));
       unproven_.emplace(last_, operation.trials.back());
     }
   } catch (...) {
@@ -31,7 +33,9 @@ void KeyTrials::open(const Peer& peer, SentKeys& sent, Operation& operation) {
 }
 
 void KeyTrials::close(const Operation& operation) noexcept {
-  const bool has_failed = operation.outcome.front().error.has_value();
+  const std::optional<Error>& error = operation.outcome.front().error;
+  const bool has_failed = error.has_value();
+  if (has_failed && error->code() == Errc::peer_restarted && operation.relay) ask(operation.relay);
   for (const auto& trial : operation.trials) {
     trial->verdict = has_failed ? KeyTrial::Verdict::failed : KeyTrial::Verdict::worked;
     if (!has_failed) unproven_.erase(trial->number);
@@ -73,6 +77,20 @@ void KeyTrials::wake() noexcept {
     if (peer != nullptr) peer->advance();
   }
   is_waking_ = false;
+}
+
+void KeyTrials::ask(const std::shared_ptr<Relay>& relay) noexcept try {
+  if (relay->state != Relay::State::unturned) return;
+  const auto heed = [this, relay](std::uint64_t process) {
+    relay->state = Relay::State::turned;
+    relay->process = process;
+    due_ = waiting_.size();
+    wake();
+  };
+  questions_.emplace_back(domain_.node(), domain_.progress(), relay->address, heed);
+  relay->state = Relay::State::being_asked;
+} catch (const std::bad_alloc&) {
+  relay->state = Relay::State::unknown;
 }
 
 void KeyTrials::remove(const Peer& peer) noexcept {

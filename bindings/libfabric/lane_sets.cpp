@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "name.hpp"
+
 namespace stile::fabric {
 namespace {
 
@@ -11,6 +13,10 @@ auto is_lane_of(const Address& address) {
     return std::ranges::find(address.lanes, lane.socket, &LaneAddress::socket) !=
            address.lanes.end();
   };
+}
+
+Result<Address> parse(const AddressText& listing) {
+  return Address::parse(std::string_view(listing.begin(), std::ranges::find(listing, '\0')));
 }
 
 }  // namespace
@@ -27,9 +33,21 @@ Address widen(const Address& present, const Address& next) {
   return both.validate() ? both : next;
 }
 
+bool lists(const AddressText& listing, const Address& dialled) {
+  const Result<Address> listed = parse(listing);
+  return listed && std::ranges::all_of(dialled.lanes, is_lane_of(*listed));
+}
+
+bool is_name_of(const Address& dialled, const AddressText& listing) {
+  Result<Address> listed = parse(listing);
+  if (!listed) return false;
+  listed->incarnation = dialled.incarnation;
+  const std::optional<Spelling> named = from_name(to_name({std::move(*listed)}).data());
+  return named && named->address == dialled;
+}
+
 Address with_listed_lanes(const Address& dialled, const AddressText& listing) {
-  Result<Address> listed =
-      Address::parse(std::string_view(listing.begin(), std::ranges::find(listing, '\0')));
+  Result<Address> listed = parse(listing);
   if (!listed || std::ranges::none_of(dialled.lanes, is_lane_of(*listed))) return dialled;
   const auto is_loopback = [](const LaneAddress& lane) { return lane.socket.is_loopback(); };
   if (std::ranges::none_of(dialled.lanes, is_loopback)) std::erase_if(listed->lanes, is_loopback);

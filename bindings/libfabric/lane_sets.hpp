@@ -16,6 +16,11 @@ using AddressText = std::array<char, Endpoint::kAddressBytes>;
 /// The lanes of both, or those of `next` if they are too many.
 [[nodiscard]] Address widen(const Address& present, const Address& next);
 
+/// Whether the node lists all of these lanes.
+[[nodiscard]] bool lists(const AddressText& listing, const Address& dialled);
+/// Whether these are the lanes that the node's name has.
+[[nodiscard]] bool is_name_of(const Address& dialled, const AddressText& listing);
+
 /// `dialled` and the other lanes that its node lists. A relay gains none, since they would go round
 /// it, and another machine's loopback lanes are left out.
 [[nodiscard]] Address with_listed_lanes(const Address& dialled, const AddressText& listing);

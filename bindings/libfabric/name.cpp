@@ -66,6 +66,12 @@ Name to_name(Spelling spelling) {
   return name;
 }
 
+bool fills_a_name(const Address& address) {
+  const std::size_t bytes = bytes_of(address.lanes) + kIncarnationBytes;
+  return address.incarnation != 0 && bytes <= sizeof(Name) &&
+         bytes + kHeadBytes + ip_bytes(false) > sizeof(Name);
+}
+
 std::optional<Spelling> from_name(const void* name) {
   Address address;
   std::span rest(static_cast<const std::uint8_t*>(name), sizeof(Name));

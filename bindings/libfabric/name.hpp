@@ -16,6 +16,7 @@ namespace stile::fabric {
 struct Spelling {
   Address address;          ///< With no incarnation it is text, and may lead to any process.
   bool is_partial = false;  ///< It had more lanes than a name has room for.
+  bool is_printed = false;  ///< It was inserted as characters.
 };
 
 /// For each lane a byte of flags, a port and an IP address; then zeros. The first lane's flags also
@@ -24,6 +25,8 @@ using Name = std::array<std::uint8_t, FI_NAME_MAX>;
 
 /// Beside an incarnation there is room for eight IPv4 lanes, or for two IPv6 lanes and two IPv4.
 [[nodiscard]] Name to_name(Spelling spelling);
+/// Whether it may be a printed name that had no room for some lane. Text has no mark for that.
+[[nodiscard]] bool fills_a_name(const Address& address);
 /// Reads one Name. Gives only addresses that are valid.
 [[nodiscard]] std::optional<Spelling> from_name(const void* name);
 

@@ -51,6 +51,7 @@ struct Operation {
   std::size_t completed = 0;
   bool held = false;
   Trials trials{};                            ///< Of the keys that it is the first to bring.
+  std::shared_ptr<Relay> relay{};             ///< If its index is one.
   std::unique_ptr<StrayCheck> stray_check{};  ///< If trials at other Peers may be ahead of it.
 
   [[nodiscard]] std::size_t size() const { return checks.size() + parts.size(); }

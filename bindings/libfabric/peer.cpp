@@ -54,8 +54,14 @@ void Peer::add_lanes(const Address& address) {
   both.incarnation = process();
   if (!endpoint_.redirect(both)) throw std::bad_alloc();
   // The redirect has taken away what the endpoint had learnt from a lone lane.
-  learns_ |= address_.lanes.size() == 1;
+  if (address_.lanes.size() == 1) learn_lanes();
   address_ = std::move(both);
+}
+
+void Peer::learn_lanes_if_named_by(const Address& lanes) {
+  if (learns_) return;
+  perhaps_its_name_ = lanes;
+  learns_ = true;
 }
 
 bool Peer::has_room() const {
@@ -121,7 +127,10 @@ void Peer::end_probe(const Completion& completion) noexcept {
   // It failed with work from before the last reset.
   if (owes_reset_) return follows ? follow() : probe();
 
-  if (follows && completion.ok()) address_.incarnation = endpoint_.peer_incarnation();
+  // Work for one process must be one Peer's.
+  if (follows && completion.ok() && !shunned_.contains(endpoint_.peer_incarnation()))
+    address_.incarnation = endpoint_.peer_incarnation();
+  shunned_.clear();
   if (const Errc code = outcome_of(completion, false); code != Errc::ok) {
     fail_probe(explain(code));
     return advance();
@@ -130,7 +139,8 @@ void Peer::end_probe(const Completion& completion) noexcept {
   in_doubt_ = false;
   probed_ = released_ < operations_.size();
   try {
-    if (learns_) add_lanes(with_listed_lanes(address_, *listing));
+    if (learns_ && (!perhaps_its_name_ || is_name_of(*perhaps_its_name_, *listing)))
+      add_lanes(with_listed_lanes(address_, *listing));
     learns_ = false;
   } catch (const std::bad_alloc&) {
     fail_probe(Error(Errc::origin_failed));
@@ -242,7 +252,7 @@ bool Peer::issue(Operation& operation) {
 /// False if the operation must go on waiting. Otherwise it may go, unless the Peer is stuck.
 bool Peer::check_for_strays(StrayCheck& check) {
   if (question_.is_wanted) return false;
-  switch (check.next()) {
+  switch (check.next(process())) {
     case StrayCheck::Step::pass:
       return true;
     case StrayCheck::Step::cancel:
@@ -349,7 +359,11 @@ void Peer::abandon() {
 }
 
 void Peer::retire() {
-  if (in_doubt_ || released_ > 0) {
+  // A successor's answer to a reset leaves the doubt with the node, for all its endpoints. But it
+  // holds the reset for seconds, and only a close ends that.
+  const std::uint64_t last = endpoint_.peer_incarnation();
+  const bool has_met_successor = last != 0 && last != process();
+  if ((in_doubt_ || released_ > 0) && !has_met_successor) {
     leftovers_.keep(endpoint_, process());
   } else {
     endpoint_.close();

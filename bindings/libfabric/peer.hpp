@@ -11,6 +11,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "counter.hpp"
 #include "cq.hpp"
@@ -44,12 +45,19 @@ class Peer final : public Recipient {
   [[nodiscard]] const Address& address() const { return address_; }
   void add_lanes(const Address& address);
   /// Ahead of the next operation, asks the process for the rest of its lanes.
-  void learn_lanes() { learns_ = true; }
+  void learn_lanes() {
+    learns_ = true;
+    perhaps_its_name_.reset();
+  }
+  /// The same, if these turn out to be all that its name has room for.
+  void learn_lanes_if_named_by(const Address& lanes);
 
   /// Asks whether the process is still there. One that is stuck cannot, and has no answer.
   void probe() noexcept;
   /// The same, but it goes on with whichever process answers, and so does the work that it holds.
+  /// Unless that process is one to `shun`.
   void follow() noexcept;
+  void shun(std::uint64_t process) { shunned_.insert(process); }
   [[nodiscard]] bool is_probing() const { return probe_.listing != nullptr; }
   [[nodiscard]] bool is_following() const { return follows_; }
   /// The process has not been lost, or has answered the last probe.
@@ -127,6 +135,8 @@ class Peer final : public Recipient {
   Probe probe_{*this};
   KeyQuestion question_{*this};
   SentKeys sent_keys_;
+  std::optional<Address> perhaps_its_name_;
+  std::set<std::uint64_t> shunned_;
   Endpoint endpoint_;  // After all that can throw, since it may be taken from another.
 
   std::size_t released_ = 0;  // So many at the front are not held.

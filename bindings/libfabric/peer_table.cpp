@@ -23,6 +23,10 @@ bool answers_to(const Address& node, const Address& address) {
 
 tl::expected<Peer*, int> PeerTable::find(const AddressVector& vector, fi_addr_t index,
                                          bool is_fenced) {
+  if (is_fenced && follower_ != nullptr && vector.size() > 1 && vector.find(index) != nullptr) {
+    domain_.progress().collect();
+    if (is_following()) return tl::unexpected(-FI_EAGAIN);
+  }
   const tl::expected<Peer*, int> peer = resolve(vector, index);
   if (!peer || !is_fenced) return peer;
   for (const auto& [process, address] : failed_and_removed_) {
@@ -33,6 +37,13 @@ tl::expected<Peer*, int> PeerTable::find(const AddressVector& vector, fi_addr_t 
   if (const int refusal = heed_predecessors(vector, **peer)) return tl::unexpected(refusal);
   slots_[index].contests_heeded = contests;
   return peer;
+}
+
+std::shared_ptr<Relay> PeerTable::relay_of(fi_addr_t index) {
+  Slot& slot = slots_[index];
+  if (slot.relay && slot.relay->state != Relay::State::unturned && !slot.peer->is_stuck())
+    slot.relay = std::make_shared<Relay>(Relay{slot.relay->address});
+  return slot.relay;
 }
 
 // A block may have gone by a dead process's index just before its successor's address was inserted.
@@ -74,12 +85,20 @@ tl::expected<Peer*, int> PeerTable::resolve(const AddressVector& vector, fi_addr
 
   domain_.progress().collect();
   if (is_following()) {
-    if (slot.peer.get() != follower_ || vector.size() > 1) return tl::unexpected(-FI_EAGAIN);
-    return follower_;
+    if (slot.peer.get() == follower_ && vector.size() == 1) return follower_;
+    if (slot.peer || address.incarnation == 0 || address.incarnation == follower_->process() ||
+        is_contested || overlap(address, follower_->address())) {
+      return tl::unexpected(-FI_EAGAIN);
+    }
+    follower_->shun(address.incarnation);
   }
   if (!slot.peer && address.incarnation != 0) {
     attach(slot, address, nullptr);
-    if (spelling->is_partial) slot.peer->learn_lanes();
+    if (spelling->is_partial) {
+      slot.peer->learn_lanes();
+    } else if (spelling->is_printed && fills_a_name(address)) {
+      slot.peer->learn_lanes_if_named_by(address);
+    }
   }
   if (is_contested) {
     ask(slot, address, vector.edition());
@@ -125,6 +144,8 @@ int PeerTable::heed_answer(Slot& slot, const Spelling& spelling) {
   address.incarnation = question.process();
   // By itself, an endpoint learns only from a lone lane.
   attach(slot, address, spelling.is_partial ? nullptr : &question.endpoint());
+  const bool is_relay = !lists(question.listing(), spelling.address);
+  slot.relay = is_relay ? std::make_shared<Relay>(Relay{spelling.address}) : nullptr;
   note_successor(*slot.peer);
   return FI_SUCCESS;
 }
@@ -160,7 +181,7 @@ void PeerTable::detach(Slot& slot) {
     if (!peer.is_clear()) failed_and_removed_.emplace(peer.process(), peer.address());
     peer.retire();
     by_process_.erase(peer.process());
-    follower_ = nullptr;
+    if (follower_ == &peer) follower_ = nullptr;
   }
   slot.peer.reset();
 }
@@ -175,9 +196,9 @@ bool PeerTable::is_following() {
   if (follower_ == nullptr) return false;
   if (follower_->is_following()) return true;
   auto entry = by_process_.extract(std::ranges::find_if(
-      by_process_, [](const auto& listed) { return !listed.second.expired(); }));
+      by_process_, [this](const auto& listed) { return listed.second.lock().get() == follower_; }));
   entry.key() = std::exchange(follower_, nullptr)->process();
-  by_process_.clear();
+  by_process_.erase(entry.key());  // An attach() that threw may have left it, empty.
   by_process_.insert(std::move(entry));
   return false;
 }
@@ -202,7 +223,8 @@ bool PeerTable::recover() {
   };
   for (Slot& slot : slots_) {
     if (!slot.question || slot.question->is_open()) continue;
-    if (slot.question->process() == 0 || is_cleared(slot)) slot = {.peer = std::move(slot.peer)};
+    if (slot.question->process() == 0 || is_cleared(slot))
+      slot = {.peer = std::move(slot.peer), .relay = std::move(slot.relay)};
   }
   for (const Slot& slot : slots_) {
     if (is_cleared(slot)) slot.peer->reset();
@@ -219,6 +241,7 @@ void PeerTable::wind_up() {
     if (slot.peer) slot.peer->abandon();
   }
   for (fi_addr_t index = 0; index < slots_.size(); ++index) forget(index);
+  trials_.stop_asking();
 }
 
 }  // namespace stile::fabric

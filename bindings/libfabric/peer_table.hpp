@@ -6,7 +6,8 @@
 // An index that is asked again keeps its process unless that is lost.
 //
 // The vector's only index has no other to be out of order with. So when that is asked again, its
-// work is accepted at once, and an index that is inserted meanwhile waits in its place.
+// work is accepted at once. An index that is inserted meanwhile waits in its place, except that an
+// unrelated name takes work with no fence.
 #pragma once
 
 #include <rdma/fabric.h>
@@ -32,6 +33,8 @@ class PeerTable {
   /// Where an operation on that index goes, or the status with which its call is refused.
   [[nodiscard]] tl::expected<Peer*, int> find(const AddressVector& vector, fi_addr_t index,
                                               bool is_fenced);
+  /// For an operation on an index that has just been found. Null unless it is one.
+  [[nodiscard]] std::shared_ptr<Relay> relay_of(fi_addr_t index);
 
   /// Empties an index. If this throws, it has not.
   void forget(fi_addr_t index);
@@ -42,7 +45,8 @@ class PeerTable {
 
  private:
   struct Slot {
-    std::shared_ptr<Peer> peer;            ///< Only slots have shares of it.
+    std::shared_ptr<Peer> peer;  ///< Only slots have shares of it.
+    std::shared_ptr<Relay> relay{};
     std::unique_ptr<Question> question{};  ///< One that nobody answered stays until recover().
     std::uint64_t edition = 0;             ///< The vector's insertions up to this one are heeded.
     std::uint64_t contests_heeded = 0;     ///< By heed_predecessors().
@@ -61,12 +65,12 @@ class PeerTable {
 
   Domain& domain_;
   const Audience& audience_;
-  KeyTrials trials_;
+  KeyTrials trials_{domain_};
   std::vector<Slot> slots_;
   std::map<std::uint64_t, std::weak_ptr<Peer>> by_process_;
   std::uint64_t successions_ = 0;
   std::map<std::uint64_t, Address> failed_and_removed_;  // Until every error has been read.
-  Peer* follower_ = nullptr;  // The only Peer, while its process may differ from its key.
+  Peer* follower_ = nullptr;  // While its process may differ from its key.
 };
 
 }  // namespace stile::fabric

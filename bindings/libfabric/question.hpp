@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "lane_sets.hpp"
 #include "progress.hpp"
@@ -12,8 +13,9 @@ namespace stile::fabric {
 /// All of it needs the domain's lock. It must not be destroyed from within a collect().
 class Question final : public Recipient {
  public:
-  /// Any incarnation in the address is ignored.
-  Question(Node& node, Progress& progress, const Address& address);
+  /// Any incarnation in the address is ignored. `on_end` must not throw.
+  Question(Node& node, Progress& progress, const Address& address,
+           std::function<void(std::uint64_t process)> on_end = {});
   Question(const Question&) = delete;
   Question& operator=(const Question&) = delete;
   ~Question();
@@ -29,6 +31,7 @@ class Question final : public Recipient {
 
  private:
   Progress& progress_;
+  std::function<void(std::uint64_t)> on_end_;
   AddressText listing_{};
   Endpoint endpoint_;
   std::uint64_t process_ = 0;

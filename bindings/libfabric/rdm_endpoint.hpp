@@ -41,6 +41,7 @@ class RdmEndpoint final : public Object<RdmEndpoint, fid_ep, FI_CLASS_EP> {
       const tl::expected<Peer*, int> peer = admit(request);
       if (!peer) return peer.error();
       Operation operation = operation_for(request);
+      operation.relay = peers_.relay_of(request.peer);
       add_parts(operation);
       (*peer)->accept(std::move(operation));
       return FI_SUCCESS;

@@ -13,12 +13,22 @@ auto has_verdict(KeyTrial::Verdict verdict) {
 
 }  // namespace
 
-StrayCheck::Step StrayCheck::next() noexcept {
+StrayCheck::Step StrayCheck::next(std::uint64_t process) noexcept {
+  using State = Relay::State;
+  const auto has_met_it = [process](const std::shared_ptr<KeyTrial>& trial) {
+    return trial->relay->state == State::unknown || trial->relay->process == process;
+  };
+  const auto may_meet_it = [](const std::shared_ptr<KeyTrial>& trial) {
+    return trial->relay->state == State::being_asked || trial->verdict == KeyTrial::Verdict::open;
+  };
+  std::erase_if(disowned_, has_verdict(KeyTrial::Verdict::worked));
   std::erase_if(unasked_, has_verdict(KeyTrial::Verdict::worked));
   std::erase_if(claimed_, has_verdict(KeyTrial::Verdict::worked));
   if (std::ranges::any_of(claimed_, has_verdict(KeyTrial::Verdict::failed))) return Step::cancel;
+  if (std::ranges::any_of(disowned_, has_met_it)) return Step::cancel;
   if (!unasked_.empty()) return Step::ask;
-  return claimed_.empty() ? Step::pass : Step::await_verdict;
+  const bool waits = !claimed_.empty() || std::ranges::any_of(disowned_, may_meet_it);
+  return waits ? Step::await_verdict : Step::pass;
 }
 
 std::span<const std::shared_ptr<KeyTrial>> StrayCheck::batch() const {
@@ -29,6 +39,7 @@ Status StrayCheck::ask(Endpoint& endpoint, std::uint64_t process, Answer& answer
   std::vector<KeyDigest> digests;
   for (const auto& trial : batch()) digests.push_back(KeyDigest::of(trial->key, process));
   claimed_.reserve(claimed_.size() + digests.size());
+  disowned_.reserve(disowned_.size() + digests.size());
   // A call names no process. Behind a get that does, it goes to that one or to none.
   Get named{answer.clock, kNodeClock};
   named.from.owner = process;
@@ -44,7 +55,11 @@ void StrayCheck::heed(const CallResult& answer) noexcept {
   const bool is_whole = answer.status == Errc::ok && answer.size == (asked.size() + 7) / 8;
   for (std::size_t at = 0; at < asked.size(); ++at) {
     const bool is_set = ((answer.data[at / 8] >> (at % 8)) & std::byte{1}) != std::byte{};
-    if (is_set || !is_whole) claimed_.push_back(asked[at]);
+    if (is_set || !is_whole) {
+      claimed_.push_back(asked[at]);
+    } else if (asked[at]->relay) {
+      disowned_.push_back(asked[at]);
+    }
   }
   unasked_.resize(unasked_.size() - asked.size());
 }

@@ -2,7 +2,8 @@
 // all of them if it is fenced, and otherwise those that are.
 //
 // It may pass one whose key has since worked there, or which its own process says it never gave
-// out. So a dead process holds up nobody. For any other it awaits the verdict.
+// out. So a dead process holds up nobody. For any other it awaits the verdict. But a key may be
+// nobody's, so it passes no work that a relay has taken to its process, or may yet.
 #pragma once
 
 #include <array>
@@ -26,7 +27,7 @@ class StrayCheck {
   explicit StrayCheck(Trials trials) : unasked_(std::move(trials)) {}
 
   /// Not while a question is outstanding.
-  [[nodiscard]] Step next() noexcept;
+  [[nodiscard]] Step next(std::uint64_t process) noexcept;
   /// Asks the operation's process about as many keys as fit in a call.
   [[nodiscard]] Status ask(Endpoint& endpoint, std::uint64_t process, Answer& answer, Tag tag);
   void heed(const CallResult& answer) noexcept;
@@ -35,7 +36,8 @@ class StrayCheck {
   [[nodiscard]] std::span<const std::shared_ptr<KeyTrial>> batch() const;
 
   Trials unasked_;
-  Trials claimed_;  // The process may have given out their keys.
+  Trials claimed_;   // The process may have given out their keys.
+  Trials disowned_;  // Only those that went by a relay.
 };
 
 }  // namespace stile::fabric

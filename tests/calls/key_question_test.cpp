@@ -52,6 +52,24 @@ TEST_F(KeyQuestions, AfterAHundredThousandKeysItStillKnowsTheFirstAndDisownsMost
   EXPECT_LT(mistakes, 250U);
 }
 
+TEST_F(KeyQuestions, HoweverManyHaveBeenRevokedItDisownsOthersAndKnowsThoseInUseAndTheLast) {
+  const ByteRange range{0, 8};
+  const Grant kept = must(region.grant({&range, 1}, Rights::read));
+  const auto churn = [&](int count) {
+    for (int n = 0; n < count; ++n) std::ignore = must(region.grant({&range, 1}, Rights::read));
+  };
+  churn(200'000);
+  const RegionKey revoked = must(receiver->register_region(memory)).handle().key;
+  churn(30'000);
+  EXPECT_EQ(claimed({region.handle().key, kept.handle().key, revoked}).size(), 3U);
+  std::size_t mistakes = 0;
+  std::vector<RegionKey> others(250);
+  for (std::uint64_t key = 0; key < 10'000; mistakes += claimed(others).size()) {
+    for (RegionKey& other : others) other = RegionKey{key++};
+  }
+  EXPECT_LT(mistakes, 60U);
+}
+
 TEST_F(KeyQuestions, PartOfADigestIsRefusedAndNoHandlerCanTakeTheService) {
   EXPECT_EQ(ask(ConstBytes(source).first(17)).status, Errc::invalid_argument);
   struct Mute final : CallHandler {

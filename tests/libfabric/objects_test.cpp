@@ -118,6 +118,20 @@ TEST(Names, TheLanesThatDoNotFitAreLearnt) {
   EXPECT_EQ(link.target.word(0), 2U);
 }
 
+TEST(Names, TheyAreLearntFromAPrintedNameToo) {
+  Link link;
+  ok(fi_av_remove(link.port.addresses.get(), &link.peer, 1, 0));
+  link.target.restart(private_lanes(10));
+  fid_av* const vector = link.port.addresses.get();
+  std::array<char, 400> text{};
+  std::size_t room = text.size();
+  fi_av_straddr(vector, link.target.name.data(), text.data(), &room);
+  ASSERT_EQ(fi_av_insertsvc(vector, text.data(), nullptr, &link.peer, 0, nullptr), 1);
+  ASSERT_EQ(link.port.outcome(link.add_one(0, 0)), 0);
+  for (unsigned lane = 0; lane < 8; ++lane) must(link.target.control().inject({.lane = lane}));
+  EXPECT_EQ(link.port.outcome(link.add_one(0, 0)), 0);
+}
+
 TEST(AddressVectors, BadNamesAreLeftOutAndTheRestCountUp) {
   const Port port;
   std::array<Name, 5> names = {port.name(), Name{}, Name{}, Name{}, port.name()};

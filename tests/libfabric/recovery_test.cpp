@@ -972,6 +972,18 @@ TEST_F(Recovery, AnIndexThatIsInsertedWhileTheOnlyOneIsAskedAgainDoesNotPassItsW
   expect_both_to_fail(FI_EACCES);
 }
 
+TEST_F(Recovery, AnUnrelatedNameIsAcceptedWhileTheOnlyIndexIsAskedAgain) {
+  Target other;
+  use(peer);
+  target.kill();
+  ASSERT_EQ(port.outcome(ping(peer)), FI_EHOSTUNREACH);
+  ok(fi_enable(port.ep()));
+  ok(Link::write(few, 0));
+  ok(try_write_by(port.insert(other.name), 0, other.key));
+  const std::multiset errors{port.next().error, port.next().error};
+  EXPECT_EQ(errors, (std::multiset{0, FI_EHOSTUNREACH}));
+}
+
 TEST_F(Recovery, ASuccessorWithOneOfTheOldLanesCanBeAskedAboutKeysBeforeItsFirstWrite) {
   Address lanes = target.address();
   for (std::size_t lane = 1; lane < lanes.lanes.size(); ++lane) lanes.lanes[lane].socket.port = 0;
@@ -1478,6 +1490,35 @@ TEST_F(TurnedRelay, SoDoesABlockThatTheFirstNodeRejectsOverAConnectionFromBefore
   expect_a_stray_block_to_stop_its_signal(FI_EKEYREJECTED);
 }
 
+TEST_F(TurnedRelay, ABlockWithNobodysKeyStopsASignalThoughItIsSlowToMeetThatProcess) {
+  std::atomic<bool> is_stalled = false;
+  Forwarder slow{first->address().lanes[0].socket, [&](const auto&) { is_stalled.wait(true); }};
+  const fi_addr_t relayed = insert({{{slow.front()}}});
+  use(peer);
+  write_to_the_first(relayed);
+  slow.lead_to(target.address().lanes[0].socket);
+  turn_the_relay();
+  is_stalled = true;
+  EXPECT_EQ(write_by(relayed, 8, target.key ^ 1U), 0);
+  EXPECT_EQ(add_one(0, FI_FENCE), 0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  is_stalled = false;
+  is_stalled.notify_all();
+  expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
+}
+
+TEST_F(TurnedRelay, AFirstWriteThatNobodyAnswersThereCancelsNoFence) {
+  const fi_addr_t relayed = insert({{{relay.front()}}});
+  use(relayed);
+  region.reset();
+  first.reset();
+  ok(write_by(relayed, 0, key));
+  ok(add_one(0, FI_FENCE));
+  const std::multiset errors{port.next().error, port.next().error};
+  EXPECT_EQ(errors, (std::multiset{0, FI_EHOSTUNREACH}));
+  EXPECT_EQ(target.word(0), 1U);
+}
+
 TEST_F(TurnedRelay, WorkWithAKeyThatHasWorkedAtTheFirstNodeHoldsUpNobody) {
   const fi_addr_t relayed = insert({{{relay.front()}, first->address().lanes.back()}});
   write_to_the_first(relayed);
@@ -1708,6 +1749,22 @@ TEST_F(Recovery, ALoneLaneThatHasDiedKeepsTheOthersAcrossFailuresThoughAnotherWa
 }
 
 using RecoveryTimed = Recovery;
+
+TEST_F(RecoveryTimed, RemovingARestartedPeerDoesNotWaitForItsWritesToExpire) {
+  use(peer);
+  target.process().stop();
+  ok(write(few, 0));
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  target.restart();
+  ASSERT_EQ(port.next().error, FI_ECONNRESET);
+  ok(fi_enable(port.ep()));
+  ok(write(few, 0));
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  const auto began = std::chrono::steady_clock::now();
+  ok(fi_av_remove(port.addresses.get(), &peer, 1, 0));
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::milliseconds(500));
+  EXPECT_NE(port.next().error, 0);
+}
 
 TEST_F(RecoveryTimed, EachEndpointWaitsItsOwnTwoSecondsForAPeerThatWasInsertedAgain) {
   using Clock = std::chrono::steady_clock;

@@ -1,9 +1,11 @@
-// Every key that this node has ever drawn, as a Bloom filter. It answers Service::keys.
+// The keys that this node has given out: exactly those in use, and the last of the others as Bloom
+// filters. It answers Service::keys.
 #pragma once
 
 #include <array>
-#include <atomic>
+#include <boost/intrusive/set.hpp>
 #include <cstdint>
+#include <mutex>
 
 #include "stile/calls.hpp"
 #include "values/bytes.hpp"
@@ -13,22 +15,45 @@ namespace stile::node {
 /// Any thread may use it.
 class IssuedKeys final : public CallHandler {
  public:
+  /// At least so many keys are still claimed after their use has ended.
+  static constexpr std::size_t kRemembered = 1 << 15;
+
+  /// Its key is in use for as long as it lasts.
+  class Entry : public boost::intrusive::set_base_hook<> {
+   public:
+    Entry() = default;
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() { leave(); }
+
+    friend bool operator<(const Entry& one, const Entry& other) { return one.hash_ < other.hash_; }
+
+   private:
+    friend class IssuedKeys;
+    void leave() noexcept;
+
+    IssuedKeys* keys_ = nullptr;
+    std::uint64_t hash_ = 0;
+  };
+
   IssuedKeys();
 
-  void add(const KeyDigest& digest);
+  /// This must outlive the entry.
+  void add(const KeyDigest& digest, Entry& entry) noexcept;
   CallResult handle(const Caller& caller, Bytes request) noexcept override;
 
  private:
-  struct Place {
-    std::size_t word = 0;
-    std::uint64_t bits = 0;
-  };
+  using Filter = std::array<std::uint64_t, 16384>;
 
-  [[nodiscard]] Place place_of(const KeyDigest& digest) const;
+  [[nodiscard]] std::uint64_t hash_of(const KeyDigest& digest) const;
+  [[nodiscard]] bool claims(std::uint64_t hash);
 
-  // Places are secret, or a peer could map the filter and then test guessed keys by itself.
+  // Hashes are secret, or a peer could map the filters and then test guessed keys by itself.
   std::array<unsigned char, 16> secret_{};
-  std::array<std::atomic<std::uint64_t>, 16384> words_{};
+  std::mutex mutex_;
+  boost::intrusive::multiset<Entry> in_use_;
+  std::array<Filter, 2> ended_{};  // Each takes `kRemembered` keys in its turn.
+  std::size_t ended_count_ = 0;
 };
 
 }  // namespace stile::node

@@ -9,7 +9,7 @@ std::shared_ptr<GrantedRanges> GrantedRanges::open(std::shared_ptr<Registration>
   auto grant = std::make_shared<GrantedRanges>(std::move(region), ranges);
   grant->rights = rights;
   for (;;) {
-    grant->key = table.draw_key();
+    grant->key = table.draw_key(grant->among_issued_);
     if (table.grants().add(grant)) return grant;
   }
 }

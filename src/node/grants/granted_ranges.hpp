@@ -36,6 +36,7 @@ class GrantedRanges final : public GatedView {
   void free_ranges();
 
   RangeSet ranges_;  // Read only under a pin.
+  IssuedKeys::Entry among_issued_;
   Pins pins_;
   std::atomic<bool> drained_{false};
   std::atomic<std::uint64_t> reached_{0};

@@ -49,16 +49,16 @@ void Registration::unpin(bool signalled) {
   pins_.unpin();
 }
 
-RegionKey RegionTable::draw_key() {
+RegionKey RegionTable::draw_key(IssuedKeys::Entry& entry) {
   RegionKey key{};
   while (protocol::raw(key) < kReservedKeys) randombytes_buf(&key, sizeof key);
-  issued_keys_.add(KeyDigest::of(key, owner_));
+  issued_keys_.add(KeyDigest::of(key, owner_), entry);
   return key;
 }
 
 void RegionTable::add(Registration& region) {
   for (;;) {
-    region.key = draw_key();
+    region.key = draw_key(region.among_issued_);
     const std::lock_guard lock(mutex_);
     if (!regions_.emplace(stem_of(region.key), &region).second) continue;
     ++size_;

@@ -57,6 +57,7 @@ class Registration : public protocol::RegionView,
   void announce_revocation();
 
   std::shared_ptr<RegionTable> table_;
+  IssuedKeys::Entry among_issued_;
   std::shared_ptr<CopyPump> pump_;
   std::shared_ptr<Ledger> ledger_;
   Doorbell own_doorbell_;
@@ -98,7 +99,7 @@ class RegionTable {
   static constexpr std::uint64_t kReservedKeys = 16;
   static_assert(protocol::raw(kNodeClock.key) < kReservedKeys);
 
-  [[nodiscard]] RegionKey draw_key();
+  [[nodiscard]] RegionKey draw_key(IssuedKeys::Entry& entry);
   [[nodiscard]] IssuedKeys& issued_keys() { return issued_keys_; }
   /// The node's incarnation, for its handles. It is set before any region is added.
   void set_owner(std::uint64_t owner) { owner_ = owner; }

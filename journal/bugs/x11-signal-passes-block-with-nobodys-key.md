@@ -1,0 +1,18 @@
+# libfabric: a fenced signal passed a failed block whose key was nobody's
+
+**Status:** fixed in part.
+
+**Found by** an independent model that tested libfabric, C and RDMA.
+
+**How it showed.** A relay was pointed from a dead X at Y. A block with a mistaken key went by the relay and failed. Its fenced add, by Y's name, landed.
+
+**Cause.** Y disowned the key, and that alone let the fence pass.
+
+**Fix.** `StrayCheck` awaits the first use of a key by a relay. If that fails with `FI_ECONNRESET`, its peer asks who is behind the relay now, and fences for that process are cancelled.
+That costs a fence up to two seconds behind a first write to a dead peer that is behind a relay.
+
+One case is left. The block goes by X's own name, and that address has moved to Y, which does not list it. The origin sees the same whether the key is mistaken or is X's,
+and a fence for Y must not wait for X's work or fail with it. To cancel there too was tried: it failed `MovedAddress.AndAmongMoreKeys…`, in which X's own keys must stop nothing.
+To cancel when nobody answers the question was tried as well, and cancelled unrelated fences in 82 of the model's 3,000 seeds.
+
+**Test.** `TurnedRelay.ABlockWithNobodysKey…` and `.AFirstWriteThatNobodyAnswers…` in tests/libfabric/recovery_test.cpp.
