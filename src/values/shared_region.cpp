@@ -10,12 +10,12 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
-#include <array>
 #include <cstring>
 #include <optional>
 
 #include "values/file.hpp"
 #include "values/planted_files.hpp"
+#include "values/region_label.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -23,24 +23,19 @@ namespace {
 
 using values::cannot;
 using values::File;
+using Label = values::RegionLabel;
 
-constexpr std::array<char, 8> kMagic = {'S', 'T', 'I', 'L', 'E', 'S', 'R', '1'};
 constexpr std::uint64_t kDoorbellOffset = 64;
-constexpr std::uint64_t kHeaderBytes = 4096;
+constexpr std::uint64_t kHeaderBytes = Label::kHeaderBytes;
 constexpr std::uint64_t kMaxSizeBytes = std::uint64_t{1} << 47U;
 constexpr int kOpenFlags = O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY;
 constexpr struct flock kWholeFile = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
-struct Label {
-  std::array<char, 8> magic = kMagic;
-  std::uint64_t size_bytes = 0;
-};
-static_assert(sizeof(Label) == 16);
-
 std::optional<Label> read_label(const File& file) {
   Label label;
   if (::pread(file.get(), &label, sizeof label, 0) != sizeof label) return std::nullopt;
-  if (label.magic != kMagic || label.size_bytes > kMaxSizeBytes) return std::nullopt;
+  if (label.magic != Label::kPlain && label.magic != Label::kLasting) return std::nullopt;
+  if (label.size_bytes > kMaxSizeBytes) return std::nullopt;
   return label;
 }
 

@@ -51,6 +51,36 @@ TEST_F(Restarts, KeepWhatNobodyHasReceivedInOrder) {
   }
 }
 
+TEST_F(Restarts, KeepAFileWhoseLengthOrHeaderIsDamaged) {
+  const std::filesystem::path path = directory / "inbox.slots";
+  {
+    const InboxServer server = must(serve(4));
+    deliver(receiver.address(), 0, 1);
+  }
+  const auto write_at = [&](int offset, char byte) {
+    std::fstream(path, std::ios::in | std::ios::out).seekp(offset).put(byte);
+  };
+  const auto expect_a_refusal = [&] {
+    const Result<InboxServer> server = serve(4);
+    ASSERT_FALSE(server);
+    EXPECT_THAT(std::string(server.error().message()), testing::HasSubstr("is damaged"));
+  };
+  const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+  std::filesystem::resize_file(path, size_bytes - 4096);
+  expect_a_refusal();
+  std::filesystem::resize_file(path, size_bytes);
+  write_at(4096, 'X');
+  expect_a_refusal();
+  write_at(4096, 'S');
+
+  // A release that keeps no blocks replaces any file that begins with STILESR1.
+  std::string label(8, ' ');
+  std::ifstream(path).read(label.data(), 8);
+  EXPECT_EQ(label, "STILESR2");
+  const InboxServer server = must(serve(4));
+  EXPECT_EQ(next(attach()).id(), 0U);
+}
+
 TEST_F(Restarts, UnderLoadLoseRepeatAndOverwriteNothing) {
   std::vector<Delivery> deliveries;
   std::multiset<std::uint64_t> received;

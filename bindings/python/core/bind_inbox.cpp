@@ -102,6 +102,12 @@ class OwnedInbox {
   }
 
   [[nodiscard]] bool take(OwnedBlock& into) const {
+    // No other program can have a block that we have taken. So an interrupt that comes while the
+    // agent is asked must be raised first.
+    if (is_attached_) {
+      if (!wait(0)) return false;
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    }
     Result<Block> block = ask([this] { return inbox_->receive({}); });
     if (!block && block.error().code() == Errc::try_again) return false;
     into.fill(must(std::move(block)), pool_);

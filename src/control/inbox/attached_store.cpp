@@ -31,7 +31,10 @@ class AttachedStore final : public handoff::BlockStore {
 
   Result<handoff::Arrival> take() override {
     const std::lock_guard lock(asking_);
-    return ask(kLongestLook)
+    // Just after a look there is no wait, in which the caller could be told to stop.
+    const std::optional<LoanAnswer> seen = std::exchange(seen_, std::nullopt);
+    const bool is_fresh = seen && !closed_ && Instant::clock::now() - seen_at_ < kLongestLook;
+    return (is_fresh ? *seen : ask(kLongestLook))
         .and_then([this](const LoanAnswer& answer) { return file_.take(answer.program); })
         .map([this](handoff::Arrival&& arrival) {
           tell({Kind::taken});
@@ -41,8 +44,11 @@ class AttachedStore final : public handoff::BlockStore {
 
   Status peek() override {
     const std::lock_guard lock(asking_);
-    return ask(kLongestLook).and_then([](const LoanAnswer& answer) {
-      return answer.status.ready > 0 ? Status() : Status(fail(Errc::try_again));
+    return ask(kLongestLook).and_then([this](const LoanAnswer& answer) -> Status {
+      if (answer.status.ready == 0) return fail(Errc::try_again);
+      seen_ = answer;
+      seen_at_ = Instant::clock::now();
+      return {};
     });
   }
 
@@ -108,6 +114,8 @@ class AttachedStore final : public handoff::BlockStore {
   ReleaseQueue releases_{socket_};
   std::mutex asking_;
   std::optional<Instant> asked_at_;  // While an answer is owed.
+  std::optional<LoanAnswer> seen_;   // The last look that found a block, until a take().
+  Instant seen_at_;
   bool closed_ = false;
 };
 

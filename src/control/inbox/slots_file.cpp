@@ -12,6 +12,7 @@
 
 #include "stile/endpoint.hpp"
 #include "values/file.hpp"
+#include "values/region_label.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile::control {
@@ -20,6 +21,7 @@ namespace {
 using handoff::Arrival;
 using values::cannot;
 using values::File;
+using values::RegionLabel;
 using Word = std::atomic<std::uint64_t>;
 using BootId = std::array<char, 32>;
 
@@ -58,6 +60,13 @@ std::uint64_t inode_at(const std::filesystem::path& path) {
 bool has_magic(const SharedRegion& region) {
   return region.memory().size() >= kPageBytes &&
          std::memcmp(region.memory().data(), kMagic.data(), kMagic.size()) == 0;
+}
+
+bool is_lasting(const std::filesystem::path& path) {
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  RegionLabel label;
+  return file && ::read(file.get(), &label, sizeof label) > 0 &&
+         label.magic == RegionLabel::kLasting;
 }
 
 tl::unexpected<Error> damaged(const std::filesystem::path& path) {
@@ -144,6 +153,8 @@ Result<std::optional<SlotsFile>> SlotsFile::predecessor(const std::filesystem::p
     auto old = check(std::move(*region), path);
     if (!old) return tl::unexpected(old.error());
     if (old->seal()) return std::move(*old);
+  } else if (is_lasting(path)) {
+    return damaged(path);
   }
   // This removes a region that was left over, and refuses any other file.
   if (const auto probe = SharedRegion::create(path, 1); !probe)
@@ -166,6 +177,8 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
   if (!region) return tl::unexpected(region.error());
   SlotsFile file(std::move(*region), whole, slots, block_bytes);
   new (&file.header()) Header{kMagic, kVersion, slots, block_bytes, this_boot(), {0}, {0}};
+  std::ranges::copy(std::as_bytes(std::span(RegionLabel::kLasting)),
+                    file.region_.memory().data() - RegionLabel::kHeaderBytes);
   file.inode_ = inode_at(draft);
 
   // Only one server can have the draft, so no rival changes this answer.

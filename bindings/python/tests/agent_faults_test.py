@@ -1,0 +1,167 @@
+"""What becomes of confirmed blocks while real agents are stopped, killed and paused."""
+
+import collections
+import contextlib
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import stile
+from support import PATIENCE_S, Interrupt
+
+# It notes each block before it releases it, and ends with its input.
+PROGRAM = """
+import os, select, sys, time, stile
+while not select.select([0], [], [], 0)[0]:
+    try:
+        with stile.Inbox.attach(sys.argv[1]) as inbox:
+            while True:
+                with inbox.receive(0.1) as block:
+                    whole = block.data == block.id.to_bytes(8, "little") * (1 + block.id % 500)
+                    os.write(1, b"%d %d\\n" % (block.id, whole))
+    except stile.Error:
+        time.sleep(0.01)
+"""
+SENDERS, PROGRAMS = 3, 2
+
+
+class Agent:
+    def __init__(self, folder: Path):
+        self.socket = folder / "inbox"
+        self._command = [Path(stile.__file__).parents[2] / "stile", "agent"]
+        self._command += ["--inbox", self.socket, "--inbox-slots", "32"]
+        self._command += ["--inbox-block-size", "4096", "--log-level", "off"]
+        self._command += ["--region-file", folder / "region", "--region-size", "4096"]
+        self._command += ["--control-socket", folder / "control"]
+
+    def start(self, killed_after_s: float | None = None) -> None:
+        self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, text=True)
+        if killed_after_s is not None:
+            time.sleep(killed_after_s)
+            return self.end(signal.SIGKILL)
+        self.address = self.process.stdout.readline().strip().removeprefix("address=")
+        assert self.address, "the agent did not start"
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+
+    def end(self, how: signal.Signals) -> None:
+        self.process.send_signal(how)
+        self.process.communicate(timeout=PATIENCE_S)
+
+
+@pytest.fixture
+def agent(tmp_path: Path) -> Iterator[Agent]:
+    started = Agent(tmp_path)
+    started.start()
+    yield started
+    if started.process.returncode is None:
+        started.end(signal.SIGKILL)
+
+
+def send_until(stop: threading.Event, agent: Agent, sender: int, confirmed: list[int]) -> None:
+    number = sender << 32
+    with stile.Node() as node:
+        while not stop.is_set():
+            address = agent.address
+            with contextlib.closing(stile.Outbox(node, address)) as outbox:
+                while address == agent.address and not stop.is_set():
+                    ids = range(number, number := number + 20)
+                    sent = [outbox.send(n.to_bytes(8, "little") * (1 + n % 500), n) for n in ids]
+                    for each, delivery in zip(ids, sent):
+                        with contextlib.suppress(stile.Error):
+                            delivery.wait()
+                            confirmed.append(each)
+
+
+def deal_faults(agent: Agent, programs: list[subprocess.Popen], confirmed: list[int]) -> None:
+    choice = random.Random(1)
+    for fault in ["stop", "kill", "pause", "kill paused", "kill at start", "long pause"] * 2:
+        enough, give_up_at = len(confirmed) + 200, time.monotonic() + PATIENCE_S
+        while len(confirmed) < enough:
+            assert time.monotonic() < give_up_at, f"no progress before '{fault}'"
+            time.sleep(0.01)
+        for program in programs:  # So that confirmed blocks are waiting.
+            program.send_signal(signal.SIGSTOP)
+        time.sleep(choice.uniform(0, 0.02))
+        if "pause" in fault:
+            agent.pause()
+        for program in programs if choice.random() < 0.5 else ():
+            program.send_signal(signal.SIGCONT)
+        if fault.endswith("pause"):
+            time.sleep(2.5 if fault == "long pause" else 0.4)
+            agent.process.send_signal(signal.SIGCONT)
+        else:
+            agent.end(signal.SIGTERM if fault == "stop" else signal.SIGKILL)
+            for _ in range(5 if fault == "kill at start" else 0):
+                agent.start(killed_after_s=choice.uniform(0, 0.03))
+            agent.start()
+        for program in programs:
+            program.send_signal(signal.SIGCONT)
+
+
+def test_every_confirmed_block_is_received_once_whole_and_in_order(
+    agent: Agent, tmp_path: Path
+) -> None:
+    stop, confirmed = threading.Event(), []
+    records = [tmp_path / f"record{number}" for number in range(PROGRAMS)]
+    with contextlib.ExitStack() as stack:
+        command, programs = [sys.executable, "-c", PROGRAM, agent.socket], []
+        for record in records:
+            with record.open("w") as output:
+                programs.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output))
+            stack.enter_context(programs[-1])
+            stack.callback(programs[-1].send_signal, signal.SIGCONT)
+        for sender in range(SENDERS):
+            thread = threading.Thread(target=send_until, args=(stop, agent, sender, confirmed))
+            thread.start()
+            stack.callback(thread.join, PATIENCE_S)
+        stack.callback(stop.set)
+        deal_faults(agent, programs, confirmed)
+
+    seen = [[line.split() for line in record.read_text().splitlines()] for record in records]
+    with stile.Inbox.attach(agent.socket) as inbox:
+        seen.append([])
+        while inbox.status().ready:
+            with inbox.receive(PATIENCE_S) as block:
+                seen[-1].append((block.id, "1"))
+    assert all(whole == "1" for blocks in seen for _, whole in blocks)
+    orders = [[int(number) for number, _ in blocks] for blocks in seen]
+    counts = collections.Counter(number for order in orders for number in order)
+    assert [number for number in confirmed if number not in counts] == []
+    assert max(counts.values()) == 1
+    for order in orders:
+        for sender in range(SENDERS):
+            its = [number for number in order if number >> 32 == sender]
+            assert its == sorted(its)
+
+
+def test_an_interrupt_while_the_agent_is_asked_takes_no_block(agent: Agent) -> None:
+    def interrupt(*_: object) -> None:
+        raise Interrupt
+
+    def resume() -> None:
+        time.sleep(0.05)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        time.sleep(0.05)
+        agent.process.send_signal(signal.SIGCONT)
+
+    with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+        outbox.send(b"block", 7)
+    old, thread = signal.signal(signal.SIGUSR1, interrupt), threading.Thread(target=resume)
+    with stile.Inbox.attach(agent.socket) as first, stile.Inbox.attach(agent.socket) as second:
+        agent.pause()
+        with pytest.raises(Interrupt):
+            thread.start()
+            first.receive(PATIENCE_S)
+        thread.join()
+        signal.signal(signal.SIGUSR1, old)
+        assert second.receive(PATIENCE_S).id == 7
