@@ -25,7 +25,7 @@ bool Target::has_expired_by_now() {
 // The thread may have been stopped since its turn began. If this comes short, nothing more is due.
 std::size_t Target::copy_in_time([[maybe_unused]] Sequence put, Bytes from, std::byte* to) {
   const std::size_t count = host_.clock.copy_before(lease_.deadline(), from, to);
-  if (count > 0) STILE_TOUCHED(put, to, count);
+  if (count > 0 || from.empty()) STILE_TOUCHED(put, to, count);
   if (count < from.size()) lease_.read(host_.clock);
   return count;
 }
