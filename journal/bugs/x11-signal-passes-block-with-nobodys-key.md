@@ -15,4 +15,4 @@ One case is left. The block goes by X's own name, and that address has moved to 
 and a fence for Y must not wait for X's work or fail with it. To cancel there too was tried: it failed `MovedAddress.AndAmongMoreKeys…`, in which X's own keys must stop nothing.
 To cancel when nobody answers the question was tried as well, and cancelled unrelated fences in 82 of the model's 3,000 seeds.
 
-**Test.** `TurnedRelay.ABlockWithNobodysKey…` and `.AFirstWriteThatNobodyAnswers…` in tests/libfabric/recovery_test.cpp.
+**Test.** `TurnedRelay.ABlockWithNobodysKey…` and `.AFirstWriteThatNobodyAnswers…` in tests/libfabric/recovery_test.cpp. `MovedAddress.KnownIssue…` there shows what is left.

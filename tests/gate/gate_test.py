@@ -173,7 +173,7 @@ def test_the_run_ends_with_what_was_skipped_or_not_judged_and_why(gate):
         "Skipped:\n  script: no root\n  gtest: no cores\n  pytest: no torch\n"
         "  mute: it gave no reason\n"
         "Not judged:\n  noisy: a noisy host\n"
-        "1 passed, 0 failed, 4 skipped\n"
+        "1 passed, 0 failed, 4 skipped; 1 not judged\n"
     )
 
 
@@ -183,6 +183,8 @@ def test_the_run_ends_with_what_was_skipped_or_not_judged_and_why(gate):
     [
         ("echo BROKEN: lost; exit 1", 0, "Expected to fail:\n  known.a: still fails. BROKEN: lost\n"),
         ("echo held", 0, "Expected to fail:\n  known.a: did not show this time. held\n"),
+        ("echo held", 0, "1 skipped; 1 expected to fail; 1 of those did not show\n"),
+        ("echo HARNESS: too slow; exit 2", 0, "1 skipped; 1 not judged\n"),
         ("echo HARNESS: too slow; exit 2", 0, "Not judged:\n  known.a: HARNESS: too slow\n"),
         ("echo Traceback; exit 1", 1, "FAILED known.a"),
         ("exit 2", 1, "FAILED known.a"),

@@ -17,6 +17,7 @@ LINES_OF_A_FAILURE = 15
 NOT_JUDGED = re.compile(r"^Not judged: (.*)", re.MULTILINE)
 # As tests/known/expect_failure.py says it.
 KNOWN_ISSUE = re.compile(r"^Known issue: (.*)", re.MULTILINE)
+DID_NOT_SHOW = "did not show"
 PYTEST_XFAIL = re.compile(r"^XFAIL \S*::(\S+)", re.MULTILINE)
 # As a script says it, GoogleTest, and pytest, which skips parts of a test that passes.
 SKIPPED = re.compile(r"^(?:Skipped: |.*:\d+: Skipped\n|SKIPPED \[\d+\] \S+ )(.*)", re.MULTILINE)
@@ -101,12 +102,19 @@ def report(outcomes, strict):
     _print_list("Expected to fail", known)
     skips = [(each.name, reason) for each in outcomes for reason in each.skips()]
     _print_list("Skipped", skips)
-    _print_list("Not judged", [(each.name, why) for each in outcomes for why in each.not_judged()])
+    unjudged = [(each.name, why) for each in outcomes for why in each.not_judged()]
+    _print_list("Not judged", unjudged)
     unexpected = [skip for skip in skips if strict and not _is_expected(*skip)]
     if unexpected:
         _print_list("FAILED, since a machine like this one must not skip", unexpected)
     if failures:  # Again, for those who see only the end of a log.
         _print_list("Failed", [(each.name, each.complaint()) for each in failures])
     counts = {status: sum(each.status is status for each in outcomes) for status in Status}
-    print(", ".join(f"{count} {status.value}" for status, count in counts.items()))
+    totals = ", ".join(f"{count} {status.value}" for status, count in counts.items())
+    doubts = {
+        "not judged": len(unjudged),
+        "expected to fail": len(known),
+        "of those did not show": sum(what.startswith(DID_NOT_SHOW) for _, what in known),
+    }
+    print(totals, *(f"{count} {what}" for what, count in doubts.items() if count), sep="; ")
     return 1 if failures or unexpected else 0

@@ -1265,6 +1265,11 @@ TEST_F(MovedAddress, ABlockByTheOldNameWithAKeyNeverSentToItsOwnerStopsItsSignal
   expect_a_stray_block_to_stop_its_signal(FI_ECONNRESET);
 }
 
+TEST_F(MovedAddress, KnownIssueABlockWithNobodysKeyStopsNoSignal) {
+  ASSERT_EQ(port.outcome(write_by(old, 8, target.key ^ 1U)), FI_ECONNRESET);
+  EXPECT_EQ(port.outcome(add_one(0, FI_FENCE)), 0);
+}
+
 TEST_F(MovedAddress, AndIfTheFenceGoesAstrayTooAndTheSignalHasNone) {
   ok(write_by(old, 8, target.second_key));
   ok(store_by(old, target.second_key, 1, FI_FENCE));
