@@ -1,6 +1,6 @@
 # LMCache serves another prompt's cache, after a READ outlasts its timeout
 
-**Status:** open. A fix is in, but has run only on a stand-in.
+**Status:** fixed, for programs that have the folder of `stile.compat` on their path.
 
 **Found by** an independent model that tested other projects' connectors, on 8b727486.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The fault is LMCache's. It frees the pages without cancelling (p2p_l2_adapter.py:1249). Stile bounds a silence, but not a transfer's age (src/handoff/feeder.cpp:286). By their source, NIXL and Mooncake have no such bound here either, and would do the same on slow links.
 
-**Fix.** `stile.compat` makes LMCache cancel before it frees, or wait where its channel cannot cancel.
+**Fix.** `stile.compat` makes LMCache cancel the transfer, and free its pages only once it has ended. To bound every transfer's age would have failed other users' long ones, so a program that only imitates LMCache's calls still shows the fault.
 
-**Test.** compat_test.py, on a stand-in.
+**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (70319cd) on slow links, no chunk was wrong, by either API.

@@ -1,6 +1,6 @@
 # An LMCache WRITE that outlasts its timeout overwrites the peer's own cache
 
-**Status:** open. A fix is in, but has run only on a stand-in.
+**Status:** fixed, for programs that have the folder of `stile.compat` on their path.
 
 **Found by** an independent model that tested other projects' connectors, on 8b727486.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The fault is LMCache's. It tells the peer to free the pages, and does not cancel (p2p_l2_adapter.py:1433). Stile does not bound a transfer's age (src/handoff/feeder.cpp:286). By their source, NIXL and Mooncake would do the same.
 
-**Fix.** `stile.compat` makes LMCache cancel before it frees, or wait where its channel cannot cancel.
+**Fix.** `stile.compat` makes LMCache cancel the transfer, and free its pages only once it has ended. To bound every transfer's age would have failed other users' long ones, so a program that only imitates LMCache's calls still shows the fault. A writer that is itself paused for longer than the peer's write lock can still send a little before it cancels.
 
-**Test.** compat_test.py, on a stand-in.
+**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (70319cd) on slow links, no chunk was wrong, by either API.

@@ -1,6 +1,6 @@
 # A decode server whose cache fills up stops answering
 
-**Status:** fixed, but not for the priority policy.
+**Status:** fixed.
 
 **Found by** an independent model that tested NIXL and vLLM, on 8b727486.
 
@@ -8,6 +8,6 @@
 
 **Cause.** vLLM 0.10.2 puts the preempted request at the head of its queue, and stops there when that gets no blocks (scheduler.py:485). The filled request behind it holds those blocks, and is neither run nor preempted.
 
-**Fix.** Filled requests go to the head of the queue.
+**Fix.** Filled requests go to the head of the queue. A queue by priority ignored that at first, so they now have the best priority while a step is scheduled.
 
-**Test.** tests/vllm/scheduler_test.py.
+**Test.** `test_a_filled_request_passes_a_preempted_one` in tests/vllm/scheduler_test.py, under both policies.

@@ -1,9 +1,11 @@
 """The plugin in vLLM's real scheduler and NIXL connector. The test plays the ranks."""
 
 import array
+import asyncio
 import json
 import tempfile
 import unittest
+from collections.abc import AsyncIterator
 from pathlib import Path
 from types import SimpleNamespace as Record
 
@@ -15,6 +17,8 @@ from stile.compat._vllm.scheduler import report
 from vllm import SamplingParams, config
 from vllm.v1 import kv_cache_interface as caches
 from vllm.v1.core.sched.scheduler import Scheduler
+from vllm.v1.engine.async_llm import AsyncLLM
+from vllm.v1.engine.output_processor import RequestOutputCollector
 from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
@@ -25,14 +29,20 @@ _vllm.register()
 
 
 class Scheduling(unittest.TestCase):
+    connector, policy = "NixlConnector", "fcfs"
+
     def setUp(self) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
         llama = {"architectures": ["LlamaForCausalLM"], "model_type": "llama"}
-        Path(folder, "config.json").write_text(json.dumps(llama))
+        Path(folder, "config.json").write_text(json.dumps(llama | {"torch_dtype": "float32"}))
+        nixl = {"kv_connector": "NixlConnector", "kv_role": "kv_both"}
         whole = config.VllmConfig(
             model_config=config.ModelConfig(folder, skip_tokenizer_init=True, dtype="float32"),
             cache_config=config.CacheConfig(block_size=BLOCK, enable_prefix_caching=False),
-            kv_transfer_config=config.KVTransferConfig("NixlConnector", kv_role="kv_both"),
+            scheduler_config=config.SchedulerConfig(policy=self.policy),
+            kv_transfer_config=config.KVTransferConfig(
+                self.connector, kv_role="kv_both", kv_connector_extra_config={"connectors": [nixl]}
+            ),
         )
         whole.cache_config.num_gpu_blocks = BLOCKS
         spec = caches.FullAttentionSpec(BLOCK, 1, 1, torch.float32, False)
@@ -51,7 +61,8 @@ class Scheduling(unittest.TestCase):
     def step(self, filled: set[str] | None = None, sent: set[str] | None = None) -> list[str]:
         """The clients' ids that got a token."""
         step = self.scheduler.schedule()
-        self.reads += step.kv_connector_metadata.reqs_to_recv
+        whole = step.kv_connector_metadata
+        self.reads += getattr(whole, "metadata", [whole])[0].reqs_to_recv
         self.computed, names = step.total_num_scheduled_tokens, list(step.num_scheduled_tokens)
         places = {name: at for at, name in enumerate(names)}
         output = ModelRunnerOutput(names, places, [[1] for _ in names], None, {}, [])
@@ -101,6 +112,44 @@ class Scheduling(unittest.TestCase):
         self.assertEqual(self.step() + self.step(), ["b", "a"])
 
 
+class SchedulingByPriority(Scheduling):
+    policy = "priority"
+
+
+class SchedulingInAMultiConnector(Scheduling):
+    connector = "MultiConnector"
+
+
+class Serving(unittest.IsolatedAsyncioTestCase):
+    async def test_the_engine_never_gets_an_id_twice_and_aborts_find_the_right_one(self) -> None:
+        added, aborted = [], []
+
+        async def add(name: str, *_: object, **__: object) -> RequestOutputCollector:
+            added.append(name)
+            (outputs := RequestOutputCollector(SamplingParams().output_kind)).put(
+                Record(request_id=name, finished=False)
+            )
+            return outputs
+
+        def begin() -> AsyncIterator[Record]:
+            return server.generate("", SamplingParams(), "a")
+
+        server = AsyncLLM.__new__(AsyncLLM)
+        server.vllm_config = Record(kv_transfer_config=True, cache_config=config.CacheConfig())
+        server.model_config, server.log_requests = Record(max_model_len=9), False
+        server.add_request, server._run_output_handler, server.shutdown = add, int, int
+        server.output_processor = Record(request_states={}, parent_requests={}, abort_requests=list)
+        server.engine_core = Record(
+            abort_requests_async=lambda names: asyncio.sleep(0, aborted.extend(names))
+        )
+        self.assertEqual((await anext(first := begin())).request_id, "a")
+        await first.aclose()
+        self.assertEqual((await anext(second := begin())).request_id, "a")
+        await server.abort("a")
+        self.assertEqual((len(set(added)), aborted), (2, added))
+        await second.aclose()
+
+
 class Reading(unittest.TestCase):
     def test_a_read_is_sound_only_if_prefill_has_not_released_its_blocks(self) -> None:
         agents = [stile.nixl.nixl_agent(name) for name in ("prefill", "decode")]
@@ -114,21 +163,23 @@ class Reading(unittest.TestCase):
         source = agents[1].add_remote_agent(agents[0].get_agent_metadata())
         worker._tp_size, worker._remote_agents = {"p": 1, "d": 1}, {"p": {0: source}}
         prefill.numbers, decode.tables = {"held": 1, "expired": 2}, {"p": prefill.address}
+        decode.runs = {"p": "this run"}
 
         def post(name: str, meta: object) -> None:
             handle = agents[1].initialize_xfer("READ", places[1], places[0], source)
             agents[1].transfer(handle)
             worker._recving_transfers[name] = [(handle, 0)]
 
-        for name, number in prefill.numbers.items():
+        for name, number in (prefill.numbers | {"older": 3}).items():
             meta = Record(local_block_ids=[1], remote_engine_id="p")
             meta.stile_name, meta.stile_number = name, number
+            meta.stile_run = "the last run" if name == "older" else "this run"
             decode.begin(name, meta, post)
         prefill.release("expired")
         ended: set[str] = set()
-        while len(ended) < 2:
+        while len(ended) < 3:
             ended |= decode.take_ended()
-        self.assertEqual(decode.failed, {"expired"})
+        self.assertEqual(decode.failed, {"expired", "older"})
 
 
 if __name__ == "__main__":

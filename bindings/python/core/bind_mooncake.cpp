@@ -362,6 +362,11 @@ void bind_peers(py::module_& module) {
                         .peer = nullptr, .kind = write ? Kind::write : Kind::read, .spans = spans});
                   })
       .def_readonly("is_deferred", &Request::is_deferred)
+      .def("cancel",
+           [](Request& self) {
+             give_up(self, Error(Errc::cancelled));
+             if (self.transfer) self.transfer->cancel();
+           })
       .def("give_up",
            [](Request& self, const std::string& reason) {
              give_up(self, {Errc::cancelled, "it could not begin: " + reason});

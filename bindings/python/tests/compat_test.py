@@ -1,14 +1,20 @@
-"""What the folder of `stile.compat` does for Mooncake's modules, and for a stand-in of LMCache."""
+"""What the folder of `stile.compat` does for Mooncake's modules, and for stand-ins of its clients."""
 
+import asyncio
 import os
 import subprocess
 import sys
+import threading
 import time
 from types import SimpleNamespace as Record
 
 import pytest
 import stile.compat
-from stile.compat import _lmcache
+from engines import PAGE, SIZE, Worker
+from stile.compat import _lmcache, _lmcache_pd
+from stile.compat._vllm import mooncake as vllm_mooncake
+from stile.compat._vllm.scheduler import report
+from support import MIB, private_host
 
 
 def test_mooncakes_other_modules_are_found_and_get_stile(tmp_path):
@@ -24,7 +30,7 @@ def test_mooncakes_other_modules_are_found_and_get_stile(tmp_path):
 @pytest.mark.parametrize("can_cancel", [True, False])
 def test_lmcache_frees_no_page_of_a_transfer_that_still_runs(can_cancel):
     events = []
-    task = Record(deadline=0, failed=False, read_task_id="read", reserved_keys=["key"])
+    task = Record(deadline=0, keys=[], failed=False, read_task_id="read", reserved_keys=["key"])
 
     class Adapter:
         _load_tasks = {1: task}
@@ -41,3 +47,111 @@ def test_lmcache_frees_no_page_of_a_transfer_that_still_runs(can_cancel):
     results = {Adapter().query_load_result(1), Adapter()._check_write(task, "write", 1)}
     expected = ({"failed"}, ["read", "write", "freed"]) if can_cancel else ({None}, [])
     assert (results, events) == expected
+
+
+def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
+    class Adapter:
+        _load_tasks = {
+            name: Record(deadline=time.monotonic() + left_s, keys=["key"], failed=False)
+            for name, left_s in (("prompt", 3600), ("late", -1))
+        }
+
+        def query_load_result(self, task_id):
+            return "hit"
+
+        _check_write = query_load_result
+
+    _lmcache.guard(Record(P2PL2Adapter=Adapter, Bitmap=lambda _: "miss"))
+    assert [Adapter().query_load_result(name) for name in ("prompt", "late")] == ["hit", "miss"]
+
+
+def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
+    assert near.write(far.register(), SIZE - PAGE) == 0
+    near.node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
+    batch_id = near.submit(far, 0, SIZE - PAGE)
+
+    class Client:
+        _lock, _ctx = threading.Lock(), Record(mooncake_te_engine=near.engine)
+        _tasks = {1: Record(pending_batches={batch_id: None})}
+
+        def cancel(self, task_id):
+            return False
+
+    _lmcache.guard_mooncake(Record(MooncakeTeTransferChannelClient=Client))
+    Client().cancel(1)
+    near.node.clear_faults()
+    assert near.status(batch_id) == -1
+    assert far.read(SIZE - MIB, PAGE) == bytes(PAGE)
+
+
+def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
+    notes = []
+
+    class Backend:
+        def __init__(self):
+            self.data, self.data_lock = {}, threading.Lock()
+            agent = Record(make_prepped_xfer=lambda *arguments: notes.append(arguments[5]))
+            agent.get_new_notifs = lambda: {"prefill": [notes.pop() for _ in list(notes)]}
+            self.transfer_channel = Record(nixl_agent=agent, batched_write=self._write)
+            self._init_sender(), self._init_receiver()
+
+        def _init_sender(self):
+            pass
+
+        _init_receiver = _init_sender
+
+        def _write(self, objects, spec):
+            agent = self.transfer_channel.nixl_agent
+            agent.make_prepped_xfer("WRITE", None, objects, None, spec["remote_indexes"])
+
+        def _allocate_and_put(self, request):
+            answer = Record(already_sent_indexes=[], remote_indexes=[])
+            for at, key in enumerate(request.keys):
+                if self.data.get(key, None):
+                    answer.already_sent_indexes.append(at)
+                else:
+                    answer.remote_indexes.append(slot := len(self.data))
+                    self.data[key] = Record(meta=Record(address=slot))
+            return answer
+
+    _lmcache_pd.guard(Record(PDBackend=Backend, CacheEngineKey=Record(from_string=str)))
+    backend = Backend()
+    assert backend._allocate_and_put(Record(keys="ab")).remote_indexes == [0, 1]
+    backend.transfer_channel.batched_write(objects=["b"], transfer_spec={"remote_indexes": [1]})
+    assert [bool(backend.data.get(key, None)) for key in "ab"] == [False, True]
+    retry = backend._allocate_and_put(Record(keys="cab"))
+    assert (retry.already_sent_indexes, retry.remote_indexes) == ([2], [2, 0])
+
+
+@pytest.mark.parametrize("port", [0, 7000])
+def test_vllms_blocks_are_free_once_an_unanswered_write_cannot_land(near, monkeypatch, port):
+    class Decode(Worker):
+        def __init__(self):
+            super().__init__(hostname := f"{private_host()}:{port}")
+            self.hostname, self.rpc_port = hostname, self.engine.get_rpc_port()
+            self.kv_caches_base_addr, self.block_len, self.num_blocks = [self.base], SIZE, 1
+            self.finished_recving_reqs = set()
+            self.register_kv_caches(None)
+
+        def register_kv_caches(self, caches):
+            assert self.engine.register_memory(self.base, SIZE) == 0
+
+        def session(self):
+            return Record(name=f"{self.name.partition(':')[0]}:{self.rpc_port}", base=self.base)
+
+        def get_finished(self):
+            return None, self.finished_recving_reqs
+
+        async def receive_kv(self, path, requests):
+            pass
+
+        send_kv_to_decode = receive_kv
+
+    module = Record(MooncakeConnectorWorker=Decode, RecvReqMeta=Record(remote_request_id=None))
+    vllm_mooncake.guard(module)
+    monkeypatch.setattr(vllm_mooncake, "_ANSWERED_WITHIN_S", 0)
+    asked_by = (decode := Decode()).session()
+    asyncio.run(decode.receive_kv("prefill", [("request", "", [0]), ("cached", "", [])]))
+    assert decode.get_finished()[1] == report({"request"}, {"request"})
+    assert near.write(asked_by) == -1 and not decode.pool.any()
+    assert near.write(decode.session()) == 0

@@ -4,6 +4,7 @@ import contextlib
 import signal
 import sys
 import threading
+from unittest import mock
 
 import pytest
 import stile
@@ -104,6 +105,19 @@ def test_unregistering_that_is_interrupted_in_its_wait_cancels_our_transfers(nea
         near.engine.unregister_memory(own)
     assert near.engine.transfer_check_status(batch_id) == -1
     assert near.engine.free_managed_buffer(own, MIB) == 0
+
+
+def test_an_interrupted_drop_of_a_ticket_still_waits_for_its_transfer_to_end(near, far):
+    assert near.write(far.register()) == 0
+    near.node.inject(Fault.STALL, direction=stile.Direction.RECEIVED, after_bytes=30_000)
+    pair = far.name, [near.base], [SIZE], [far.base], [SIZE]
+    ticket = near.engine.submit_scatter_read(*pair, [[0]], [[0]], [[SIZE]])
+    transfer, block = ticket._transfer, stile._waiting.block
+    waits = iter([interrupt, block])
+    with mock.patch.object(stile._waiting, "block", lambda *arguments: next(waits)(*arguments)):
+        with mock.patch("sys.unraisablehook", lambda _: None):
+            del ticket
+    assert transfer.error()
 
 
 def test_the_status_of_batches_may_be_asked_again_after_an_interrupt(near, far):

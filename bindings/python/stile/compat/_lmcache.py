@@ -1,7 +1,8 @@
 """Makes LMCache keep a transfer's pages until that transfer has ended.
 
 At its own timeout LMCache frees them, here or at the peer, and lets the transfer run on. With this
-it cancels the transfer first. Where its channel cannot cancel, it waits for the end.
+it cancels the transfer first, and waits for the end. A load that ends late is still a miss, since
+the owner's lock on its pages may have expired.
 """
 
 import logging
@@ -10,6 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from . import _lmcache_pd
 from ._patching import around, when_imported
 
 _Call = Callable[..., Any]
@@ -31,7 +33,8 @@ def guard(module: Any) -> None:
         if result is None and _is_given_up(self._tc_client, task, task.read_task_id):
             task.failed = True
             return old(task_id)
-        return result
+        is_late = result is not None and time.monotonic() > task.deadline
+        return module.Bitmap(len(task.keys)) if is_late else result
 
     @around(owner)
     def _check_write(self: Any, old: _Call, task: Any, transfer: int, now: float) -> Any:
@@ -40,6 +43,20 @@ def guard(module: Any) -> None:
             self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
             return module.L2StoreResult(False, 0)
         return result
+
+
+def guard_mooncake(module: Any) -> None:
+    owner = getattr(module, "MooncakeTeTransferChannelClient", None)
+    if not hasattr(owner, "cancel"):
+        return
+
+    @around(owner)
+    def cancel(self: Any, old: _Call, task_id: int) -> bool:
+        """False: a later poll finds that it has ended."""
+        with self._lock:
+            batch_ids = list(self._tasks[task_id].pending_batches)
+        self._ctx.mooncake_te_engine._cancel(batch_ids)
+        return False
 
 
 def _without_deadline(task: Any, poll: _Call) -> Any:
@@ -59,3 +76,5 @@ def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
 
 
 when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)
+when_imported("lmcache.v1.distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
+when_imported("lmcache.v1.storage_backend.pd_backend", _lmcache_pd.guard)

@@ -72,6 +72,12 @@ class BatchCalls(EngineBase):
         """Empty, since no batch can be submitted with completion notification."""
         return []
 
+    def _cancel(self, batch_ids: Sequence[int]) -> None:
+        """For stile.compat. It returns at once, and their statuses tell when they have ended."""
+        for batch_id in batch_ids:
+            if (transfer := self._running().batches.get(batch_id)) is not None:
+                transfer.cancel()
+
     def _carry(
         self,
         name: str,

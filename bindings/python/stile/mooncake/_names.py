@@ -19,7 +19,7 @@ def tag_of(incarnation: int) -> int:
 
 
 def tagged(port: int, incarnation: int) -> int:
-    return tag_of(incarnation) * _TAG_UNIT + port
+    return tag_of(incarnation) * _TAG_UNIT + port % _TAG_UNIT
 
 
 def untagged(name: str) -> tuple[str, int | None]:

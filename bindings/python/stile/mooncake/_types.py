@@ -79,10 +79,18 @@ class ScatterTransferTicket:
         self._transfer = transfer  # Or whether it has succeeded.
         self._pid = os.getpid()
 
-    def __del__(self) -> None:
-        if isinstance(self._transfer, bool) or sys.is_finalizing() or self._pid != os.getpid():
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        """If a signal handler raises, it is called again."""
+        if getattr(self, "_pid", None) != os.getpid() or sys.is_finalizing():
             return
-        self._drain(None)
+        try:
+            self._drain(None)
+        except BaseException:
+            if not isinstance(self._transfer, bool):
+                self._transfer.cancel()
+            raise
 
     @property
     def status(self) -> ScatterTransferCompletionStatus:

@@ -9,7 +9,8 @@ import logging
 from importlib import import_module
 from typing import Any
 
-from . import mooncake, nixl, other_versions, scheduler
+from .._patching import when_imported
+from . import frontend, mooncake, nixl, other_versions, scheduler
 
 _TESTED = 0, 10, 2
 _GUARDS = {"NixlConnector": nixl.guard, "MooncakeConnector": mooncake.guard}
@@ -24,6 +25,7 @@ def register() -> None:
         if version == _TESTED:
             find = factory.get_connector_class
             factory.get_connector_class = staticmethod(lambda config: _guarded(find(config)))
+            when_imported("vllm.v1.engine.async_llm", frontend.guard)
             return
         load = factory._registry["NixlConnector"]
         keeping = functools.cache(lambda: other_versions.keeping_blocks(load()))

@@ -2,7 +2,8 @@
 
 Prefill numbers its handoffs. Before a rank lets one's blocks go, it raises that number's word in a
 table to the number. Decode reads the blocks, then the word, and only then notifies. A message could
-not do this, since an idle prefill answers none.
+not do this, since an idle prefill answers none. A prefill that restarts may keep its engine id, and
+counts from 1 again, so a number holds only for one run.
 """
 
 import array
@@ -18,7 +19,7 @@ from .scheduler import report
 
 # Handoffs this far apart share a word, so the older one may be computed again for nothing.
 _WORDS, _WORD_BYTES = 1 << 16, 8
-_NUMBER = "stile_handoff"
+_NUMBER, _RUN = "stile_handoff", "stile_run"
 _Call = Callable[..., Any]
 _log = logging.getLogger("vllm.stile")
 
@@ -34,6 +35,7 @@ class _Rank:
     def __init__(self, worker: Any):
         self.numbers: dict[str, int] = {}  # Of the handoffs that this rank holds.
         self.tables: dict[str, int] = {}  # The address of each prefill engine's.
+        self.runs: dict[str, str] = {}  # Likewise, the run that the table is of.
         self.failed: set[str] = set()
         self._worker, self._agent = worker, worker.nixl_wrapper
         self._reads: dict[str, _Read] = {}
@@ -85,8 +87,10 @@ class _Rank:
         number, table = read.meta.stile_number, self.tables[read.meta.remote_engine_id]
         if not table:
             return True
-        if not isinstance(number, int):
-            raise ValueError(f"the proxy has dropped {_NUMBER} from kv_transfer_params")
+        if not isinstance(number, int) or read.meta.stile_run is None:
+            raise ValueError(f"the proxy has dropped {_NUMBER} or {_RUN} from kv_transfer_params")
+        if read.meta.stile_run != self.runs[read.meta.remote_engine_id]:
+            raise ValueError("another prefill process has had its engine id")
         if read.slot is not None:
             return self._words[read.slot] < number
         self._agent.release_xfer_handle(read.handle)
@@ -132,6 +136,7 @@ def _guard_scheduler(owner: Any) -> None:
         keeps_blocks, reply = old(request, blocks)
         if keeps_blocks:
             reply["remote_request_id"] = request.request_id
+            reply[_RUN] = self.vllm_config.instance_id
             reply[_NUMBER] = self._stile_numbers[request.request_id] = next(counter)
         return keeps_blocks, reply
 
@@ -141,6 +146,7 @@ def _guard_scheduler(owner: Any) -> None:
         for name, meta in step.reqs_to_recv.items():
             params = wanted[name][0].kv_transfer_params
             meta.stile_name, meta.stile_number = params["remote_request_id"], params.get(_NUMBER)
+            meta.stile_run = params.get(_RUN)
         step.stile_numbers, self._stile_numbers = self._stile_numbers, {}
         return step
 
@@ -149,11 +155,13 @@ def _guard_handshake(module: Any) -> None:
     owner = module.NixlConnectorWorker
     listen = owner._nixl_handshake_listener
     module.NixlAgentMetadata = import_module("msgspec").defstruct(
-        "NixlAgentMetadata", [("stile_table", int, 0)], bases=(module.NixlAgentMetadata,)
+        "NixlAgentMetadata",
+        [("stile_table", int, 0), (_RUN, str, "")],
+        bases=(module.NixlAgentMetadata,),
     )
 
     def listen_with_table(self: Any, metadata: Any, *arguments: Any) -> None:
-        metadata.stile_table = self._stile.address
+        metadata.stile_table, metadata.stile_run = self._stile.address, self.vllm_config.instance_id
         listen(metadata, *arguments)
 
     owner._nixl_handshake_listener = listen_with_table
@@ -168,6 +176,7 @@ def _guard_handshake(module: Any) -> None:
         if not metadata.stile_table:
             _log.warning("Prefill lacks this plugin, so a READ of expired blocks goes unnoticed.")
         self._stile.tables[metadata.engine_id] = metadata.stile_table
+        self._stile.runs[metadata.engine_id] = metadata.stile_run
         return old(metadata, *arguments)
 
 

@@ -6,8 +6,9 @@ unless every rank vouches for that transfer.
 
 import functools
 import logging
+import math
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from importlib import import_module
 from typing import Any
 
@@ -33,6 +34,7 @@ class _Guard:
         self._clients: dict[str, str] = {}  # The other way.
         self._just_finished: dict[str, str] = {}  # Likewise, until the step's outputs are made.
         self._filling: set[str] = set()
+        self._saving: set[str] = set()  # Those of them that have ended, and a connector has kept.
         self._filled: dict[str, Any] = {}  # Until they run.
 
     def add_request(self, add: _Call, request: Any) -> None:
@@ -58,6 +60,8 @@ class _Guard:
         self._filled.pop(name, None)
         self._scheduler.finished_recving_kv_req_ids.discard(name)
         keeps_blocks, reply = finished(request)
+        if keeps_blocks and name in self._filling:
+            self._saving.add(name)
         return keeps_blocks or name in self._filling, reply
 
     def has_finished_requests(self, has: _Call) -> bool:
@@ -66,24 +70,33 @@ class _Guard:
 
     def schedule(self, schedule: _Call) -> Any:
         # vLLM stops at the first request that gets no blocks, and these may hold them all.
-        if filled := list(self._filled.values()):
-            self._scheduler.waiting.remove_requests(filled)
-            for request in reversed(filled):
-                self._scheduler.waiting.prepend_request(request)
+        filled = [(request, request.priority) for request in self._filled.values()]
+        if filled:
+            self._scheduler.waiting.remove_requests(list(self._filled.values()))
+        for request, _ in reversed(filled):
+            request.priority = -math.inf  # A queue by priority has no other head.
+            self._scheduler.waiting.prepend_request(request)
         step = schedule()
+        for request, priority in filled:
+            request.priority = priority
         for name in self._filled.keys() & step.num_scheduled_tokens.keys():
             del self._filled[name]
-        for name, transfer in step.kv_connector_metadata.reqs_to_recv.items():
-            if transfer.local_block_ids:
-                self._filling.add(name)
+        self._filling.update(_to_fill(self._scheduler.connector, step.kv_connector_metadata))
         return step
 
     def update_from_kv_xfer_finished(self, update: _Call, output: Any) -> None:
-        reported, output.finished_recving = output.finished_recving or set(), set()
+        reported = output.finished_recving or set()
+        # Any others are of a connector that shares a MultiConnector with a guarded one.
+        output.finished_recving = {it for it in reported - self._filling if _SOUND not in it}
+        if saved := self._saving.intersection(output.finished_sending or ()):
+            self._saving -= saved
+            output.finished_sending = output.finished_sending - saved
         for name in self._filling & reported:
             self._filling.remove(name)
             request = self._scheduler.requests[name]
-            if request.is_finished():
+            if name in self._saving:
+                self._saving.remove(name)  # vLLM frees its blocks when that connector is done.
+            elif request.is_finished():
                 self._scheduler._free_blocks(request)
             elif name + _SOUND in reported:
                 output.finished_recving.add(name)
@@ -109,6 +122,20 @@ class _Guard:
         return self._clients[name] if name in self._clients else self._just_finished[name]
 
 
+def _is_guarded(connector: Any) -> bool:
+    inner = getattr(connector, "_connectors", ())  # A MultiConnector's.
+    return hasattr(connector, GUARDED) or any(map(_is_guarded, inner))
+
+
+def _to_fill(connector: Any, step: Any) -> Iterator[str]:
+    """The requests whose blocks a guarded connector begins to fill in this step."""
+    if hasattr(connector, GUARDED):
+        yield from (name for name, it in step.reqs_to_recv.items() if it.local_block_ids)
+    elif _is_guarded(connector):
+        for inner, its_step in zip(connector._connectors, step.metadata, strict=True):
+            yield from _to_fill(inner, its_step)
+
+
 @functools.cache
 def guard() -> None:
     owner = import_module("vllm.v1.core.sched.scheduler").Scheduler
@@ -120,7 +147,7 @@ def guard() -> None:
 
 def _forwarding(name: str) -> _Call:
     def method(self: Any, old: _Call, *arguments: Any) -> Any:
-        if not hasattr(self.connector, GUARDED):
+        if not _is_guarded(self.connector):
             return old(*arguments)
         if not hasattr(self, "_stile"):
             self._stile = _Guard(self)

@@ -1,0 +1,107 @@
+"""In the synchronous PD backend of LMCache 0.4, decode serves a chunk only once it has arrived.
+
+LMCache lists a chunk as soon as it has room for it, and tells the next sender that it has been
+sent. With this each WRITE notifies decode of its slots. Until then a chunk is hidden from lookups,
+and any sender of it is told to write it.
+"""
+
+import array
+import logging
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from ._patching import around
+
+_MARK = b"stile-pd"
+_SLOTS_FOR_A_WRITE = 500  # So that they fit a notification that goes with the WRITE.
+_Call = Callable[..., Any]
+
+
+class _Chunks(dict[Any, Any]):
+    """Decode's, by key. LMCache holds its `data_lock` for every call."""
+
+    def __init__(self, agent: Any):
+        super().__init__()
+        self.allocating_thread: int | None = None
+        self._agent = agent
+        self._unwritten: set[int] = set()
+
+    def __setitem__(self, key: Any, chunk: Any) -> None:
+        self._hear()  # Or news of the slot's last chunk would count for this one.
+        self._unwritten.add(chunk.meta.address)
+        super().__setitem__(key, chunk)
+
+    def get(self, key: Any, default: Any = None) -> Any:
+        is_shown = self.allocating_thread == threading.get_ident() or self.has_arrived(key)
+        return super().get(key, default) if is_shown else default
+
+    def has_arrived(self, key: Any) -> bool:
+        self._hear()
+        return key in self and self[key].meta.address not in self._unwritten
+
+    def _hear(self) -> None:
+        for notes in self._agent.get_new_notifs().values():
+            for note in notes:
+                if note.startswith(_MARK):
+                    self._unwritten.difference_update(array.array("Q", note[len(_MARK) :]))
+
+
+def guard(module: Any) -> None:
+    owner = getattr(module, "PDBackend", None)
+    hooks = "_init_sender", "_init_receiver", "_allocate_and_put"
+    if not all(hasattr(owner, name) for name in hooks):
+        log = logging.getLogger("stile.compat")
+        log.warning("In this LMCache, the PD backend may serve chunks whose write has failed.")
+        return
+
+    @around(owner)
+    def _init_sender(self: Any, old: _Call) -> None:
+        if hasattr(self.transfer_channel, "nixl_agent"):
+            _notify_of_writes(self.transfer_channel)
+        old()
+
+    @around(owner)
+    def _init_receiver(self: Any, old: _Call) -> None:
+        if hasattr(self.transfer_channel, "nixl_agent"):
+            self.data = _Chunks(self.transfer_channel.nixl_agent)
+        old()
+
+    @around(owner)
+    def _allocate_and_put(self: Any, old: _Call, request: Any) -> Any:
+        if not isinstance(self.data, _Chunks):
+            return old(request)
+        self.data.allocating_thread = threading.get_ident()
+        try:
+            answer = old(request)
+        finally:
+            self.data.allocating_thread = None
+        listed, new_slots = set(answer.already_sent_indexes), iter(answer.remote_indexes)
+        sent, slots = [], []
+        with self.data_lock:
+            for at, key in enumerate(map(module.CacheEngineKey.from_string, request.keys)):
+                if at not in listed:
+                    slots.append(next(new_slots))
+                elif self.data.has_arrived(key):
+                    sent.append(at)
+                else:
+                    slots.append(self.data[key].meta.address)  # The lookup has pinned it.
+        answer.already_sent_indexes, answer.remote_indexes = sent, slots
+        return answer
+
+
+def _notify_of_writes(channel: Any) -> None:
+    write, prepare = channel.batched_write, channel.nixl_agent.make_prepped_xfer
+
+    def make_prepped_xfer(operation: str, ours: Any, pages: Any, theirs: Any, slots: Any) -> Any:
+        note = _MARK + array.array("Q", slots).tobytes() if operation == "WRITE" else b""
+        return prepare(operation, ours, pages, theirs, slots, note)
+
+    def batched_write(objects: Any, transfer_spec: dict[str, Any]) -> int:
+        for first in range(0, len(objects), _SLOTS_FOR_A_WRITE):
+            part = slice(first, first + _SLOTS_FOR_A_WRITE)
+            slots = transfer_spec["remote_indexes"][part]
+            write(objects[part], transfer_spec | {"remote_indexes": slots})
+        return len(objects)
+
+    channel.nixl_agent.make_prepped_xfer, channel.batched_write = make_prepped_xfer, batched_write
