@@ -1,6 +1,6 @@
 # A write for an abandoned request overwrites the next request's buffer
 
-**Status:** open.
+**Status:** fixed for managed buffers, within a bound. For the caller's own memory no fix is possible.
 
 **Found by** an independent model that tested Mooncake and names, on 8b727486.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A raw address names no registration, so a later call takes the new one (bindings/python/stile/mooncake/_process.py:88). Stile's own allocator makes the clash certain: it gives out the lowest free address, which is the one just freed (_places.py:23).
 
-**Fix.** Resting the last 4,096 freed managed addresses made the case hold. It was left out, since it fails `test_managed_buffers_that_come_and_go_keep_to_one_stretch` (1 GB against 16 MiB).
+**Fix.** A freed address now rests until 65,536 others have been freed, or 16 GiB. Never to reuse one [locks out the engine's successors](managed-buffers-sweep-the-address-space.md), so there has to be a bound. The cost is a stretch of addresses that is up to 16 GiB longer, and its page tables.
 
-**Test.** None yet.
+**The caller's own memory.** Take two runs in which the receiver unregisters address *a* and registers it again, and the sender then writes to *a*. In one the write is for the old request, and in the other for the new. Every call and message is the same in both, so the engine cannot refuse only the first.
+
+**Test.** `test_a_late_write_to_a_freed_managed_buffer_does_not_land_in_the_next_ones` in bindings/python/tests/mooncake_reuse_test.py. `test_managed_buffers_that_come_and_go_keep_to_one_stretch` demanded the reuse that was the bug. It keeps its workload, seed and 16 MiB, beyond the bytes that may rest.

@@ -9,6 +9,7 @@
 #include "bindings.hpp"
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
+#include "mooncake/managed_memory.hpp"
 #include "mooncake/request.hpp"
 #include "stile/leased_names.hpp"
 
@@ -409,6 +410,12 @@ void bind_peers(py::module_& module) {
 
 void bind_mooncake(py::module_& module) {
   bind_peers(module);
+
+  py::class_<ManagedMemory>(module, "ManagedMemory")
+      .def(py::init<std::size_t, std::size_t>())
+      .def("allocate", &ManagedMemory::allocate)
+      .def("has", &ManagedMemory::has)
+      .def("free", &ManagedMemory::free);
 
   py::class_<Self>(module, "Engine")
       .def(py::init([](const OwnedNode& node, double copy_life_s, double deadline_s) {

@@ -133,7 +133,6 @@ void bind_memory(py::module_& module) {
       .def_readonly("device", &Memory::device)
       .def("begins_in",
            [](const Memory& self, py::handle object) { return self.begins_in(object.ptr()); })
-      .def_static("mapped", &Memory::mapped)
       .def("keeping", &Memory::keeping)
       .def_property_readonly("size_bytes", [](const Memory& self) { return self.bytes.size(); })
       .def_readonly("read_only", &Memory::read_only)

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
-#include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -136,16 +135,6 @@ Memory Memory::of_buffer(PyObject* object, bool any_order) {
        view->readonly != 0,
        view},
       object);
-}
-
-Memory Memory::mapped(std::uintptr_t hint, std::size_t size_bytes) {
-  void* const start = ::mmap(at(hint, 0).bytes.data(), size_bytes, PROT_READ | PROT_WRITE,
-                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) {
-    throw Failure(Errc::invalid_argument, fmt::format("cannot allocate {} bytes", size_bytes));
-  }
-  const auto unmap = [size_bytes](void* mapping) { ::munmap(mapping, size_bytes); };
-  return {{static_cast<std::byte*>(start), size_bytes}, false, std::shared_ptr<void>(start, unmap)};
 }
 
 Memory Memory::at(std::uintptr_t address, std::size_t size_bytes) {

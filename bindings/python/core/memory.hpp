@@ -34,8 +34,6 @@ struct Memory {
   [[nodiscard]] Memory owned_by(PyObject* object) const;
   /// The same, with its `device` if it has one. Its owner is then kept while that may be copying.
   [[nodiscard]] Memory located() const;
-  /// New, and zeroed. It is at `hint` if that is free.
-  [[nodiscard]] static Memory mapped(std::uintptr_t hint, std::size_t size_bytes);
   /// The caller answers for it.
   [[nodiscard]] static Memory at(std::uintptr_t address, std::size_t size_bytes);
 

@@ -1,6 +1,9 @@
 """No transfer of the Mooncake engine touches memory that has since been put to another use."""
 
-from engines import SIZE, Worker
+from pathlib import Path
+
+import pytest
+from engines import PAGE, SIZE, Worker
 from stile.mooncake import ScatterTransferCompletionStatus, TransferEngine
 from support import MIB, private_host
 
@@ -47,3 +50,34 @@ def test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_
     assert peer.engine.register_memory(peer.base, SIZE) == 0
     assert near.write(peer, MIB) == -1
     assert not peer.pool[MIB:].any()
+
+
+@pytest.mark.parametrize("size", [1, MIB])
+def test_a_late_write_to_a_freed_managed_buffer_does_not_land_in_the_next_ones(near, size):
+    peer = Worker()
+    at = peer.base = peer.engine.allocate_managed_buffer(size)
+    assert near.write(peer, 0, size) == 0
+    for _ in range(1000):
+        assert peer.engine.free_managed_buffer(at, size) == 0
+        at = peer.engine.allocate_managed_buffer(size)
+        assert at != peer.base
+    assert near.write(peer, 0, size) == -1
+
+
+def test_a_managed_buffer_is_all_zeros_also_when_its_address_is_used_again(monkeypatch):
+    monkeypatch.setattr("stile.mooncake._running._MOST_RESTING", 0)
+    engine = Worker().engine
+    first = engine.allocate_managed_buffer(PAGE)
+    assert engine.write_bytes_to_buffer(first, b"old", 3) == engine.free_managed_buffer(first, 0) == 0
+    assert engine.allocate_managed_buffer(PAGE) == first
+    assert engine.read_bytes_from_buffer(first, PAGE) == bytes(PAGE)
+
+
+def test_freeing_scattered_managed_buffers_takes_no_mappings(near):
+    def mappings():
+        return len(Path("/proc/self/maps").read_bytes().splitlines())
+
+    buffers = [near.engine.allocate_managed_buffer(2 * PAGE) for _ in range(4000)]
+    before = mappings()
+    assert not any(near.engine.free_managed_buffer(at, 2 * PAGE) for at in buffers[::2])
+    assert mappings() - before < 500

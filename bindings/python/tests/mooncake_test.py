@@ -592,15 +592,18 @@ def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
         restart(peer)
 
 
-def test_managed_buffers_that_come_and_go_keep_to_one_stretch(near):
-    dice, held, seen = random.Random(1), [], []
+@pytest.mark.parametrize("resting_bytes", [0, 64 * MIB])
+def test_managed_buffers_that_come_and_go_keep_to_one_stretch(monkeypatch, resting_bytes):
+    monkeypatch.setattr("stile.mooncake._running._MOST_RESTING_BYTES", resting_bytes)
+    near, dice, held, seen = Near(), random.Random(1), [], []
     for _ in range(2000):
         held.append(near.engine.allocate_managed_buffer(dice.randint(1, MIB)))
         seen.append(held[-1])
         if len(held) == 4:
             assert near.engine.free_managed_buffer(held.pop(dice.randrange(4)), 0) == 0
     # Where hints are not heeded, the kernel's choices may be far apart.
-    assert max(seen) - min(seen) < 16 * MIB or not all(32 << 40 <= at < 84 << 40 for at in seen)
+    is_heeded = all(32 << 40 <= at < 84 << 40 for at in seen)
+    assert max(seen) - min(seen) < 16 * MIB + resting_bytes or not is_heeded
 
 
 def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused_too(near):

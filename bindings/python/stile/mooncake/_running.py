@@ -14,7 +14,6 @@ from .._services import Monitoring
 from . import _setup
 from ._deferred import Deferred
 from ._peer import Peer
-from ._places import Places
 from ._setup import log
 
 # A copy of a peer's table that has gone unused for so long is dropped by a later call.
@@ -24,6 +23,8 @@ _COPY_LIFE_S = 20
 _MANY_NAMES, _NAME_LIFE_S = 1024, 3600
 # An engine that is dropped gives peers that have failed so long to shut out its writes.
 _LAST_RESET_S = 0.5
+# A managed buffer's address is not used again until so many others, or so many bytes, are freed.
+_MOST_RESTING, _MOST_RESTING_BYTES = 1 << 16, 16 << 30
 
 
 class NotRegistered(InvalidArgument):
@@ -52,8 +53,7 @@ class Running(_work.Work):
         self.batches: dict[int, _core.Transfer] = {}
         self._reported: set[int] = set()
         self._peers: dict[str, Peer] = {}
-        self._allocated: dict[int, tuple[_core.Memory, int]] = {}
-        self._places = Places()
+        self._managed = _core.ManagedMemory(_MOST_RESTING, _MOST_RESTING_BYTES)
         self._pid = os.getpid()
         self._timeout_s = _setup.timeout_s()
         core = _core.Engine(self.node._core, _COPY_LIFE_S, self._timeout_s)
@@ -115,29 +115,21 @@ class Running(_work.Work):
         """Maps zeroed memory, and registers it."""
         if not 0 < (size_bytes := operator.index(size_bytes)) < 1 << 63:
             raise InvalidArgument(f"cannot allocate {size_bytes} bytes")
-        place = self._places.take(size_bytes)
-        try:
-            memory = _core.Memory.mapped(place, size_bytes)
-        except InvalidArgument:
-            self._places.give_back(place, size_bytes)
-            raise
-        address = memory.address
-        self._allocated[address] = memory, size_bytes  # First, so that it stays while registered.
+        address = self._managed.allocate(size_bytes)
         try:
             if not self.core.register(self.node._core, [address], [size_bytes], True):
                 raise Overlap(f"the memory at {address:#x} was freed while registered")
         except InvalidArgument:
-            del self._allocated[address]
+            self._managed.free(address)
             raise
         return address
 
     def free(self, address: int) -> None:
-        """Unregisters what `allocate()` returned, if the caller has not, and then unmaps it."""
-        if address not in self._allocated:
+        """Unregisters what `allocate()` returned, if the caller has not, and then frees it."""
+        if not (0 <= operator.index(address) < 1 << 64 and self._managed.has(address)):
             raise NotRegistered(f"no managed buffer starts at {address:#x}")
         self.core.unregister([address])
-        if size_bytes := self._allocated.pop(address, (None, 0))[1]:
-            self._places.give_back(address, size_bytes)
+        self._managed.free(address)
 
     def finish(self) -> None:
         for transfer in self.core.unfinished():
