@@ -23,9 +23,12 @@ void check_lists(const Metadata& metadata, Input input) {
       each.push_back({at, more.size_bytes});
       wraps = each.size() < more.count && __builtin_add_overflow(at, more.stride_bytes, &at);
     }
-    const bool covered = !wraps && std::ranges::any_of(all, [&](const Registration& one) {
+    const bool is_inside = !wraps && std::ranges::any_of(all, [&](const Registration& one) {
       return std::ranges::all_of(each, [&](auto r) { return one.covers(r.offset, r.size_bytes); });
     });
+    // Those of no bytes may point anywhere.
+    const bool fits = more.stride_bytes == 0 || more.count - 1 <= UINT64_MAX / more.stride_bytes;
+    const bool covered = is_inside || (more.size_bytes == 0 && fits);
     STILE_CHECK(list.append(more).has_value() == covered);
     if (covered) expected.insert(expected.end(), each.begin(), each.end());
   }

@@ -66,7 +66,7 @@ class Node(Parent):
             raise Closed("the interpreter is exiting")
         _register_exit_handlers()
         _exit.in_place_of_an_exit(_at_exit)
-        _exit.before_a_pools_results(_work.before_a_sudden_end)
+        _exit.before_a_pools_results(_work.before_a_pools_result)
 
     @property
     def address(self) -> Address:

@@ -264,10 +264,10 @@ class _Standstills:
             work.give_up()
 
 
-def _end(works: list[Work]) -> None:
+def _end(works: list[Work], *, may_cancel: bool = True) -> None:
     """Sees each to its outcome, and logs failures. Every way for a process to end comes here."""
     try:
-        standstills = _Standstills(works)
+        standstills = _Standstills(works if may_cancel else [])
         for work in works:
             _waiting.block(functools.partial(standstills.wait, work.end_waiter()), None)
             work.report()
@@ -278,11 +278,13 @@ def _end(works: list[Work]) -> None:
         raise
 
 
-def before_a_sudden_end(is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+def before_a_sudden_end(
+    is_finalizing: Callable[[], bool] = sys.is_finalizing, *, may_cancel: bool = True
+) -> None:
     """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
     if is_finalizing():  # The nodes are closed, and this module's names may be gone.
         return
-    _end(of(None))
+    _end(of(None), may_cancel=may_cancel)
     # A signal handler may have interrupted `logging`, whose lock the sweep is then waiting for.
     give_up_at = time.monotonic() + _LONGEST_LOGGING_S
     while _sweeping.locked() and time.monotonic() < give_up_at:
@@ -290,6 +292,11 @@ def before_a_sudden_end(is_finalizing: Callable[[], bool] = sys.is_finalizing) -
     for work in of(None) if _sweeping.locked() else ():
         if isinstance(work, DroppableWork):
             work.take_over_report()
+
+
+def before_a_pools_result() -> None:
+    """The worker may well go on, so work that is held is waited for like any other."""
+    before_a_sudden_end(may_cancel=False)
 
 
 def at_exit() -> None:

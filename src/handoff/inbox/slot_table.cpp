@@ -230,9 +230,11 @@ void SlotTable::reclaim_for(const Stream& needy, Instant now) {
   if (now - searched_in_vain_at_ < kReclaimEvery) return;
   const auto trickles = [now](const Stream& holder) {
     return now - holder.heard_at >= kSilenceAllowed / 2 &&
-           now - advanced_at(holder) < kSilenceAllowed / 4;
+           now - advanced_at(holder) < kSilenceAllowed / 2;
   };
-  if (std::ranges::any_of(holders_, trickles)) slow_until_ = now + kSilenceAllowed;
+  // A few may have slow paths of their own, which says nothing of our link.
+  const auto trickling = static_cast<std::size_t>(std::ranges::count_if(holders_, trickles));
+  if (trickling >= std::max<std::size_t>(2, holders_.size() / 8)) slow_until_ = now + kSilenceAllowed;
   for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
     Stream& holder = holders_.front();
     holders_.splice(holders_.end(), holders_, holders_.begin());
