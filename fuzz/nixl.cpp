@@ -19,9 +19,9 @@ void check_lists(const Metadata& metadata, Input input) {
     const Strided more{input.near(memory.address), input.near(1), input.near(1), input.below(4)};
     std::vector<ByteRange> each;
     bool wraps = false;
-    for (std::uint64_t at = more.address; each.size() < more.count && !wraps;) {
+    for (std::uint64_t at = more.address; each.size() < more.count;) {
       each.push_back({at, more.size_bytes});
-      wraps = each.size() < more.count && __builtin_add_overflow(at, more.stride_bytes, &at);
+      wraps |= each.size() < more.count && __builtin_add_overflow(at, more.stride_bytes, &at);
     }
     const bool is_inside = !wraps && std::ranges::any_of(all, [&](const Registration& one) {
       return std::ranges::all_of(each, [&](auto r) { return one.covers(r.offset, r.size_bytes); });

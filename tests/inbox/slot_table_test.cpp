@@ -62,6 +62,31 @@ TEST_F(Slots, AreNotAllClaimedByOneSenderThatThenSticks) {
   EXPECT_FALSE(open(2, 1).keys.empty());
 }
 
+TEST_F(Slots, OfASilentSenderAreKeptLongerOnlyWhileSeveralOthersTrickle) {
+  for (const std::size_t trickling : {1U, 2U}) {
+    SlotTable fresh{region, 3, 1, kStreams};
+    const auto open_stream = [&](std::uint64_t stream, Instant at) {
+      const InboxRequest request{stream, 1, Kind::open, 0, 1, 1, stream};
+      const auto result = fresh.handle(node.address(), std::as_bytes(std::span(&request, 1)), at);
+      return result.as<InboxAnswer>().value();
+    };
+    const Instant long_ago = Clock::now() - 2s;
+    const std::array answers{open_stream(0, long_ago), open_stream(1, long_ago),
+                             open_stream(2, long_ago)};
+    const CompletionQueue completions;
+    Endpoint endpoint = node.connect(node.address(), completions);
+    const Instant before = Clock::now();
+    for (std::size_t at = 0; at < trickling; ++at) {
+      RegionHandle handle = region.handle();
+      handle.key = answers.at(at).keys[0];
+      must(endpoint.put(std::as_bytes(std::span("x", 1)), handle.at(answers.at(at).slots[0])));
+    }
+    must(endpoint.flush(Tag{}));
+    ASSERT_TRUE(completions.wait(kPatience).value().ok());
+    EXPECT_EQ(open_stream(3, before).keys[0] != RegionKey{}, trickling == 1);
+  }
+}
+
 TEST_F(Slots, GoToWaitingSendersInTurnHoweverOftenOneAsks) {
   std::vector<Sender> senders{open(0, 1000)};
   send_all_it_may(senders[0]);

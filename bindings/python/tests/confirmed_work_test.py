@@ -154,6 +154,27 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
     run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
 
 
+def test_the_end_of_a_pools_task_cancels_nothing_that_is_held() -> None:
+    source = """
+        import multiprocessing, stile, time
+        stile._work._LONGEST_STANDSTILL_S = 0.1
+        def send(address):
+            global box
+            box = stile.Outbox(stile.Node(), address)
+            for number in range(3):
+                box.send(b"block", number)
+        with multiprocessing.get_context("fork").Pool(1) as pool, stile.Node() as node:
+            inbox = stile.Inbox(node, 1, 8)
+            result = pool.apply_async(send, [str(node.address)])
+            for number in range(3):
+                with inbox.receive(20) as block:
+                    assert block.id == number
+                    time.sleep(2 if number == 0 else 0)
+            result.get(20)
+    """
+    run_program(source)
+
+
 def test_an_interrupted_exit_of_a_child_reports_its_work() -> None:
     source = """
         import multiprocessing, os, signal, stile, threading, time

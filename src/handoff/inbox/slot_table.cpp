@@ -234,7 +234,8 @@ void SlotTable::reclaim_for(const Stream& needy, Instant now) {
   };
   // A few may have slow paths of their own, which says nothing of our link.
   const auto trickling = static_cast<std::size_t>(std::ranges::count_if(holders_, trickles));
-  if (trickling >= std::max<std::size_t>(2, holders_.size() / 8)) slow_until_ = now + kSilenceAllowed;
+  if (trickling >= std::max<std::size_t>(2, holders_.size() / 8))
+    slow_until_ = now + kSilenceAllowed;
   for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
     Stream& holder = holders_.front();
     holders_.splice(holders_.end(), holders_, holders_.begin());
