@@ -106,10 +106,12 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const auto is_pushing = [](const Job& job) { return job.in_flight > 0 && job.is_push(); };
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
-  for_each(jobs_, [this](Job& job) { abandon(job); });
+  for_each(jobs_, [this](Job& job) {
+    if (!job.is_barrier) abandon(job);
+  });
   report_expiring();
   if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
-  barrier->in_doubt = true;
+  barrier->is_barrier = barrier->in_doubt = true;
   barrier->deadline = has_been_silent_ ? grace : TransferOptions::kLeastDeadline;
   if (has_been_silent_ && jobs_.empty()) silence_counted_to_ = now;
   add(barrier, now);

@@ -46,6 +46,7 @@ struct Job : MemberHook, QueueHook, SizeHook {
   std::size_t in_flight = 0;  ///< Batches and calls.
   bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
   bool is_expiring = false;   ///< It has failed, and only waits until none of it can land.
+  bool is_barrier = false;    ///< It has no pages, and a quiesce() waits for it.
   bool cancelled = false;
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.

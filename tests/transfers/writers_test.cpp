@@ -1,4 +1,5 @@
 // What a caller needs whose peer hears of no request: tickets, urgent pulls, and giving up at once.
+#include <future>
 #include <thread>
 
 #include "stile/tickets.hpp"
@@ -83,6 +84,20 @@ TEST_F(TwoWriters, AnAbandonedPushNeedsNoAnswerAndNeverLandsOnALaterOne) {
   sender.clear_faults();
   transfers.quiesce(kPatience);
   EXPECT_TRUE(same(Bytes(memory).first(kMiB), theirs));
+}
+
+TEST_F(TwoWriters, EveryThreadThatQuiescesWaitsForThePeer) {
+  const Transfer abandoned = stalled_push(kPieceBytes);
+  must(sender.inject(kStallEverything));
+  const auto quiesce = [&] {
+    return std::async(std::launch::async, [&] { transfers.quiesce(kPatience); });
+  };
+  const auto first = quiesce();
+  EXPECT_EQ(outcome_of(abandoned), Errc::cancelled);
+  const auto second = quiesce();
+  EXPECT_EQ(second.wait_for(50ms), std::future_status::timeout);
+  EXPECT_EQ(first.wait_for(0ms), std::future_status::timeout);
+  sender.clear_faults();
 }
 
 TEST_F(TwoWriters, AbandoningOnePushFailsNoOther) {
