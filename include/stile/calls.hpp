@@ -122,7 +122,8 @@ class Serving {
   Serving& operator=(Serving&& other) noexcept;
   ~Serving();
 
-  /// On return the handler is not running, and later calls get not_found.
+  /// On return the handler is not running, and later calls get not_found. Several threads may call
+  /// it at once.
   void stop();
 
  private:

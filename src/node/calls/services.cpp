@@ -15,13 +15,17 @@ bool Services::add(Service service, CallHandler& handler) {
   return !built_in && entries_.try_emplace(service, handler).second;
 }
 
-void Services::remove(Service service) {
+void Services::remove(Service& service) {
   const values::Uncancellable uncancellable;
-  std::unique_lock lock(mutex_);
-  const auto entry = entries_.extract(service);
-  lock.unlock();
-  while (entry && entry.mapped().running.load(std::memory_order_acquire) > 0) {
-    std::this_thread::sleep_for(std::chrono::microseconds(10));
+  for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
+    const std::lock_guard lock(mutex_);
+    const auto found = entries_.find(service);
+    if (found == entries_.end()) return;
+    found->second.stopping = true;
+    if (found->second.running.load(std::memory_order_acquire) > 0) continue;
+    entries_.erase(found);
+    service = Service::notifications;
+    return;
   }
 }
 
@@ -30,7 +34,7 @@ CallResult Services::handle(Service service, const Caller& caller, Bytes request
   std::unique_lock lock(mutex_);
   if (service == Service::inbox && inbox_holds > 0) return {.status = Errc::try_again};
   const auto found = entries_.find(service);
-  if (found == entries_.end()) return {.status = Errc::not_found};
+  if (found == entries_.end() || found->second.stopping) return {.status = Errc::not_found};
   Entry& entry = found->second;
   entry.running.fetch_add(1, std::memory_order_relaxed);
   lock.unlock();
@@ -69,7 +73,6 @@ Serving::~Serving() {
 
 void Serving::stop() {
   if (services_.usable()) services_->remove(service_);
-  services_ = detail::ProcessLocal<node::Services>(nullptr);
 }
 
 }  // namespace stile

@@ -28,8 +28,9 @@ class Services {
 
   /// False if that service has a handler.
   [[nodiscard]] bool add(Service service, CallHandler& handler);
-  /// Waits for its calls that are being handled.
-  void remove(Service service);
+  /// Waits for its calls that are being handled, and then sets `service` to one that never has a
+  /// handler. It does that under the lock, so several threads may pass the same variable.
+  void remove(Service& service);
 
   [[nodiscard]] CallResult handle(Service service, const Caller& caller, Bytes request,
                                   DueRing& ring) noexcept;
@@ -40,6 +41,7 @@ class Services {
 
     CallHandler& handler;
     std::atomic<unsigned> running{0};
+    bool stopping = false;
   };
 
   Mutex mutex_;  // Not held while a handler runs.
