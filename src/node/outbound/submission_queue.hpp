@@ -125,8 +125,13 @@ class SubmissionQueue {
 
  private:
   /// Flushes and resets are how a caller deals with a full queue, so they get a
-  /// little room of their own.
-  static constexpr std::size_t kRoomForMarkers = 64;
+  /// little room of their own. A reset gets a place that flushes cannot take, since they may wait
+  /// for ever behind a notification. It cancels all that is ahead of it, so one is enough.
+  [[nodiscard]] static constexpr std::size_t extra_room(Command::Kind kind) {
+    constexpr std::size_t kForMarkers = 64;
+    if (kind == Command::Kind::request) return 0;
+    return kind == Command::Kind::flush ? kForMarkers : kForMarkers + 1;
+  }
 
   /// A flood is kept in pages, so that no call has to move it to a larger place, and
   /// the reader can take it in a little at a time.
@@ -214,8 +219,7 @@ class SubmissionQueue {
     const std::uint64_t beside =
         oversized_.end - std::clamp(retired_seen_, oversized_.begin, oversized_.end);
     if (count > depth_) return beside == 0;
-    const std::size_t limit = depth_ + (kind == Command::Kind::request ? 0 : kRoomForMarkers);
-    return accepted_ - retired_seen_ - beside + count <= limit;
+    return accepted_ - retired_seen_ - beside + count <= depth_ + extra_room(kind);
   }
 
   /// Once the commands are in their pages. True if the reader has to be told.
