@@ -105,7 +105,8 @@ std::shared_ptr<Session> Roster::forget_if_gone(OriginId endpoint, Instant befor
   if (found == sessions_.end()) return nullptr;
   const std::shared_ptr<Session>& session = found->second;
   // If nobody else refers to it, nobody has its lock.
-  if (session.use_count() > 1 || session->last_hangup() >= before) return session;
+  if (session.use_count() > 1 || session->last_hangup() >= before || session->has_hung_put())
+    return session;
   add_up(*session, departed_);
   return std::move(sessions_.extract(found).mapped());
 }

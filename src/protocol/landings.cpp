@@ -35,6 +35,8 @@ MutableBytes Landing::add(const wire::Arrival& arrival, std::byte* at, PinnedReg
 Landings::Opened Landings::open(Device& device, Landing::Way way, TargetChannel* bearer) {
   auto buffer = regions_.take_buffer(device);
   if (!buffer) return tl::unexpected(buffer.error());
+  forget_quiet_devices();
+  given_up_.reserve(given_up_.size() + all_.size() + 1);
   return &all_.emplace_back(
       Landing{.device = &device, .way = way, .buffer = std::move(*buffer), .bearer = bearer});
 }
@@ -93,6 +95,19 @@ void Landings::admit(Range puts) {
 void Landings::forget_below(Sequence floor) {
   admitted_.erase_below(floor);
   begun_.erase_below(floor);
+}
+
+void Landings::give_up(const Landing& landing) noexcept {
+  if (std::ranges::count(given_up_, landing.device) == 0) given_up_.push_back(landing.device);
+}
+
+bool Landings::has_hung_put() noexcept {
+  forget_quiet_devices();
+  return !given_up_.empty();
+}
+
+void Landings::forget_quiet_devices() noexcept {
+  std::erase_if(given_up_, [&](const Device* each) { return !regions_.is_in_doubt(*each); });
 }
 
 bool Landings::has_disowned() const {

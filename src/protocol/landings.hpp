@@ -84,14 +84,22 @@ class Landings {
   /// The first put from `bound` on that a device may have written, or none.
   [[nodiscard]] Sequence first_begun(Sequence bound) const { return begun_.first_from(bound); }
 
+  /// It has ended with device_failed, and so may still be copied.
+  void give_up(const Landing& landing) noexcept;
+  /// Whether the device of such a landing has yet to catch up.
+  [[nodiscard]] bool has_hung_put() noexcept;
+
   [[nodiscard]] bool empty() const { return all_.empty(); }
   [[nodiscard]] bool has_disowned() const;
   /// Some of what this connection has brought may be among them.
   [[nodiscard]] bool has_work_of(const TargetChannel& channel) const;
 
  private:
+  void forget_quiet_devices() noexcept;
+
   Regions& regions_;
-  std::list<Landing> all_;  // Each has a buffer, so they are few.
+  std::list<Landing> all_;               // Each has a buffer, so they are few.
+  std::vector<const Device*> given_up_;  // It has room for the device of each of those.
   SequenceSet admitted_;
   SequenceSet begun_;  // The same, with those that were disowned.
 };

@@ -45,6 +45,7 @@ class Origin {
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
     bool unsent = false;              ///< It was refused here instead, as another process's.
     bool forgotten = false;           ///< The same process answers, but has lost the session.
+    bool hung_put = false;            ///< As in wire::Header, and so a reset has failed.
   };
 
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
@@ -299,6 +300,7 @@ class Origin {
   struct Doubt {
     Incarnation process = Incarnation::unknown;
     Instant expires_at{};
+    bool device_failed = false;  ///< The caller has been told so, and knows what may yet land.
   };
   void note_owner(Incarnation owner, Sequence first);
   void note_call(Sequence sequence);
@@ -358,7 +360,7 @@ class Origin {
   [[nodiscard]] bool is_in_mid_flight(const OriginChannel& channel, Range gets) const;
   void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
-  [[nodiscard]] bool handle_welcome(OriginChannel& channel, Bytes body, Instant now);
+  [[nodiscard]] bool handle_welcome(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_results(Bytes body);
   [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);

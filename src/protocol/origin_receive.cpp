@@ -119,8 +119,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
 bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now) {
   if (!channel.is_up()) {
     return channel.state == OriginChannel::State::greeting &&
-           frame.header.type == wire::FrameType::welcome &&
-           handle_welcome(channel, frame.body, now);
+           frame.header.type == wire::FrameType::welcome && handle_welcome(channel, frame, now);
   }
   if (!channel.allowance.take(questions_)) return false;
   switch (frame.header.type) {
@@ -137,8 +136,8 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
   }
 }
 
-bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
-  const auto welcome = wire::exactly<wire::Welcome>(body);
+bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, Instant now) {
+  const auto welcome = wire::exactly<wire::Welcome>(frame.body);
   if (!welcome || welcome->verdict > wire::Verdict::welcome_alone) return false;
   if (!LeaseGrantor::is_plausible(welcome->clock)) return false;
   if (channel.dial.is_renewal()) {
@@ -159,6 +158,10 @@ bool Origin::handle_welcome(OriginChannel& channel, Bytes body, Instant now) {
       (session_ != SessionId::unknown && session_ != welcome->session)) {
     STILE_RARE_IF(welcome->verdict != wire::Verdict::stranger, "origin: welcomes disagree");
     fail({.code = Errc::peer_restarted, .forgotten = is_same}, Errc::peer_restarted);
+    return true;
+  }
+  if (frame.header.hung_put && doubt_.process == welcome->incarnation && !doubt_.device_failed) {
+    fail({.code = Errc::device_failed, .hung_put = true}, Errc::device_failed);
     return true;
   }
   last_met_ = incarnation_ = welcome->incarnation;

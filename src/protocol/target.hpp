@@ -105,6 +105,8 @@ class Target {
   /// Regions::take_buffer() may have another answer now.
   void handle_free_buffer() noexcept;
   [[nodiscard]] bool has_landings() const { return landings_ && !landings_->empty(); }
+  /// A put may land although its landing has ended. To destroy the Target would hide that.
+  [[nodiscard]] bool has_hung_put() noexcept { return landings_ && landings_->has_hung_put(); }
 
   /// What to write, to be asked after that if the channel has something to say. If anything,
   /// end_write() must follow.

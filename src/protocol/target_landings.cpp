@@ -113,6 +113,7 @@ Landing* Target::next_landing() noexcept {
 void Target::end_landing(Landing& landing, Errc outcome) {
   landing.pins.clear();
   landing.outcome = outcome;
+  if (landing.way == Way::to_device && outcome == Errc::device_failed) landings_->give_up(landing);
   // Whoever runs next applies what has waited for it, and acknowledges.
   const bool has_bearer = landing.bearer != nullptr && landing.bearer->is_open();
   for (const auto& channel : channels_) {

@@ -69,6 +69,8 @@ class Regions {
       Device& /*device*/) {
     return tl::unexpected(Errc::device_failed);
   }
+  /// Whether it may still be at work on copies that have ended with device_failed.
+  [[nodiscard]] virtual bool is_in_doubt(const Device& /*device*/) const { return false; }
 
  protected:
   ~Regions() = default;

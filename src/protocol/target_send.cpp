@@ -68,7 +68,9 @@ void Target::compose_welcome(TargetChannel& channel, std::uint16_t rest_ms) {
     welcome.verdict = wire::Verdict::welcome_alone;
   }
   const std::size_t frame_at = channel.output.size();
-  wire::append_frame(channel.output, wire::FrameType::welcome, welcome);
+  channel.output.append_value(wire::Header{
+      .type = wire::FrameType::welcome, .hung_put = has_hung_put(), .body_bytes = sizeof welcome});
+  channel.output.append_value(welcome);
   if (channel.state != State::refused) append_credit(channel.output, frame_at);
   ++counters_.control_frames;
 }

@@ -53,7 +53,9 @@ struct Header {
   /// In a bundle or a probe: tell me my credit for notifications (credit.hpp), from now on.
   /// In a welcome or an ack: the body has eight more bytes, which are the limit.
   bool credit : 1 = false;
-  std::uint8_t unused : 5 = 0;
+  /// In a welcome: a device was given up with a put of this endpoint's, which may yet land.
+  bool hung_put : 1 = false;
+  std::uint8_t unused : 4 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.

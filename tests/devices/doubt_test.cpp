@@ -36,6 +36,23 @@ TEST_F(HungCopy, KeepsNewWorkFromEveryCopier) {
   EXPECT_EQ(usage().ranges_issued, before);
 }
 
+TEST_F(HungCopy, FailsEveryResetOfAnEndpointThatWasNotToldOfIt) {
+  const Bytes from = block(kPieceBytes, 1, Where::host);
+  stall_with([&] { must(peer.put(from, region.handle().at(0))); });
+  EXPECT_NE(finish(peer.reset(Tag{})), Errc::ok);  // It may end before the device is given up.
+  EXPECT_EQ(finish(peer.reset(Tag{})), Errc::device_failed);
+  EXPECT_EQ(finish(peer.reset(Tag{})), Errc::device_failed);
+  EXPECT_THAT(std::string(peer.error().value().message()), testing::HasSubstr("may yet land"));
+
+  Endpoint other = origin.connect(target.address());
+  must(other.add(counter_at, 1));
+  EXPECT_EQ(finish(other.reset(Tag{})), Errc::ok);
+
+  set_health(stand_in::Health::sound);
+  await("a reset succeeds", [&] { return finish(peer.reset(Tag{})) == Errc::ok; });
+  EXPECT_TRUE(holds(pages, 1));
+}
+
 TEST_F(HungCopy, IsSeenToEndAfterItsNodeHasClosed) {
   const DeviceWatch watch(gpu.device());
   hang_a_get();

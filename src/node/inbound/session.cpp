@@ -155,6 +155,11 @@ Instant Session::last_hangup() const {
   return last_hangup_;
 }
 
+bool Session::has_hung_put() {
+  const std::lock_guard lock(mutex_);
+  return target_.has_hung_put();
+}
+
 Counters Session::counters() const {
   const std::lock_guard lock(mutex_);
   return target_.counters();

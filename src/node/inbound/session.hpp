@@ -77,6 +77,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   /// cutoff names. It throws HeldUp until their copies are over.
   void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);
   [[nodiscard]] Instant last_hangup() const;
+  [[nodiscard]] bool has_hung_put();
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] OriginSnapshot describe() const;
 

@@ -42,7 +42,8 @@ std::string_view Outbound::lane_error(std::size_t lane) const {
 
 Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
   const bool is_ours = !failure.rejected || failure.rejected->at.key == RegionKey{0};
-  if (failure.code == Errc::device_failed && is_ours && stager_) return stager_->failure();
+  if (failure.code == Errc::device_failed && is_ours && !failure.hung_put && stager_)
+    return stager_->failure();
   std::string message = fmt::format("peer {}", lanes_.name().to_string());
   if (const auto& request = failure.rejected) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
@@ -60,6 +61,7 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
         "; it was not sent, since its handle is of another process: get the peer's present handle, "
         "and reset the endpoint";
   }
+  if (failure.hung_put) message += "; an earlier put may yet land there, so reset again later";
   if (failure.code == Errc::access_denied && failure.rejected &&
       is_atomic(failure.rejected->opcode))
     message += "; no region on a GPU takes atomics";

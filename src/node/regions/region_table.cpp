@@ -232,6 +232,10 @@ tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> SessionRegions::tak
   return take_landing_buffer(device, *session_);
 }
 
+bool SessionRegions::is_in_doubt(const protocol::Device& device) const {
+  return !static_cast<const CopyPump&>(device).is_quiet();
+}
+
 std::optional<std::int64_t> SessionRegions::read_clock() {
   return values::boot_time().count();
 }

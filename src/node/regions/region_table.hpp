@@ -176,6 +176,7 @@ class SessionRegions final : public protocol::Regions {
   std::optional<std::int64_t> read_clock() override;
   tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(
       protocol::Device& device) override;
+  [[nodiscard]] bool is_in_doubt(const protocol::Device& device) const override;
 
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
   /// so long that the caller does it once the other lanes are on their way, unless pin() has.
