@@ -8,7 +8,9 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(stile_shared PROPERTIES
   OUTPUT_NAME stile EXPORT_NAME stile LINK_DEPENDS ${exports} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-target_link_options(stile_shared PRIVATE LINKER:--version-script=${exports},-Bsymbolic-functions,--as-needed)
+# It is never unloaded, since it may have installed a signal handler.
+target_link_options(stile_shared PRIVATE
+  LINKER:--version-script=${exports},-Bsymbolic-functions,--as-needed,-z,nodelete)
 target_include_directories(stile_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(stile_shared INTERFACE tl::expected)
 target_compile_features(stile_shared INTERFACE cxx_std_20)

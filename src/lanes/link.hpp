@@ -60,6 +60,7 @@ class Link {
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.
   [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }
+  [[nodiscard]] bool take_fault() { return unsealer_.take_fault(); }
   /// From any thread, once the link is admitted. It counts seals too, and is zero only if a read
   /// would find nothing.
   [[nodiscard]] std::size_t unread_bytes() const {

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "lanes/streaming_copier.hpp"
+#include "values/boot_time.hpp"
 
 namespace stile::lanes {
 namespace {
@@ -23,14 +24,15 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   const std::size_t for_good_bytes = wanted - into.back().size();
   StreamingCopier for_good;  // It is why the stop on the way is free.
   Transfer result;
-  bool expired = false;
+  bool cut_short = false;
   const auto pass_on = [&](Bytes from) {
     const MutableBytes to = cursor.take(from.size());
     std::size_t count = to.size();
     if (result.bytes < for_good_bytes) {
       StreamingCopier::prefetch(cursor.peek(StreamingCopier::kPlacesAhead));
       count = for_good.copy_before(expires, from.first(to.size()), to.data());
-      expired = count < to.size();
+      cut_short = count < to.size();
+      faulted_ = cut_short && values::boot_time() < expires;
     } else {
       std::memcpy(to.data(), from.data(), to.size());
     }
@@ -40,7 +42,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
 
   if (uses_shelf()) {
     auto chunk = shelf_->opened.begin();
-    while (chunk != shelf_->opened.end() && result.bytes < wanted && !expired) {
+    while (chunk != shelf_->opened.end() && result.bytes < wanted && !cut_short) {
       *chunk = chunk->subspan(pass_on(*chunk));
       if (chunk->empty()) ++chunk;
     }
@@ -57,7 +59,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   int reads = 0;
   // If the shelf had all that is to land, others are waiting to hear so. The socket can wait.
   for (bool drained = for_good_bytes > 0 && result.bytes >= for_good_bytes;
-       result.bytes < wanted && !expired;) {
+       result.bytes < wanted && !cut_short;) {
     if (open_bytes_ > 0 || (error_ == 0 && open_chunk(held))) {
       const std::size_t count = pass_on(held.first(open_bytes_));
       held = held.subspan(count);
@@ -76,7 +78,7 @@ Transfer Unsealer::read(FaultySocket& socket, std::span<const MutableBytes> into
   }
 
   keep(held, reads > 0);
-  unread_.store((result.bytes == wanted || expired) && !held.empty(), std::memory_order_relaxed);
+  unread_.store((result.bytes == wanted || cut_short) && !held.empty(), std::memory_order_relaxed);
   return {result.bytes, error_ != 0 ? error_ : result.error};
 }
 

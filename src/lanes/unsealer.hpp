@@ -46,6 +46,9 @@ class Unsealer {
   /// Whether the socket has delivered anything since this was last asked, even
   /// if it was too little to pass on.
   [[nodiscard]] bool take_activity() { return std::exchange(active_, false); }
+  /// Whether the last read, which could expire, stopped at a byte of those others that is not
+  /// there.
+  [[nodiscard]] bool take_fault() { return std::exchange(faulted_, false); }
   /// From any thread: the next read may find bytes even if the socket has none.
   [[nodiscard]] bool has_unread_bytes() const { return unread_.load(std::memory_order_relaxed); }
 
@@ -83,6 +86,7 @@ class Unsealer {
 
   [[no_unique_address]] Signet signet_;  // The next fields fill its padding.
   bool active_ = false;
+  bool faulted_ = false;
   std::atomic<bool> unread_{false};
   int error_ = 0;
 };

@@ -9,12 +9,13 @@
 #include "node/devices/copy_pump.hpp"
 #include "node/outbound/outbound.hpp"
 #include "values/file.hpp"
+#include "values/page_faults.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
 
-/// A peer's operation on memory that does not allow it would end this process.
+/// Otherwise only a peer would hear of it, at its first operation.
 Status check_protection(const values::MemoryMap& map, Bytes memory, Rights rights) {
   using values::Protection;
   if (rights == Rights::none) return {};
@@ -92,6 +93,8 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
     rights = *left;
   } else if (auto allowed = check_protection(agent_->memory_map, memory, rights); !allowed) {
     return tl::unexpected(allowed.error());
+  } else {
+    values::catch_page_faults();
   }
   const auto& table = agent_->context->regions;
   auto registration = std::make_shared<node::Registration>(

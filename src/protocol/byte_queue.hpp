@@ -42,6 +42,13 @@ class ByteQueue {
     std::memcpy(storage_.get() + begin_ + offset, &value, sizeof value);
   }
 
+  /// Takes out `count` bytes, `offset` from the front. Those ahead of them stay where they are.
+  void erase(std::size_t offset, std::size_t count) {
+    std::byte* const at = storage_.get() + begin_ + offset;
+    std::memmove(at, at + count, size() - offset - count);
+    end_ -= static_cast<std::uint32_t>(count);
+  }
+
   void consume(std::size_t count) {
     begin_ += static_cast<std::uint32_t>(count);
     if (empty()) clear();

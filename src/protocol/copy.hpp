@@ -16,6 +16,7 @@ struct Copy {
   Sequence get{};
   Bytes from;
   std::byte* to = nullptr;
+  bool faulted = false;  ///< For a target's driver to set, if `from` is not all there.
 };
 
 /// A get has a copy for each slice. Memory must not run out when only some are listed.

@@ -10,6 +10,7 @@
 // anything half done. The driver's next call is abandon().
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -78,10 +79,14 @@ class Target {
   /// set too). It calls this after every wakeup, with or without bytes.
   [[nodiscard]] std::span<const MutableBytes> begin_read(TargetChannel& channel, Instant now);
   void end_read(TargetChannel& channel, std::size_t count, Instant now);
-  /// The slices that begin_read() has just given must not be written after this boot time.
+  /// The slices that begin_read() has just given must not be written after this boot time. It is
+  /// the greatest only if none of them is a region's.
   [[nodiscard]] Duration read_expires(const TargetChannel& channel) const {
-    return channel.writing.empty() ? Duration::max() : lease_.deadline();
+    if (channel.writing.empty()) return Duration::max();
+    return std::min(lease_.deadline(), Duration::max() - 1ns);
   }
+  /// After end_read(): that read stopped at a byte of its slices which is not there.
+  void handle_missing_memory(TargetChannel& channel);
 
   /// The channel's next bytes are of a put that has not been applied. Until it has,
   /// an origin that is still there has no right to change them.
@@ -94,7 +99,7 @@ class Target {
 
   /// What to copy from regions into replies. If anything, end_copy() must follow. The driver
   /// asks after every wakeup and every read, until there is nothing.
-  [[nodiscard]] std::span<const Copy> begin_copy(TargetChannel& channel);
+  [[nodiscard]] std::span<Copy> begin_copy(TargetChannel& channel);
   void end_copy(TargetChannel& channel);
 
   /// A copy for a device to make. To be asked after every call, even one that throws, until there
@@ -160,6 +165,8 @@ class Target {
   using Wait = TargetChannel::Wait;
 
   static constexpr std::size_t kMaxPayloadSlices = 256;
+  /// The rejection for a part of a region that has been unmapped, or that its file does not have.
+  static constexpr Errc kMissingMemory = Errc::out_of_bounds;
 
   // target.cpp: which connections are let in.
   [[nodiscard]] bool is_outdated(const wire::Hello& hello) const;
@@ -202,6 +209,7 @@ class Target {
   [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
   [[nodiscard]] bool apply(TargetChannel& channel, const Arrival& arrival, bool was_held = false);
   [[nodiscard]] bool apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at);
+  bool reject_unless_expired(TargetChannel& channel, Sequence write);
   void mark_begun(Range puts);
   void mark_applied(const Arrival& arrival);
   void reject(TargetChannel& channel, Sequence sequence, Errc reason);
@@ -223,6 +231,8 @@ class Target {
   [[nodiscard]] bool answer(TargetChannel& channel, const Arrival& get);
   void answer_fetched(TargetChannel& channel);
   void begin_reply(TargetChannel& channel, Sequence get, const Place& from, Errc error);
+  void refuse_get(TargetChannel& channel, Sequence get, Errc error);
+  void withdraw_faulted_replies(TargetChannel& channel);
 
   // target_landings.cpp: the memory of devices.
   [[nodiscard]] Landings& landings();

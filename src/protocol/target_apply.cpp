@@ -108,18 +108,25 @@ bool Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std:
         });
     if (!whole) {
       mark_begun({arrival.sequence, arrival.sequence + 1});
-      return false;
+      return reject_unless_expired(channel, arrival.sequence);
     }
   } else {
     const auto old = channel.pins.apply_atomic(arrival, at, host_.clock, lease_.deadline());
     if (!old) {
       lease_.read(host_.clock);
-      return false;
+      return reject_unless_expired(channel, arrival.sequence);
     }
     if (arrival.descriptor.opcode == Opcode::fetch) results_.push({arrival.sequence, *old});
     STILE_TOUCHED(arrival.sequence, at, arrival.descriptor.length);
   }
   mark_applied(arrival);
+  return true;
+}
+
+// A write has come short, and the clock has been read since. True if it has been rejected.
+bool Target::reject_unless_expired(TargetChannel& channel, Sequence write) {
+  if (lease_.has_expired()) return false;
+  reject(channel, write, kMissingMemory);
   return true;
 }
 

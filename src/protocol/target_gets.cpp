@@ -7,6 +7,7 @@
 // A get is simply read again if it comes again: the origin lets nothing that is fenced behind it
 // leave before it has a reply. For the same reason its failure needs no record here, unless
 // refusals are soft.
+#include <algorithm>
 #include <tuple>
 
 #include "protocol/markers.hpp"
@@ -57,7 +58,7 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
   return true;
 }
 
-std::span<const Copy> Target::begin_copy(TargetChannel& channel) {
+std::span<Copy> Target::begin_copy(TargetChannel& channel) {
   if (!channel.has_gets() || !channel.is_open()) return {};
   auto& [unanswered, asked_bytes, copies, oldest_copy] = *channel.gets;
   oldest_copy = Sequence::none;
@@ -127,12 +128,37 @@ void Target::begin_reply(TargetChannel& channel, Sequence get, const Place& from
       channel.gets->copies.push_back({get, slice, reply + position});
     });
     channel.output.commit(from.size());
-  } else if (soft_) {
-    refuse_get_softly(get, error);
   } else {
-    // The flush that covers earlier operations may be behind this one, and never end.
-    flushes_.insert(Sequence{raw(get) - 1});
-    channel.ack_due = true;
+    refuse_get(channel, get, error);
+  }
+}
+
+void Target::refuse_get(TargetChannel& channel, Sequence get, Errc error) {
+  if (soft_) return refuse_get_softly(get, error);
+  // The flush that covers earlier operations may be behind this one, and never end.
+  flushes_.insert(Sequence{raw(get) - 1});
+  channel.ack_due = true;
+}
+
+// Each becomes a refusal. The last goes first, so that the others' copies still point at theirs.
+void Target::withdraw_faulted_replies(TargetChannel& channel) {
+  std::vector<Copy>& copies = channel.gets->copies;
+  for (auto end = copies.end(); end != copies.begin();) {
+    auto first = end - 1;
+    while (first != copies.begin() && first[-1].to + first[-1].from.size() == first->to) --first;
+    if (std::any_of(first, end, [](const Copy& each) { return each.faulted; })) {
+      const Sequence get = first->get;
+      const std::size_t at = first->to - channel.output.bytes().data();
+      channel.output.erase(at, end[-1].to + end[-1].from.size() - first->to);
+      channel.output.overwrite(
+          at - reply_bytes(0),
+          wire::Header{.type = wire::FrameType::reply, .body_bytes = sizeof(wire::Reply)});
+      channel.output.overwrite(at - sizeof(wire::Reply),
+                               wire::Reply{.sequence = get, .code = kMissingMemory});
+      refuse_get(channel, get, kMissingMemory);
+      first = copies.erase(first, end);
+    }
+    end = first;
   }
 }
 
@@ -141,6 +167,7 @@ void Target::end_copy(TargetChannel& channel) {
   if (landings_) landings_->drop(channel, Landing::State::replying);
   // If it has been closed meanwhile, its gets may belong to an era that has ended.
   STILE_RARE_IF(!channel.is_open(), "target: closed in mid-copy");
+  if (channel.is_open()) withdraw_faulted_replies(channel);
   for (Sequence last = Sequence::none; const Copy& copy : channel.gets->copies) {
     if (std::exchange(last, copy.get) == copy.get) continue;
     const Arrival get{.sequence = copy.get, .descriptor = {.opcode = wire::Opcode::get}};

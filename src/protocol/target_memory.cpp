@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "values/page_faults.hpp"
+
 namespace stile::protocol {
 namespace {
 
@@ -38,7 +40,12 @@ Word result_of(const wire::Arrival& atomic, Word old) {
 template <typename Word>
 std::optional<std::uint64_t> apply(const wire::Arrival& atomic, std::byte* at, BootClock& clock,
                                    Duration deadline) {
-  for (Word old = std::atomic_ref(*reinterpret_cast<Word*>(at)).load();;) {
+  Word old = 0;
+  const auto load = [&] {
+    old = std::atomic_ref(*reinterpret_cast<Word*>(at)).load(std::memory_order_relaxed);
+  };
+  if (!values::try_access({at, sizeof old}, load)) return std::nullopt;
+  for (;;) {
     const auto found =
         clock.compare_swap_before(deadline, {at, sizeof old}, old, result_of(atomic, old));
     if (!found || *found == old) return found;

@@ -103,7 +103,7 @@ class PinnedRegions {
   [[nodiscard]] Resolved resolve(const wire::Arrival& arrival);
   [[nodiscard]] bool has_room_for(RegionKey key) const;
   /// Applies an atomic to the word that has just been resolved, and returns what was there.
-  /// Nothing, if the deadline came first.
+  /// Nothing, if the deadline came first or the word is not there.
   [[nodiscard]] std::optional<std::uint64_t> apply_atomic(const wire::Arrival& atomic,
                                                           std::byte* word, BootClock& clock,
                                                           Duration deadline);

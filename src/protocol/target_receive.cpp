@@ -105,6 +105,14 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (channel.delivered_at == now) time_trickle(channel, count, trickles, now);
 }
 
+// The rest of the put is still to be read, and will be discarded.
+void Target::handle_missing_memory(TargetChannel& channel) {
+  if (!channel.is_open()) return;
+  if (channel.in_bundle() && is_wanted(channel.arrivals[channel.next]))
+    reject(channel, channel.arrivals[channel.next].sequence, kMissingMemory);
+  wake(channel);
+}
+
 void Target::take_read(TargetChannel& channel, std::size_t count, bool written) {
   if (Landing* landing = landings_ ? landings_->find(channel, Landing::State::filling) : nullptr)
     return end_filling(channel, *landing, count);
@@ -280,7 +288,9 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   std::size_t count = std::min(channel.input.size(), to.bytes.empty() ? missing : to.bytes.size());
   if (to.kind == Destination::Kind::region) {
     mark_begun({put.sequence, put.sequence + 1});
-    count = copy_in_time(put.sequence, channel.input.bytes().first(count), to.bytes.data());
+    const Bytes from = channel.input.bytes().first(count);
+    count = copy_in_time(put.sequence, from, to.bytes.data());
+    if (count < from.size()) reject_unless_expired(channel, put.sequence);
   } else if (!to.bytes.empty()) {
     std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
   }

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "values/boot_time.hpp"
+#include "values/page_faults.hpp"
 
 // A sanitizer sees no access that is made in assembly.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -164,7 +165,10 @@ std::size_t copy_by(CopySequence& sequence, const rseq_cs& section, Duration dea
     const Armed armed(section);
     if (boot_time() >= deadline) break;
     const std::size_t step = std::min(from.size() - done, kStepBytes);
-    done += step - sequence(to + done, from.data() + done, armed.slot, step);
+    const auto copy = [&] {
+      done += step - sequence(to + done, from.data() + done, armed.slot, step);
+    };
+    if (!try_access({to + done, step}, copy)) break;
   }
   return done;
 }
@@ -200,7 +204,10 @@ std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes
   for (;;) {
     const Armed armed(word.size() == 4 ? stile_swap4_section : stile_swap8_section);
     if (boot_time() >= deadline) return std::nullopt;
-    if (sequence(word.data(), &expected, armed.slot, desired)) return expected;
+    bool done = false;
+    if (!try_access(word, [&] { done = sequence(word.data(), &expected, armed.slot, desired); }))
+      return std::nullopt;
+    if (done) return expected;
   }
 }
 
@@ -214,7 +221,7 @@ std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
   std::size_t done = 0;
   while (done < from.size() && boot_time() < deadline) {
     const std::size_t step = std::min(from.size() - done, kStepBytes);
-    std::copy_n(from.data() + done, step, to + done);
+    if (!try_access({to + done, step}, [&] { std::copy_n(&from[done], step, to + done); })) break;
     done += step;
   }
   return done;
@@ -227,8 +234,9 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
 std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
                                                  std::uint64_t expected,
                                                  std::uint64_t desired) noexcept {
-  if (boot_time() >= deadline) return std::nullopt;
-  return compare_swap(word, expected, desired);
+  const auto swap = [&] { expected = compare_swap(word, expected, desired); };
+  if (boot_time() >= deadline || !try_access(word, swap)) return std::nullopt;
+  return expected;
 }
 
 #endif

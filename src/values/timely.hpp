@@ -1,6 +1,8 @@
 // Writes that are made before a deadline by CLOCK_BOOTTIME, or not at all, even if the thread is
 // stopped after reading the clock. Each is a restartable sequence (rseq), which the kernel aborts
 // once the thread has left its core (journal/writes-that-cannot-be-late.md).
+//
+// One that comes short before its deadline has met memory that is not there (page_faults.hpp).
 #pragma once
 
 #include <cstdint>

@@ -40,7 +40,9 @@ stile_status stile_handle_format(stile_handle handle, char** text);
 ///
 /// The memory is not pinned. Until it is revoked it must stay mapped, and as readable and
 /// writable as its rights need: after an munmap(), an mprotect() or the truncation of its
-/// file, a peer's operation ends this process. And its page faults should be quick. With
+/// file, a peer's operation is rejected, or reaches whatever has been mapped there since.
+/// Registering installs a handler for SIGSEGV and SIGBUS, which passes on all other faults.
+/// The memory's page faults should be quick. With
 /// swap, a file on disk or NFS or userfaultfd, an endpoint whose work
 /// needs a slow page waits for up to 30 s, and then gets STILE_PEER_FAILED. Revoking waits
 /// for the page too, and a snapshot may. Other peers wait about 0.1 s, once

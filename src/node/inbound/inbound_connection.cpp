@@ -8,6 +8,7 @@
 #include "lanes/prefetch.hpp"
 #include "values/boot_time.hpp"
 #include "values/check.hpp"
+#include "values/page_faults.hpp"
 
 namespace stile::node {
 namespace {
@@ -277,6 +278,7 @@ void InboundConnection::end_read(const Session::Access& target, Instant now) {
   untold_ = Untold::nothing;
   if (link_->take_activity()) protocol::Target::handle_activity(*channel_, now);
   target->end_read(*channel_, count, now);
+  if (link_->take_fault()) target->handle_missing_memory(*channel_);
   if (target->keeps_to_one_lane()) target.health().excuse_closed_lanes();
   target.health().note_received(lane_, count, now);
   note_channel(target);
@@ -296,11 +298,13 @@ void InboundConnection::note_channel(const Session::Access& target) {
   is_next_ = among_streams && has_time && !channel_->queued;
 }
 
-void InboundConnection::fill_replies(std::span<const protocol::Copy> copies) {
+void InboundConnection::fill_replies(std::span<protocol::Copy> copies) {
   for (std::size_t at = 0; at < copies.size(); ++at) {
     const std::size_t ahead = at + lanes::pages_ahead(copies[at].from.size());
-    lanes::copy_cold_page(copies[at].from, copies[at].to,
-                          ahead < copies.size() ? copies[ahead].from : Bytes());
+    const Bytes later = ahead < copies.size() ? copies[ahead].from : Bytes();
+    protocol::Copy& copy = copies[at];
+    copy.faulted =
+        !values::try_access(copy.from, [&] { lanes::copy_cold_page(copy.from, copy.to, later); });
   }
   channel_->pins.release();
   untold_ = Untold::copy;
@@ -310,7 +314,7 @@ void InboundConnection::fill_replies(std::span<const protocol::Copy> copies) {
 bool InboundConnection::write(Turn& turn) {
   if (channel_->asked_bytes() >= kLongCopyBytes) turn.bulk_bytes += channel_->asked_bytes();
   Bytes from;
-  for (std::span<const protocol::Copy> copies;; fill_replies(copies)) {
+  for (std::span<protocol::Copy> copies;; fill_replies(copies)) {
     const auto target = access();
     if (std::exchange(untold_, Untold::nothing) == Untold::copy) target->end_copy(*channel_);
     copies = target->begin_copy(*channel_);

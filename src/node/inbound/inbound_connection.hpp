@@ -58,7 +58,7 @@ class InboundConnection final : public Connection {
   void read_until_woken(Turn& turn);
   void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
-  void fill_replies(std::span<const protocol::Copy> copies);
+  void fill_replies(std::span<protocol::Copy> copies);
   [[nodiscard]] bool write(Turn& turn);
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
