@@ -55,6 +55,16 @@ class OwnedAgent {
     }
   }
 
+  /// Undoes receive(), for a caller that could not hand them over.
+  void put_back(const py::dict& taken) {
+    nixl::Messages messages;
+    for (const auto& [sender, texts] : taken) {
+      for (const py::handle text : texts)
+        messages.emplace_back(sender.cast<std::string>(), text.cast<std::string>());
+    }
+    taken_.insert(taken_.begin(), messages.begin(), messages.end());
+  }
+
   void wait() const {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().wait(); });
   }
@@ -64,7 +74,7 @@ class OwnedAgent {
   }
 
   /// Gives the error of any notification that was lost, unless the caller has been told.
-  [[nodiscard]] Status close(const py::object& held) {
+  [[nodiscard]] Status close(py::dict held) {
     if (running_.closed()) return {};
     auto [status, losses] = unlocked([](Agent& agent) {
       const Status closed = agent.backend().close();
@@ -72,6 +82,7 @@ class OwnedAgent {
     });
     if (!status) held.inc_ref();  // A device that hangs may yet write it.
     running_.close();
+    if (status) held.clear();
     return losses;
   }
 
@@ -233,9 +244,10 @@ void bind_nixl(py::module_& module) {
              must(self.unlocked([&](Agent& agent) { return agent.backend().send(name, message); }));
            })
       .def("receive", &OwnedAgent::receive)
+      .def("put_back", &OwnedAgent::put_back)
       .def("wait", &OwnedAgent::wait)
       .def("flush", &OwnedAgent::flush)
-      .def("close", [](OwnedAgent& self, const py::object& held, bool raises) {
+      .def("close", [](OwnedAgent& self, const py::dict& held, bool raises) {
         const Status losses = self.close(held);
         if (raises) must(losses);
       });

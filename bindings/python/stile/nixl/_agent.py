@@ -1,6 +1,5 @@
 """NIXL's agent. The logic is in src/nixl; this gives it NIXL's names and exceptions."""
 
-import collections
 from collections.abc import Sequence
 from typing import Any
 
@@ -21,6 +20,7 @@ from ._errors import (
     translated_from_a_peer,
 )
 from ._handles import nixl_prepped_dlist_handle, nixl_xfer_handle, nixlXferTelemetry
+from ._registrations import Registrations
 
 Name = str | bytes
 Notifications = dict[str, list[bytes]]
@@ -33,13 +33,16 @@ class _Session(Closing, _work.Work):
     """The node closes it. So it, and not the agent, keeps the tensors that are registered."""
 
     def __init__(self, node: Node, name: Name):
-        self.tensors: dict[tuple[int, ...], list[Any]] = collections.defaultdict(list)
+        self.registrations = Registrations()
         self._core = _core.NixlAgent(node._core, name)
         node._adopt(self)
         _work.Work.__init__(self, None)  # The process's end waits for it, and its node's does not.
 
     def finish(self) -> None:
-        self._core.flush()
+        if _work.is_exiting():
+            self._core.flush()
+        else:  # The process may go on, so no notification is given up.
+            self._core.wait()
 
     def report(self) -> None:
         """The core logs failures as it flushes and as it closes."""
@@ -48,7 +51,7 @@ class _Session(Closing, _work.Work):
         self.close()
 
     def close(self, raises: bool = False) -> None:
-        self._core.close(self.tensors, raises)
+        self._core.close(self.registrations.kept, raises)
 
 
 class nixl_agent(Backends, Closing):
@@ -118,13 +121,12 @@ class nixl_agent(Backends, Closing):
     ) -> nixlRegDList:
         """Opens all of it, or none, to the agents that get this one's metadata from now on.
 
-        Tensors are kept alive. Memory that is given by address must last until it is deregistered.
+        Tensors are kept alive, and so is an `mmap` that they lie in. Memory that is given by
+        address must last until it is deregistered.
         """
         descs = self.get_reg_descs(reg_list, mem_type)
         with translated:
-            self._core.register(descs._rows)
-        for index in range(descs.descCount()):
-            self._session.tensors[descs[index][:2]].append(descs._tensors[index : index + 1])
+            self._session.registrations.add(descs, self._core.register)
         return descs
 
     def deregister_memory(self, dereg_list: Any, backends: Sequence[str] = ()) -> None:
@@ -132,11 +134,7 @@ class nixl_agent(Backends, Closing):
         descs = self.get_reg_descs(dereg_list)
         with translated:
             self._core.deregister(descs._rows)
-        tensors = self._session.tensors
-        for place in (descs[index][:2] for index in range(descs.descCount())):
-            del tensors[place][-1:]
-            if not tensors[place]:
-                tensors.pop(place, None)
+        self._session.registrations.remove(descs)
 
     def get_agent_metadata(self) -> bytes:
         """It names this process, and holds the keys to all that is registered now."""
@@ -277,11 +275,20 @@ class nixl_agent(Backends, Closing):
 
     def get_new_notifs(self, backends: Sequence[str] = ()) -> Notifications:
         """Takes what has arrived, by its sender's name. A sender need not have been added."""
-        return self._receive({})
+        taken: Notifications = {}
+        try:
+            with translated:
+                self._core.receive(taken)
+            return taken
+        except BaseException:  # A signal handler's, say. The next call gives them.
+            self._core.put_back(taken)
+            raise
 
     def update_notifs(self, backends: Sequence[str] = ()) -> Notifications:
         """Adds what has arrived to `notifs`, and returns that."""
-        return self._receive(self.notifs)
+        with translated:
+            self._core.receive(self.notifs)
+        return self.notifs
 
     def check_remote_xfer_done(
         self,
@@ -294,16 +301,13 @@ class nixl_agent(Backends, Closing):
         if isinstance(remote_agent_name, bytes):
             remote_agent_name = remote_agent_name.decode(errors="backslashreplace")
         messages = self.update_notifs().get(remote_agent_name, [])
-        for message in messages:
-            if message.startswith(lookup_tag) if tag_is_prefix else lookup_tag in message:
-                messages.remove(message)
+        for place, message in enumerate(messages):
+            has_tag = message.startswith(lookup_tag) if tag_is_prefix else lookup_tag in message
+            # From here on there is no call, at which a signal handler or another thread could run.
+            if has_tag and messages[place : place + 1] == [message]:
+                del messages[place]
                 return True
         return False
-
-    def _receive(self, into: Notifications) -> Notifications:
-        with translated:
-            self._core.receive(into)
-        return into
 
 
 def _is_write(operation: str) -> bool:

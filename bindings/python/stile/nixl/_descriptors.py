@@ -34,7 +34,9 @@ class Descriptors:
         if isinstance(descs, cls):
             return descs
         if isinstance(descs, Descriptors):
-            return cls(descs._type, descs._rows)
+            made = cls(descs._type, descs._rows)
+            made._tensors = descs._tensors
+            return made
         if hasattr(descs, "data_ptr"):
             descs = [descs]
         if isinstance(descs, (list, tuple)) and descs and hasattr(descs[0], "data_ptr"):
