@@ -81,6 +81,8 @@ class FaultyEndpoint final : public InboxEndpoint {
   }
   [[nodiscard]] std::uint64_t peer_incarnation() const override { return kReceiver; }
   [[nodiscard]] std::optional<Error> error() const override { return Error(stuck); }
+  [[nodiscard]] node::Aftermath aftermath() const override { return {}; }
+  void start_afresh() override {}
 
   /// One step at the target: a put, or else its call.
   void apply(Receiver& receiver, const Address& sender, Instant now) {

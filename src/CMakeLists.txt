@@ -41,7 +41,7 @@ stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
-# What stile.nixl and the NIXL plugin share. It uses the public API, and is no part of it.
+# What stile.nixl and the NIXL plugin share. It uses the public API and handoff/gate.hpp.
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
 add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})

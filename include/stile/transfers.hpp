@@ -20,6 +20,7 @@ class Node;
 class Transfer;
 namespace handoff {
 class Dispatcher;
+struct Gate;
 struct Job;
 }  // namespace handoff
 
@@ -88,6 +89,7 @@ class Transfer {
 
  private:
   friend class Transfers;
+  friend struct handoff::Gate;
   detail::ProcessLocal<handoff::Job> job_;
 };
 
@@ -143,6 +145,7 @@ class Transfers {
   void close();
 
  private:
+  friend struct handoff::Gate;
   detail::ProcessLocal<handoff::Dispatcher> dispatcher_;
 };
 

@@ -1,6 +1,6 @@
 # A transfer adds up separate outages, and fails though it was making progress
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested transfers and inboxes.
 
@@ -8,4 +8,6 @@
 
 **Cause.** A job's `silence` is cleared only when a whole batch or call completes. Acknowledged pieces do not count, so the second outage is added to the first. The outbox has the same mistake, in inbox/block_sender.cpp:224.
 
-**Fix.** None has been tried yet. The finder's proposal: Clear it whenever the endpoint's floor has risen over payload since the last failure.
+**Fix.** `Recovery` counts acknowledged payload as progress, so a later outage begins with the whole deadline. See [the design](../one-recovery.md).
+
+**Test.** `DoesNotAddUpOutagesBetweenWhichPiecesHaveLanded` in tests/transfers/recovery_test.cpp.

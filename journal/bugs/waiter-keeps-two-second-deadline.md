@@ -1,6 +1,6 @@
 # A transfer that waited behind a failed one keeps a deadline of 2 s after the peer is back
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
@@ -8,4 +8,6 @@
 
 **Cause.** src/nixl/sequencer.cpp:150 counts the silence that it waited through by shortening the deadline for good. The peer's answers clear the silence, but not that.
 
-**Fix.** None has been tried yet. The finder's proposal: Start the transfer with its whole deadline, and with that silence already counted.
+**Fix.** A waiter is given to its own peer's feeder at once, behind a gate. The feeder probes that peer, and counts its silence as for any transfer. The sequencer no longer computes deadlines.
+
+**Test.** `NixlWaitersTimed` in tests/nixl/waiters_test.cpp, and `AGatedTransfer` in tests/transfers/recovery_test.cpp.

@@ -1,6 +1,6 @@
 # Transfers into one page from two dead peers fail one deadline after another
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
@@ -8,4 +8,6 @@
 
 **Cause.** A waiter counts silence only if its blocker has the same `Peer` object.
 
-**Fix.** None has been tried yet. The finder's proposal: Time each waiter's own peer from the post on, with an empty probe as the messenger does.
+**Fix.** A waiter is given to its own peer's feeder at once, behind a gate. The feeder probes that peer, and counts its silence as for any transfer. The sequencer no longer computes deadlines.
+
+**Test.** `NixlWaitersTimed` in tests/nixl/waiters_test.cpp, and `AGatedTransfer` in tests/transfers/recovery_test.cpp.

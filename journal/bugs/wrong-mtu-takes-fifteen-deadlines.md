@@ -1,6 +1,6 @@
 # On a path that passes only small packets, a transfer takes fifteen deadlines to fail, or hangs
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The endpoint fails after 30 s, but src/handoff/feeder.cpp:356 counts that as 2 s of silence. The reset succeeds, and it begins again. Any answered notification clears every transfer's count.
 
-**Fix.** None has been tried yet. The finder's proposal: Count the time for which the endpoint really stood still. Clear a transfer's count only when pages land.
+**Fix.** The endpoint says that it stalled, and that counts as 30 s. From then on only a batch as large as the one that stood still, or of 64 KiB, is progress.
+
+**Test.** `CountsAStallForAsLongAsItLasted` in tests/transfers/recovery_test.cpp and tests/inbox/recovery_test.cpp. They do not use a real path: the finder's script does, and holds.

@@ -18,6 +18,14 @@ class Backlog {
     if (!job.QueueHook::is_linked()) by_age_.push_back(job);
   }
 
+  /// Makes it the youngest. False if it is not here.
+  bool move_to_back(Job& job) {
+    if (!job.SizeHook::is_linked()) return false;
+    job.QueueHook::unlink();
+    by_age_.push_back(job);
+    return true;
+  }
+
   /// Takes it out of whatever queue it is in.
   static void remove(Job& job) {
     job.SizeHook::unlink();

@@ -74,7 +74,15 @@ void Dispatcher::abandon(Job& job) {
   const std::lock_guard lock(mutex_);
   events_.cancel(job);
   if (Feeder* const feeder = job.feeder) {
-    feeder->abandon(job);
+    feeder->abandon(job, clock_now());
+    feed_from_caller(*feeder, clock_now());
+  }
+}
+
+void Dispatcher::open_gate(Job& job) {
+  const std::lock_guard lock(mutex_);
+  if (Feeder* const feeder = job.feeder) {
+    feeder->open_gate(job);
     feed_from_caller(*feeder, clock_now());
   }
 }

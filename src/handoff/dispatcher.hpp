@@ -32,6 +32,7 @@ class Dispatcher {
                               const Extras& extras = {});
   void cancel(Job& job);
   void abandon(Job& job);
+  void open_gate(Job& job);
   /// Waits for the job as Transfer::wait() does. False, at once, if another caller does so.
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);

@@ -18,10 +18,13 @@ constexpr std::uint64_t kMostAtOnce = 8 * kBatchWeight;
 /// A push of up to so much is one batch, if its notification can then end that.
 constexpr std::uint64_t kMostWithNotification = 2 * kBatchWeight;
 
-/// How often silence is counted during an outage.
-constexpr Duration kTick = 20ms;
-/// A longer tick means that this process was stopped or starved, which is not the peer's silence.
-constexpr Duration kLongestTick = 100ms;
+/// How often a peer is asked whether it is there, while transfers wait at their gates.
+constexpr Duration kProbeInterval = 100ms;
+/// No packet is larger, so a path that passes such a batch passes any.
+constexpr std::uint64_t kLargestPacketBytes = 64 << 10;
+/// So many transfers expire in one turn, and the next turn leaves the lock free for a while.
+constexpr int kMostExpiredAtOnce = 1024;
+constexpr Duration kExpiryInterval = 1ms;
 
 constexpr Duration kIdleKept = 1min;
 /// Only its own endpoint's reset shuts out a write that failed, until that write has expired.
@@ -82,7 +85,15 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   added.feeder = this;
   if (pinned_) added.process = process_;
   added.started_at = used_at_ = now;
-  if (silence_counted_to_) added.state = TransferState::retrying;
+  if (added.is_gated) {
+    ++gated_;
+    added.state = TransferState::held;
+  }
+  if (recovery_.is_in_outage()) {
+    added.state = TransferState::retrying;
+    added.silence = -recovery_.counted() - recovery_.uncounted(now);
+    by_expiry_.insert(by_expiry_.end(), added);
+  }
   jobs_.push_back(added);
   advance(added);
 }
@@ -94,11 +105,25 @@ void Feeder::cancel(Job& job) noexcept {
   advance(job);
 }
 
-void Feeder::abandon(Job& job) noexcept {
+void Feeder::open_gate(Job& job) noexcept {
+  if (!std::exchange(job.is_gated, false)) return;
+  --gated_;
+  if (!recovery_.is_in_outage()) job.state = TransferState::moving;
+  advance(job);
+}
+
+void Feeder::abandon(Job& job, Instant now) noexcept {
   if (job.is_expiring) return report(job);
   job.abandoned = true;
   // In any other state, the endpoint is giving back what it has already.
-  if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) issue_reset();
+  if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) {
+    // The reset has two seconds of its own, but the other transfers' have begun.
+    const Duration silence =
+        std::min<Duration>(node::Aftermath::of(endpoint_).silence, TransferOptions::kLeastDeadline);
+    if (silence > Recovery::kLongestTick)
+      outage_at_ = now + TransferOptions::kLeastDeadline - silence;
+    issue_reset();
+  }
   cancel(job);
 }
 
@@ -106,12 +131,12 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const auto is_pushing = [](const Job& job) { return job.in_flight > 0 && job.is_push(); };
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
-  for_each(jobs_, [this](Job& job) { abandon(job); });
+  for_each(jobs_, [&](Job& job) { abandon(job, now); });
   report_expiring();
   if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
   barrier->in_doubt = true;
   barrier->deadline = has_been_silent_ ? grace : TransferOptions::kLeastDeadline;
-  if (has_been_silent_ && jobs_.empty()) silence_counted_to_ = now;
+  if (has_been_silent_ && jobs_.empty()) recovery_.begin_outage(now);
   add(barrier, now);
   return barrier;
 }
@@ -132,7 +157,9 @@ void Feeder::feed(Instant now) noexcept {
          issue_next(backlog_.next(), now)) {
   }
   if ((jobs_.empty() && expiring_.empty()) || !issued_.empty()) return;
-  if (state_ == State::fresh) issue({}, [this](Tag tag) { return endpoint_.ping(tag); });
+  const auto ping = [this](Tag tag) { return endpoint_.ping(tag); };
+  if (state_ == State::fresh) issue({}, ping);
+  if (must_probe() && now >= probe_at_) issue({Kind::probe}, ping);
   if (state_ == State::broken) issue_reset();
 }
 
@@ -259,6 +286,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   issued_pulls_ -= issued.pulls ? 1 : 0;
   if (issued.job != nullptr) --issued.job->in_flight;
   used_at_ = now;
+  probe_at_ = now + kProbeInterval;
 
   if (state_ == State::resetting &&
       !issued_.empty()) {  // The reset, which is last, has cancelled it.
@@ -267,15 +295,13 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
     return;
   }
   const bool refused = issued.kind == Kind::pages && completion.value != 0;
-  if (!completion.ok() && !refused && state_ != State::draining) {
-    state_ = State::draining;
-    const std::optional<Error> stuck = endpoint_.error();
-    const std::string_view story = stuck ? stuck->message() : "";
-    failure_ = explain(completion.code, story.substr(std::min(story.find("; lane"), story.size())));
-  }
+  if (!completion.ok() && !refused && state_ != State::draining)
+    handle_error(issued, completion.code);
   if (state_ == State::draining) {
     handle_no_answer(issued);
     if (issued_.empty()) handle_failure(now);
+  } else if (issued.kind == Kind::probe) {
+    note_progress(0);
   } else if (issued.job == nullptr) {
     handle_greeted();
   } else {
@@ -292,9 +318,7 @@ void Feeder::handle_answer(const Issued& issued, const Completion& completion,
   // would then be tried for ever.
   const bool were_lost =
       issued.kind == Kind::notification && !job.has_landed() && status != Errc::ok;
-  if (!were_lost && std::exchange(has_been_silent_, false)) {
-    for (Job& each : jobs_) each.silence = {};
-  }
+  if (!were_lost) note_progress(completion.ok() ? issued.batch.bytes : 0);
   if (issued.kind == Kind::notification) {
     announcer_.handle_answer(job, status, now);
     if (job.serial != 0) job.error = explain(Errc::peer_failed, ": it no longer knows which");
@@ -339,63 +363,128 @@ void Feeder::handle_greeted() noexcept {
   state_ = process_ == answered ? State::sound : State::broken;
   writes_in_doubt_ = false;
   report_expiring();
-  silence_counted_to_.reset();
+  const Duration outage = recovery_.is_in_outage() ? recovery_.counted() : Duration();
+  recovery_.end_outage();
+  by_expiry_.clear();
+  outage_at_ = kNever;
   for_each(jobs_, [&](Job& job) {
-    job.state = TransferState::moving;
+    job.silence = std::max(job.silence + outage, Duration());
+    job.state = job.is_gated ? TransferState::held : TransferState::moving;
     if (job.process != 0 && job.process != answered) {
       job.error = explain(Errc::peer_restarted);
       return finish(job);
     }
-    if (!std::exchange(job.in_doubt, false)) return;
-    if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);
-    job.fed_bytes = job.landed_bytes;
+    if (std::exchange(job.in_doubt, false)) {
+      if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);
+      job.fed_bytes = job.landed_bytes;
+    } else if (!job.error) {
+      return;  // It has kept its place in its queue.
+    }
     advance(job);
   });
 }
 
-// The endpoint has failed, and has given back all that it had.
+// The first of the completions with which the endpoint gives back all that it had.
+void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
+  state_ = State::draining;
+  setback_ = recovery_.assess(code, node::Aftermath::of(endpoint_));
+  const std::optional<Error> stuck = endpoint_.error();
+  std::string_view story = stuck ? stuck->message() : "";
+  story.remove_prefix(std::min(story.find("; lane"), story.size()));
+  failure_ = explain(setback_.code, setback_.detail.empty() ? story : setback_.detail);
+  if (setback_.has_moved && stalled_bytes_ == 0) clear_silence();
+  if (setback_.has_stalled)
+    stalled_bytes_ = std::max(stalled_bytes_, std::min(issued.batch.bytes, kLargestPacketBytes));
+}
+
+// And the last.
 void Feeder::handle_failure(Instant now) noexcept {
   state_ = State::broken;
-  // After a long pause of ours. Its ledger still knows which notifications have arrived.
-  const bool is_forgotten = node::Aftermath::of(endpoint_).is_forgotten;
-  if (is_forgotten) failure_ = explain(Errc::peer_failed, ": it had forgotten this sender");
-  if (failure_.code() != Errc::peer_failed) return fail_all(failure_);
-  // That is no silence, but a peer that always forgets must not be tried for ever.
-  const Duration silence = is_forgotten ? kLongestTick : Duration(TransferOptions::kLeastDeadline);
-  if (silence_counted_to_) return;
-  silence_counted_to_ = now;
+  outage_at_ = kNever;
+  if (setback_.code != Errc::peer_failed) return fail_all(failure_);
+  try {
+    if (setback_.starts_afresh) std::ignore = endpoint_.redirect(endpoint_.peer());
+  } catch (const std::bad_alloc&) {
+    return fail_all(explain(Errc::origin_failed));
+  }
+  if (!recovery_.is_in_outage()) begin_outage(now);
+}
+
+void Feeder::note_progress(std::uint64_t landed_bytes) noexcept {
+  if (landed_bytes < stalled_bytes_) return;
+  stalled_bytes_ = 0;
+  recovery_.forget_attempts();
+  clear_silence();
+}
+
+void Feeder::clear_silence() noexcept {
+  if (recovery_.is_in_outage() || !std::exchange(has_been_silent_, false)) return;
+  for (Job& each : jobs_) each.silence = {};
+}
+
+// The endpoint has none of their memory. They queue again in their order.
+void Feeder::begin_outage(Instant now) noexcept {
+  if (jobs_.empty()) return;
+  recovery_.begin_outage(now);
   has_been_silent_ = true;
-  // All first: the backlog is sorted by what is about to change.
-  for (Job& job : jobs_) Backlog::remove(job);
   for_each(jobs_, [&](Job& job) {
-    job.state = TransferState::retrying;  // So that they queue again in their order.
-    job.fed_bytes = job.landed_bytes;
+    // One that has no pages left has only waited behind those that stalled.
+    const Duration silence = setback_.has_stalled && job.has_landed()
+                                 ? TransferOptions::kLeastDeadline
+                                 : setback_.silence;
     job.silence += std::min<Duration>(silence, now - job.started_at);
     if (job.silence >= job.deadline) job.error = failure_;
+    job.state = TransferState::retrying;
+    by_expiry_.insert(by_expiry_.end(), job);
+    const bool is_untouched = !job.error && !job.in_doubt && job.fed_bytes == job.landed_bytes;
+    if (is_untouched && backlog_.move_to_back(job)) return;
+    Backlog::remove(job);  // The backlog is sorted by what is about to change.
+    job.fed_bytes = job.landed_bytes;
+    const std::shared_ptr<Job> kept = job.self;
     advance(job);
+    if (job.state == TransferState::held) job.state = TransferState::retrying;
   });
-  for (Job& job : jobs_) job.state = TransferState::retrying;
-  if (jobs_.empty()) silence_counted_to_.reset();
+}
+
+bool Feeder::has_expired_job() const {
+  if (by_expiry_.empty()) return false;
+  const Job& first = *by_expiry_.begin();
+  return first.silence + recovery_.counted() >= first.deadline;
+}
+
+void Feeder::end_expired() noexcept {
+  for (int left = kMostExpiredAtOnce; left > 0 && has_expired_job(); --left) {
+    Job& job = *by_expiry_.begin();
+    job.error = failure_;
+    finish(job);
+  }
 }
 
 void Feeder::handle_timeout(Instant now) noexcept {
   if (now >= expiring_until_) report_expiring();
-  if (!silence_counted_to_) return;
-  const Instant since = std::max(*std::exchange(silence_counted_to_, now), now - kLongestTick);
-  for_each(jobs_, [&](Job& job) {
-    job.silence += now - std::max(since, job.started_at);
-    if (job.silence < job.deadline) return;
-    job.error = failure_;
-    finish(job);
-  });
+  if (now >= outage_at_) {
+    // Otherwise the reset's own failure will tell.
+    const bool was_listening = now - std::exchange(outage_at_, kNever) <= Recovery::kLongestTick;
+    if (was_listening && state_ == State::resetting && issued_.size() == 1 &&
+        !recovery_.is_in_outage()) {
+      setback_ = {.code = Errc::peer_failed, .silence = TransferOptions::kLeastDeadline};
+      failure_ = explain(Errc::peer_failed);
+      begin_outage(now);
+    }
+  }
+  if (!recovery_.is_in_outage()) return;
+  recovery_.count(now);
+  end_expired();
 }
 
 Instant Feeder::deadline() const {
   if (is_idle()) return used_at_ + (writes_in_doubt_ ? kDoubtKept : kIdleKept);
-  if (silence_counted_to_) return *silence_counted_to_ + kTick;
+  if (recovery_.is_in_outage())
+    return recovery_.counted_to() + (has_expired_job() ? kExpiryInterval : Recovery::kTick);
   // With anything issued, a completion comes first, and may be what the endpoint needs for room.
   const bool may_announce = state_ == State::sound && issued_.empty();
-  return std::min({paused_until_, expiring_until_, may_announce ? announcer_.deadline() : kNever});
+  return std::min({paused_until_, expiring_until_, outage_at_, must_probe() ? probe_at_ : kNever,
+                   may_announce ? announcer_.deadline() : kNever});
 }
 
 void Feeder::lapse_if_idle() noexcept {
@@ -405,6 +494,7 @@ void Feeder::lapse_if_idle() noexcept {
 /// Puts a job where its next step will find it, or ends it.
 void Feeder::advance(Job& job) noexcept {
   if (job.error) Backlog::remove(job);
+  if (job.is_gated && !job.error) return;
   if (job.writes_by_ticket() && job.tickets->awaits_answers()) {
     Backlog::remove(job);
     if (job.in_flight > 0) return;
@@ -428,7 +518,7 @@ void Feeder::advance(Job& job) noexcept {
     // so a refusal waits for it until the deadline.
     if (!job.cancelled && job.serial == 0) return;
     // While the peer is not silent, as when another transfer was abandoned, it can be asked.
-    if (state_ == State::resetting && !silence_counted_to_) return;
+    if (state_ == State::resetting && !recovery_.is_in_outage()) return;
     if (state_ == State::sound && job.serial != 0) return announcer_.add(job);
     job.error = failure_;
   }
@@ -438,7 +528,13 @@ void Feeder::advance(Job& job) noexcept {
 void Feeder::finish(Job& job) noexcept {
   Backlog::remove(job);
   job.MemberHook::unlink();
-  if (jobs_.empty()) silence_counted_to_.reset();
+  job.ExpiryHook::unlink();
+  if (std::exchange(job.is_gated, false)) --gated_;
+  if (jobs_.empty()) {
+    recovery_.end_outage();
+    recovery_.forget_attempts();
+    stalled_bytes_ = 0;
+  }
   const bool may_land = job.in_doubt && job.is_push() && !job.has_landed();
   if (!may_land || !shared_.failures_are_final || job.abandoned) return report(job);
   job.is_expiring = true;

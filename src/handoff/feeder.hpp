@@ -9,6 +9,7 @@
 #include "handoff/announcer.hpp"
 #include "handoff/backlog.hpp"
 #include "handoff/job.hpp"
+#include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
 #include "stile/endpoint.hpp"
 
@@ -59,7 +60,8 @@ class Feeder {
     add(std::move(job), now);
   }
   void cancel(Job& job) noexcept;
-  void abandon(Job& job) noexcept;
+  void abandon(Job& job, Instant now) noexcept;
+  void open_gate(Job& job) noexcept;
   /// Abandons every transfer. Gives a job, or null, that is done once none of their pushes can
   /// land.
   [[nodiscard]] std::shared_ptr<Job> quiesce(Duration grace, Instant now);
@@ -80,10 +82,10 @@ class Feeder {
 
  private:
   enum class State : std::uint8_t { fresh, sound, draining, broken, resetting };
-  enum class Kind : std::uint8_t { pages, notification, ticket, greeting };
+  enum class Kind : std::uint8_t { pages, notification, ticket, greeting, probe };
 
   struct Issued {
-    Kind kind = Kind::greeting;  ///< A greeting is a ping or a reset, and has no job.
+    Kind kind = Kind::greeting;  ///< A greeting is a first ping or a reset. It has no job.
     Job* job = nullptr;
     Batch batch{};
     Instant at{};
@@ -107,7 +109,17 @@ class Feeder {
   void handle_pages(const Issued& issued, Errc status, Instant now) noexcept;
   void handle_no_answer(const Issued& issued) noexcept;
   void handle_greeted() noexcept;
+  void handle_error(const Issued& issued, Errc code) noexcept;
   void handle_failure(Instant now) noexcept;
+
+  void note_progress(std::uint64_t landed_bytes) noexcept;
+  void clear_silence() noexcept;
+  void begin_outage(Instant now) noexcept;
+  void end_expired() noexcept;
+  [[nodiscard]] bool has_expired_job() const;
+  [[nodiscard]] bool must_probe() const {
+    return state_ == State::sound && issued_.empty() && gated_ > 0;
+  }
 
   void advance(Job& job) noexcept;
   void finish(Job& job) noexcept;
@@ -138,8 +150,15 @@ class Feeder {
   std::deque<Issued> issued_;  // Completions come in this order.
   std::size_t issued_pulls_ = 0;
 
-  std::optional<Instant> silence_counted_to_;  // While transfers are riding out an outage.
-  bool has_been_silent_ = false;               // Since any work was last answered.
+  Recovery recovery_;
+  Recovery::Setback setback_;     // The latest.
+  JobsByExpiry by_expiry_;        // All of them, during an outage.
+  Instant outage_at_ = kNever;    // If a reset that cut a silence short has no answer by then.
+  bool has_been_silent_ = false;  // Since the last progress.
+  // After a stall, only a batch as large as this is progress. Small ones may pass all the while.
+  std::uint64_t stalled_bytes_ = 0;
+  std::size_t gated_ = 0;
+  Instant probe_at_{};
   Instant used_at_{};
 };
 

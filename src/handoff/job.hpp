@@ -3,7 +3,7 @@
 
 #include <atomic>
 #include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set_hook.hpp>
+#include <boost/intrusive/set.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,8 +25,11 @@ using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, Au
 using MemberHook = ListHook<struct Member>;  ///< Among its peer's unfinished transfers.
 using QueueHook = ListHook<struct InLine>;   ///< In the backlog, or among the announcements.
 using SizeHook = boost::intrusive::set_base_hook<AutoUnlink>;
+/// Among those that are riding out an outage.
+using ExpiryHook =
+    boost::intrusive::set_base_hook<boost::intrusive::tag<struct Expiry>, AutoUnlink>;
 
-struct Job : MemberHook, QueueHook, SizeHook {
+struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   // For any thread.
   std::weak_ptr<Dispatcher> dispatcher;
   TalliedState state;
@@ -46,13 +49,15 @@ struct Job : MemberHook, QueueHook, SizeHook {
   std::size_t in_flight = 0;  ///< Batches and calls.
   bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
   bool is_expiring = false;   ///< It has failed, and only waits until none of it can land.
+  bool is_gated = false;      ///< As in gate.hpp.
   bool cancelled = false;
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.
   std::unique_ptr<Ticketing> tickets;
   Instant started_at;
   Duration deadline{};
-  Duration silence{};  ///< How much of the deadline is used up.
+  /// How much of the deadline is used up. During an outage, add Recovery::counted().
+  Duration silence{};
 
   [[nodiscard]] std::uint64_t unfed_bytes() const { return pages.size_bytes() - fed_bytes; }
   [[nodiscard]] bool has_landed() const { return landed_bytes == pages.size_bytes(); }
@@ -63,5 +68,15 @@ struct Job : MemberHook, QueueHook, SizeHook {
 template <typename Hook>
 using JobList = boost::intrusive::list<Job, boost::intrusive::base_hook<Hook>,
                                        boost::intrusive::constant_time_size<false>>;
+
+/// A deadline may be the longest Duration there is, and this cannot overflow.
+struct ExpiresSooner {
+  bool operator()(const Job& a, const Job& b) const {
+    return a.deadline - b.deadline < a.silence - b.silence;
+  }
+};
+using JobsByExpiry = boost::intrusive::multiset<Job, boost::intrusive::base_hook<ExpiryHook>,
+                                                boost::intrusive::compare<ExpiresSooner>,
+                                                boost::intrusive::constant_time_size<false>>;
 
 }  // namespace stile::handoff

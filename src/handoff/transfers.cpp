@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "handoff/dispatcher.hpp"
+#include "handoff/gate.hpp"
 #include "node/agent.hpp"
 
 namespace stile {
@@ -13,7 +14,7 @@ using handoff::PageMap;
 
 Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatcher,
                        const Address& peer, Result<PageMap> pages, const TransferOptions& options,
-                       handoff::Job* opening) {
+                       handoff::Job* opening, bool is_gated = false) {
   if (dispatcher.inherited()) return Birth::refusal();
   if (!pages) return tl::unexpected(pages.error());
   if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
@@ -32,6 +33,7 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   job->dispatcher = dispatcher.share();
   job->pages = std::move(*pages);
   job->deadline = options.deadline;
+  job->is_gated = is_gated;
   if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
   return dispatcher->submit(peer, job, {options.urgent, options.ticketed, opening, options.after})
       .map([&] { return Transfer(std::move(job)); });
@@ -100,6 +102,26 @@ Result<Transfer> Transfers::pull(const Address& peer, Pages from, Pages to,
                                  const TransferOptions& options) {
   return start(dispatcher_, peer, PageMap::make(Direction::pull, std::move(from), std::move(to)),
                options, nullptr);
+}
+
+Result<Transfer> handoff::Gate::push(Transfers& transfers, const Address& peer, Pages from,
+                                     Pages to, const TransferOptions& options) {
+  return start(transfers.dispatcher_, peer,
+               PageMap::make(Direction::push, std::move(from), std::move(to)), options, nullptr,
+               true);
+}
+
+Result<Transfer> handoff::Gate::pull(Transfers& transfers, const Address& peer, Pages from,
+                                     Pages to, const TransferOptions& options) {
+  return start(transfers.dispatcher_, peer,
+               PageMap::make(Direction::pull, std::move(from), std::move(to)), options, nullptr,
+               true);
+}
+
+void handoff::Gate::open(const Transfer& transfer) {
+  if (transfer.done()) return;
+  if (const auto dispatcher = transfer.job_->dispatcher.lock())
+    dispatcher->open_gate(*transfer.job_);
 }
 
 void Transfers::quiesce(std::chrono::nanoseconds grace) {

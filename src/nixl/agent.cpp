@@ -5,6 +5,12 @@
 #include "values/text.hpp"
 
 namespace stile::nixl {
+namespace {
+
+/// Further views are revoked as they are deregistered.
+constexpr std::size_t kMostOutliving = 1 << 16;
+
+}  // namespace
 
 Status Agent::register_memory(std::span<const ByteRange> ranges) {
   for (std::size_t at = 0; at < ranges.size(); ++at) {
@@ -32,7 +38,10 @@ Status Agent::register_one(ByteRange range) {
   const std::pair place(range.offset, range.size_bytes);
   const std::lock_guard lock(mutex_);
   if (const auto found = local_.find(place); found != local_.end()) {
-    ++found->second.times;
+    if (found->second.times++ > 0) return {};
+    --outliving_;
+    ++edition_;
+    coverage_.reset();
     return {};
   }
   // The entry is made first, so that no region is left open if there is no memory for it.
@@ -49,29 +58,68 @@ Status Agent::deregister_one(ByteRange range) {
   if (range.size_bytes == 0) return {};
   std::unique_lock lock(mutex_);
   const auto found = local_.find({range.offset, range.size_bytes});
-  if (found == local_.end()) {
+  if (found == local_.end() || found->second.times == 0) {
     return fail(Errc::not_found, fmt::format("the {} bytes at {:#x} are not a registration",
                                              range.size_bytes, range.offset));
   }
-  if (--found->second.times > 0) return {};
-  const RegionKey key = found->second.registration.key;
-  local_.erase(found);
+  Local& local = found->second;
+  if (--local.times > 0) return {};
   ++edition_;
   coverage_.reset();
+  if (local.pool && is_registered(*local.pool) && outliving_ < kMostOutliving) {
+    ++outliving_;
+    return {};
+  }
+  const Registration gone = local.registration;
+  decltype(local_) ended;
+  ended.insert(local_.extract(found));
+  auto next = outliving_ > 0 ? local_.lower_bound({gone.address, 0}) : local_.end();
+  while (next != local_.end() && next->first.first < gone.end()) {
+    const auto view = next++;
+    const std::optional<Registration>& pool = view->second.pool;
+    if (view->second.times > 0 || !pool || pool->key != gone.key) continue;
+    ended.insert(local_.extract(view));
+    --outliving_;
+  }
   lock.unlock();
-  return backend_->deregister_memory(key);
+  Status status;
+  for (const auto& [place, each] : ended) {
+    const Status outcome = backend_->deregister_memory(each.registration.key);
+    if (status) status = outcome;
+  }
+  return status;
 }
 
 std::vector<Registration> Agent::registrations() const {
   std::vector<Registration> all;
   all.reserve(local_.size());
-  for (const auto& [place, local] : local_) all.push_back(local.registration);
+  for (const auto& [place, local] : local_) {
+    if (local.times > 0) all.push_back(local.registration);
+  }
   return all;
 }
 
-Result<std::string> Agent::metadata() const {
+bool Agent::is_registered(const Registration& registration) const {
+  const auto found = local_.find({registration.address, registration.size_bytes});
+  return found != local_.end() && found->second.registration.key == registration.key;
+}
+
+// Whoever gives keys out calls this first.
+const std::shared_ptr<const Coverage>& Agent::publish() {
+  if (coverage_) return coverage_;
+  coverage_ = std::make_shared<const Coverage>(registrations());
+  for (auto& [place, local] : local_) {
+    if (std::exchange(local.is_published, true)) continue;
+    const Registration* const outermost = coverage_->find_outermost(place.first, place.second);
+    if (outermost->key != local.registration.key) local.pool = *outermost;
+  }
+  return coverage_;
+}
+
+Result<std::string> Agent::metadata() {
   return backend_->metadata().map([this](Metadata metadata) {
     const std::lock_guard lock(mutex_);
+    std::ignore = publish();
     metadata.edition = edition_;
     metadata.registrations = registrations();
     return metadata.encode();
@@ -108,8 +156,7 @@ Result<PreparedList> Agent::new_list(std::string_view name) {
   const std::lock_guard lock(mutex_);
   return backend_->find_peer(name).map([&](const std::shared_ptr<const Peer>& peer) {
     if (peer != backend_->self()) return PreparedList(peer, remote_.at(peer->name).coverage);
-    if (!coverage_) coverage_ = std::make_shared<const Coverage>(registrations());
-    return PreparedList(peer, coverage_);
+    return PreparedList(peer, publish());
   });
 }
 

@@ -25,7 +25,7 @@ class Agent {
   /// Gives the first error, such as not_found, having deregistered the others.
   [[nodiscard]] Status deregister_memory(std::span<const ByteRange> ranges);
 
-  [[nodiscard]] Result<std::string> metadata() const;
+  [[nodiscard]] Result<std::string> metadata();
   /// Gives the peer's name. Of one process's metadata, the newest counts, in whatever order they
   /// are added. But older metadata whose addresses now mean other memory gives access_denied.
   [[nodiscard]] Result<std::string> add_peer(std::string_view metadata);
@@ -38,9 +38,14 @@ class Agent {
                                                          const Selection& remote) const;
 
  private:
+  /// A descriptor that is exactly a view gets the view's key, though it may be meant for the pool
+  /// around it. So that key outlives the view's registration, for as long as that pool's lasts.
   struct Local {
     Registration registration;
-    std::size_t times = 0;
+    std::size_t times = 0;  ///< 0 for a view that has outlived its registration.
+    bool is_published = false;
+    /// One around it, whose key has been given out whenever its own has.
+    std::optional<Registration> pool{};
   };
   struct Remote {
     std::uint64_t edition = 0;
@@ -50,11 +55,14 @@ class Agent {
   [[nodiscard]] Status register_one(ByteRange range);
   [[nodiscard]] Status deregister_one(ByteRange range);
   [[nodiscard]] std::vector<Registration> registrations() const;
+  [[nodiscard]] const std::shared_ptr<const Coverage>& publish();
+  [[nodiscard]] bool is_registered(const Registration& registration) const;
 
   const std::shared_ptr<Backend> backend_;
 
   mutable std::mutex mutex_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Local> local_;  // By address and size.
+  std::size_t outliving_ = 0;
   std::uint64_t edition_ = 0;
   std::shared_ptr<const Coverage> coverage_;  // Of local_, or null if that has changed.
   std::map<std::string, Remote, std::less<>> remote_;

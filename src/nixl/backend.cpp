@@ -29,7 +29,7 @@ Status check_length(std::string_view message) {
                                                   kMaxMessageBytes, message.size()));
 }
 
-Status wait_until_memory_is_free(const SequencedTransfer& transfer) {
+Status wait_until_memory_is_free(const Transfer& transfer) {
   const Status outcome = transfer.wait();
   return !outcome && outcome.error().code() == Errc::device_failed ? outcome : Status();
 }
@@ -55,12 +55,12 @@ void log_unheard(const Postings& postings) {
 void Posting::cancel() const {
   *heard = true;
   if (receipt) receipt->cancelled = true;
-  transfer->cancel();
+  transfer.cancel();
 }
 
 std::optional<Status> Posting::outcome() const {
   if (receipt) return receipt->done ? std::optional(receipt->outcome) : std::nullopt;
-  return transfer->done() ? std::optional(transfer->wait({})) : std::nullopt;
+  return transfer.done() ? std::optional(transfer.wait({})) : std::nullopt;
 }
 
 Result<std::chrono::nanoseconds> deadline_from_environment() {
@@ -117,17 +117,17 @@ Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64
 
 Status Backend::deregister_memory(RegionKey key) {
   std::unique_lock lock(mutex_);
-  std::vector<std::shared_ptr<SequencedTransfer>> users;
+  std::vector<Transfer> users;
   for (const Running& each : running_) {
-    if (each.transfer->done()) continue;
+    if (each.transfer.done()) continue;
     if (std::ranges::binary_search(each.plan->local_keys, key)) users.push_back(each.transfer);
   }
   auto entry = regions_.extract(key);
   lock.unlock();
-  for (const auto& each : users) each->cancel();
+  for (const auto& each : users) each.cancel();
   Status status = entry ? entry.mapped().revoke() : Status();
   for (const auto& each : users) {
-    if (const Status freed = wait_until_memory_is_free(*each); !freed) status = freed;
+    if (const Status freed = wait_until_memory_is_free(each); !freed) status = freed;
   }
   lock.lock();
   if (const auto watch = watches_.find(key); status && watch != watches_.end()) {
@@ -190,19 +190,19 @@ Result<Posting> Backend::post(const std::shared_ptr<const Plan>& plan,
     if (const Status fits = check_length(*message); !fits) return tl::unexpected(fits.error());
     receipt = std::make_shared<Messenger::Receipt>();
   }
-  Result<Posting> posting = start_transfer(plan, std::move(notification), receipt);
+  Result<Posting> posting = start_transfer(plan, notification, receipt);
   try {
     if (posting && receipt) messenger_.send_after(posting->transfer, plan->peer, *message, receipt);
   } catch (const std::bad_alloc&) {
     posting->cancel();  // The caller will take it that nothing is running.
-    std::ignore = posting->transfer->wait();
+    std::ignore = posting->transfer.wait();
     throw;
   }
   return posting;
 }
 
 Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
-                                        std::optional<std::string> notification,
+                                        const std::optional<std::string>& notification,
                                         const std::shared_ptr<Messenger::Receipt>& receipt) {
   const auto heard = std::make_shared<std::atomic<bool>>();
   const Peer& peer = *plan->peer;
@@ -219,7 +219,7 @@ Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
   }
   if (running_.size() >= prune_at_) {
     const auto over = std::partition(running_.begin(), running_.end(), [](const Running& each) {
-      if (*each.heard) return !each.transfer->done();
+      if (*each.heard) return !each.transfer.done();
       return !each.outcome() || each.heard.use_count() > 1;  // Its request may yet be checked.
     });
     log_unheard(std::span(over, running_.end()));
@@ -227,7 +227,7 @@ Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
     running_.reserve(2 * running_.size() + 1);  // So nothing throws once it has started.
     prune_at_ = 2 * running_.size() + 1;
   }
-  const auto transfer = sequencer_.add(plan, std::move(notification));
+  const auto transfer = sequencer_.add(plan, notification);
   if (!transfer) return tl::unexpected(transfer.error());
   const Posting posting{*transfer, receipt, heard};
   running_.push_back({posting, plan});
@@ -267,15 +267,17 @@ void Backend::wait() {
   std::uint64_t landed_bytes = 0;
   const auto has_moved = [&] {
     std::uint64_t total = 0;
-    for (const Running& each : all) total += each.transfer->landed_bytes();
+    for (const Running& each : all) total += each.transfer.landed_bytes();
     // On a slow link a batch takes long. If it stands still, its endpoint fails, and it is
     // retrying.
-    const auto is_moving = [](const Running& each) { return each.transfer->is_moving(); };
+    const auto is_moving = [](const Running& each) {
+      return each.transfer.state() == TransferState::moving;
+    };
     return std::exchange(landed_bytes, total) != total || std::ranges::any_of(all, is_moving);
   };
   for (auto each = all.begin(); each != all.end();) {
-    std::ignore = each->transfer->wait(TransferOptions::kLeastDeadline + kTimeToNoticeSilence);
-    if (each->transfer->done()) {
+    std::ignore = each->transfer.wait(TransferOptions::kLeastDeadline + kTimeToNoticeSilence);
+    if (each->transfer.done()) {
       ++each;
     } else if (!has_moved()) {
       break;
@@ -290,7 +292,7 @@ Status Backend::close() {
     const std::lock_guard lock(mutex_);
     closed_ = true;
     sequencer_.close();
-    for (const Running& each : running_) each.transfer->cancel();
+    for (const Running& each : running_) each.transfer.cancel();
     for (auto& [key, region] : regions_) {
       if (const Status revoked = region.revoke(); !revoked) status = revoked;
     }
@@ -302,7 +304,7 @@ Status Backend::close() {
   const std::lock_guard lock(mutex_);
   log_unheard(running_);
   for (const Running& each : running_) {
-    if (status) status = wait_until_memory_is_free(*each.transfer);
+    if (status) status = wait_until_memory_is_free(each.transfer);
   }
   for (const auto& [key, watch] : watches_) {
     if (status && watch.may_still_be_copying()) status = fail(Errc::device_failed);

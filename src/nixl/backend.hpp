@@ -24,7 +24,7 @@ namespace stile::nixl {
 
 /// One start of a plan.
 struct Posting {
-  std::shared_ptr<SequencedTransfer> transfer;
+  Transfer transfer;
   std::shared_ptr<Messenger::Receipt> receipt{};  ///< Of a message too long for the transfer.
   /// Whether the caller has seen its outcome, or has given it up. Otherwise a failure is logged.
   std::shared_ptr<std::atomic<bool>> heard{};
@@ -89,7 +89,7 @@ class Backend {
   };
 
   [[nodiscard]] Result<Posting> start_transfer(const std::shared_ptr<const Plan>& plan,
-                                               std::optional<std::string> notification,
+                                               const std::optional<std::string>& notification,
                                                const std::shared_ptr<Messenger::Receipt>& receipt);
   [[nodiscard]] std::vector<Running> running() const;
 

@@ -50,7 +50,12 @@ const Registration* Coverage::find_nested(std::uint64_t address, std::uint64_t s
 }
 
 const Registration* Coverage::find(std::uint64_t address, std::uint64_t size_bytes) const {
-  if (const Registration* const exact = find_nested(address, size_bytes)) return exact;
+  const Registration* const exact = find_nested(address, size_bytes);
+  return exact != nullptr ? exact : find_outermost(address, size_bytes);
+}
+
+const Registration* Coverage::find_outermost(std::uint64_t address,
+                                             std::uint64_t size_bytes) const {
   const auto after = std::ranges::upper_bound(sorted_, address, {}, &Registration::address);
   if (after == sorted_.begin() || !std::prev(after)->covers(address, size_bytes)) return nullptr;
   return &*std::prev(after);

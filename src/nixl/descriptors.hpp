@@ -20,7 +20,10 @@ class Coverage {
   /// One that lies inside another and has exactly these bytes, or null.
   [[nodiscard]] const Registration* find_nested(std::uint64_t address,
                                                 std::uint64_t size_bytes) const;
-  /// That one, or else one that covers all these bytes, or null.
+  /// One that covers all these bytes and lies inside no other, or null.
+  [[nodiscard]] const Registration* find_outermost(std::uint64_t address,
+                                                   std::uint64_t size_bytes) const;
+  /// The first of those two that there is.
   [[nodiscard]] const Registration* find(std::uint64_t address, std::uint64_t size_bytes) const;
 
  private:

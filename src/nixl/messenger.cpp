@@ -51,9 +51,8 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
   return {};
 }
 
-void Messenger::send_after(std::shared_ptr<SequencedTransfer> transfer,
-                           const std::shared_ptr<const Peer>& peer, std::string_view text,
-                           std::shared_ptr<Receipt> receipt) {
+void Messenger::send_after(Transfer transfer, const std::shared_ptr<const Peer>& peer,
+                           std::string_view text, std::shared_ptr<Receipt> receipt) {
   Message message{peer, std::string(text), std::move(receipt), std::move(transfer)};
   const std::lock_guard lock(mutex_);
   if (closed_) return message.end(fail(Errc::cancelled, "the agent has been closed"));

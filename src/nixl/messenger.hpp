@@ -12,7 +12,6 @@
 
 #include "nixl/messages.hpp"
 #include "nixl/peer.hpp"
-#include "nixl/sequencer.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -43,8 +42,7 @@ class Messenger {
   /// gap that the caller has not been told of. So it does if some still wait for a predecessor.
   [[nodiscard]] Status send(const std::shared_ptr<const Peer>& peer, std::string_view text);
   /// Sends it once `transfer` has succeeded, or else fails with that.
-  void send_after(std::shared_ptr<SequencedTransfer> transfer,
-                  const std::shared_ptr<const Peer>& peer, std::string_view text,
+  void send_after(Transfer transfer, const std::shared_ptr<const Peer>& peer, std::string_view text,
                   std::shared_ptr<Receipt> receipt);
 
   /// One of the errors that send() has yet to give. It forgets them all.
@@ -62,7 +60,7 @@ class Messenger {
     std::shared_ptr<const Peer> peer;
     std::string text;
     std::shared_ptr<Receipt> receipt{};
-    std::shared_ptr<SequencedTransfer> after{};
+    std::optional<Transfer> after{};
     bool has_ended = false;  ///< Then it only waits to reach the front of its queue.
 
     [[nodiscard]] std::size_t cost_bytes() const { return sizeof(Message) + text.size(); }

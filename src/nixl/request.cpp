@@ -70,7 +70,7 @@ void Request::cancel() {
 void Request::abort() {
   if (const auto running = posting()) {
     running->cancel();
-    std::ignore = running->transfer->wait();
+    std::ignore = running->transfer.wait();
   }
 }
 

@@ -5,83 +5,47 @@
 
 #include <algorithm>
 
+#include "handoff/gate.hpp"
 #include "values/thread.hpp"
 
 namespace stile::nixl {
 namespace {
+
+using handoff::Gate;
 
 /// Nothing rings for a transfer whose pages have landed while its notification is held.
 constexpr std::chrono::milliseconds kLookInterval{20};
 
 }  // namespace
 
-bool SequencedTransfer::done() const {
-  return !is_waiting_ && (!started_ || started_->done());
-}
-
-Status SequencedTransfer::wait(std::chrono::nanoseconds timeout) const {
-  const std::uint32_t seen = started_bell_.rings();
-  if (is_waiting_) {
-    const auto began = std::chrono::steady_clock::now();
-    if (!started_bell_.wait(seen, timeout)) return fail(Errc::try_again);
-    timeout -= std::min(timeout, std::chrono::steady_clock::now() - began);
-  }
-  return started_.and_then([&](const Transfer& transfer) { return transfer.wait(timeout); });
-}
-
-template <typename Start>
-void SequencedTransfer::end_waiting(const Start& start) {
-  const std::lock_guard lock(mutex_);
-  if (!is_waiting_) return;
-  started_ = start();
-  is_waiting_ = false;
-  started_bell_.ring();
-  if (done()) doorbell_.ring();  // If it rang itself, that was too soon to be seen.
-}
-
-void SequencedTransfer::cancel() {
-  was_cancelled_ = true;
-  end_waiting([] { return fail(Errc::cancelled); });
-  if (started_) started_->cancel();
-}
-
-bool SequencedTransfer::is_moving() const {
-  return !is_waiting_ && started_ && started_->state() == TransferState::moving;
-}
-
-std::uint64_t SequencedTransfer::landed_bytes() const {
-  return !is_waiting_ && started_ ? started_->landed_bytes() : 0;
-}
-
 // A push that has failed is not done while any of it can begin to land.
 bool Sequencer::Entry::may_write() const {
-  return !transfer->done() && transfer->landed_bytes() < plan->local.size_bytes();
+  return !transfer.done() && transfer.landed_bytes() < plan->local.size_bytes();
 }
 
-Result<std::shared_ptr<SequencedTransfer>> Sequencer::add(
-    const std::shared_ptr<const Plan>& plan, std::optional<std::string> notification) try {
-  const bool is_write = plan->operation == Operation::write;
-  const Entry entry{is_write ? plan->peer->address_space : address_space_,
-                    plan->destination.bounds(), plan,
-                    std::make_shared<SequencedTransfer>(doorbell_)};
+Result<Transfer> Sequencer::add(const std::shared_ptr<const Plan>& plan,
+                                const std::optional<std::string>& notification) try {
   const std::lock_guard lock(mutex_);
   if (entries_.size() >= prune_at_) {
     std::erase_if(entries_, [](const Entry& each) { return !each.may_write(); });
     entries_.reserve(2 * entries_.size() + 1);  // So nothing throws once it has started.
     prune_at_ = 2 * entries_.size() + 1;
   }
-  if (const Entry* const blocker = find_blocker(entry, entries_.size())) {
+  const Entry* const blocker = find_blocker(*plan, entries_.size());
+  if (blocker != nullptr) {
     if (!thread_.joinable()) thread_ = values::start_thread([this] { run(); });
-    waiters_.push_back({entry, *blocker, std::move(notification), Clock::now(), deadline_});
-    changed_.notify_all();
-    doorbell_.ring();
-  } else {
-    Result<Transfer> started = start(*plan, notification, deadline_);
-    if (!started) return tl::unexpected(started.error());
-    entry.transfer->end_waiting([&] { return std::move(started); });
+    if (waiters_.size() == waiters_.capacity()) waiters_.reserve(2 * waiters_.size() + 1);
   }
-  entries_.push_back(entry);
-  return entry.transfer;
+  return start(*plan, notification, blocker != nullptr).map([&](const Transfer& transfer) {
+    const Entry entry{added_++, owner_of(*plan), plan->destination.bounds(), plan, transfer};
+    if (blocker != nullptr) {
+      waiters_.push_back({entry, *blocker});
+      changed_.notify_all();
+      doorbell_.ring();
+    }
+    entries_.push_back(entry);
+    return transfer;
+  });
 } catch (const std::system_error& error) {
   return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
 }
@@ -90,7 +54,7 @@ void Sequencer::close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
-    for (const Waiter& each : waiters_) each.entry.transfer->cancel();
+    for (const Waiter& each : waiters_) each.entry.transfer.cancel();
   }
   changed_.notify_all();
   std::call_once(joined_, [this] {
@@ -98,12 +62,17 @@ void Sequencer::close() {
   });
 }
 
-const Sequencer::Entry* Sequencer::find_blocker(const Entry& entry, std::size_t end) const {
+std::uint64_t Sequencer::owner_of(const Plan& plan) const {
+  return plan.operation == Operation::write ? plan.peer->address_space : address_space_;
+}
+
+const Sequencer::Entry* Sequencer::find_blocker(const Plan& plan, std::size_t end) const {
+  const std::uint64_t owner = owner_of(plan);
+  const Footprint::Bounds bounds = plan.destination.bounds();
   while (end > 0) {
     const Entry& earlier = entries_[--end];
-    if (earlier.owner == entry.owner && earlier.bounds.meets(entry.bounds) && earlier.may_write() &&
-        (earlier.plan == entry.plan ||
-         earlier.plan->destination.overlaps(entry.plan->destination))) {
+    if (earlier.owner == owner && earlier.bounds.meets(bounds) && earlier.may_write() &&
+        (earlier.plan.get() == &plan || earlier.plan->destination.overlaps(plan.destination))) {
       return &earlier;
     }
   }
@@ -111,12 +80,16 @@ const Sequencer::Entry* Sequencer::find_blocker(const Entry& entry, std::size_t 
 }
 
 Result<Transfer> Sequencer::start(const Plan& plan, const std::optional<std::string>& notification,
-                                  std::chrono::nanoseconds deadline) {
-  TransferOptions options{.deadline = deadline};
+                                  bool waits) {
+  TransferOptions options{.deadline = deadline_};
   if (notification) options.notify = std::as_bytes(std::span(*notification));
-  return plan.operation == Operation::write
-             ? transfers_.push(plan.peer->address, plan.local, plan.remote, options)
-             : transfers_.pull(plan.peer->address, plan.remote, plan.local, options);
+  const Address& peer = plan.peer->address;
+  if (plan.operation == Operation::write) {
+    return waits ? Gate::push(transfers_, peer, plan.local, plan.remote, options)
+                 : transfers_.push(peer, plan.local, plan.remote, options);
+  }
+  return waits ? Gate::pull(transfers_, peer, plan.remote, plan.local, options)
+               : transfers_.pull(peer, plan.remote, plan.local, options);
 }
 
 void Sequencer::run() {
@@ -128,12 +101,12 @@ void Sequencer::run() {
     const std::uint32_t seen = doorbell_.rings();
     for (Waiter& each : waiters_) {
       try {
-        if (each.entry.transfer->is_waiting_ && !each.blocker.may_write()) advance(each);
+        advance(each);
       } catch (const std::bad_alloc&) {
-        each.entry.transfer->end_waiting([] { return fail(Errc::origin_failed); });
+        continue;  // It is looked at again.
       }
     }
-    std::erase_if(waiters_, [](const Waiter& each) { return !each.entry.transfer->is_waiting_; });
+    std::erase_if(waiters_, [](const Waiter& each) { return !each.blocker; });
     if (waiters_.empty()) continue;
     lock.unlock();
     doorbell_.wait(seen, kLookInterval);
@@ -143,23 +116,15 @@ void Sequencer::run() {
 
 void Sequencer::advance(Waiter& waiter) {
   const Entry& entry = waiter.entry;
-  // Silence that it has waited through counts, or a dead peer's transfers would fail one by one.
-  const Status before = waiter.blocker.transfer->wait({});
-  if (!before && before.error().code() == Errc::peer_failed &&
-      !waiter.blocker.transfer->was_cancelled_ && waiter.blocker.plan->peer == entry.plan->peer) {
-    const auto left = deadline_ - (Clock::now() - waiter.added_at);
-    if (left.count() <= 0) {
-      return entry.transfer->end_waiting([&] { return tl::unexpected(before.error()); });
-    }
-    waiter.deadline = std::max<std::chrono::nanoseconds>(left, TransferOptions::kLeastDeadline);
-  }
-  const auto place = std::ranges::find(entries_, entry.transfer, &Entry::transfer);
+  if (entry.transfer.done()) return waiter.blocker.reset();
+  if (waiter.blocker && waiter.blocker->may_write()) return;
+  const auto place = std::ranges::lower_bound(entries_, entry.serial, {}, &Entry::serial);
   const auto earlier = static_cast<std::size_t>(place - entries_.begin());
-  if (const Entry* const blocker = find_blocker(entry, earlier)) {
+  if (const Entry* const blocker = find_blocker(*entry.plan, earlier)) {
     waiter.blocker = *blocker;
   } else {
-    entry.transfer->end_waiting(
-        [&] { return start(*entry.plan, waiter.notification, waiter.deadline); });
+    Gate::open(entry.transfer);
+    waiter.blocker.reset();
   }
 }
 

@@ -15,33 +15,6 @@
 
 namespace stile::nixl {
 
-/// As a Transfer, but it may still be waiting for its turn.
-class SequencedTransfer {
- public:
-  explicit SequencedTransfer(Doorbell& doorbell) : doorbell_(doorbell) {}
-
-  [[nodiscard]] bool done() const;
-  [[nodiscard]] Status wait(
-      std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max()) const;
-  void cancel();
-  [[nodiscard]] bool is_moving() const;
-  [[nodiscard]] std::uint64_t landed_bytes() const;
-
- private:
-  friend class Sequencer;
-
-  /// Unless it has been cancelled.
-  template <typename Start>
-  void end_waiting(const Start& start);
-
-  Doorbell& doorbell_;  // It lasts while this is waiting.
-  std::mutex mutex_;
-  mutable Doorbell started_bell_;
-  std::atomic<bool> is_waiting_{true};
-  std::atomic<bool> was_cancelled_{false};
-  Result<Transfer> started_ = fail(Errc::try_again);  // Constant, once it is not waiting.
-};
-
 /// A transfer starts once every earlier one that writes any of the same bytes has landed or ended.
 /// Others start at once. Any thread may use it, and it has one of its own from the first wait on.
 class Sequencer {
@@ -55,36 +28,32 @@ class Sequencer {
         deadline_(deadline) {}
   ~Sequencer() { close(); }
 
-  [[nodiscard]] Result<std::shared_ptr<SequencedTransfer>> add(
-      const std::shared_ptr<const Plan>& plan, std::optional<std::string> notification);
+  [[nodiscard]] Result<Transfer> add(const std::shared_ptr<const Plan>& plan,
+                                     const std::optional<std::string>& notification);
   /// Cancels those that wait. None may be added from now on.
   void close();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Entry {
+    std::uint64_t serial = 0;
     std::uint64_t owner = 0;  ///< The address space of its destination.
     Footprint::Bounds bounds;
     std::shared_ptr<const Plan> plan;
-    std::shared_ptr<SequencedTransfer> transfer;
+    Transfer transfer;
 
     [[nodiscard]] bool may_write() const;
   };
 
   struct Waiter {
     Entry entry;
-    Entry blocker;
-    std::optional<std::string> notification;
-    Clock::time_point added_at;
-    std::chrono::nanoseconds deadline;
+    std::optional<Entry> blocker;  ///< Until it waits no longer.
   };
 
   /// The latest of those before `end`, or null.
-  [[nodiscard]] const Entry* find_blocker(const Entry& entry, std::size_t end) const;
+  [[nodiscard]] const Entry* find_blocker(const Plan& plan, std::size_t end) const;
+  [[nodiscard]] std::uint64_t owner_of(const Plan& plan) const;
   [[nodiscard]] Result<Transfer> start(const Plan& plan,
-                                       const std::optional<std::string>& notification,
-                                       std::chrono::nanoseconds deadline);
+                                       const std::optional<std::string>& notification, bool waits);
   void run();
   void advance(Waiter& waiter);
 
@@ -96,6 +65,7 @@ class Sequencer {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Entry> entries_;  // Oldest first. Some can no longer write.
+  std::uint64_t added_ = 0;
   std::size_t prune_at_ = 0;
   std::vector<Waiter> waiters_;
   bool closed_ = false;

@@ -230,7 +230,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
       now >= clock_.expires_at() && !unread && !dialer_.has_yet_to_look(late, now);
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
-    fail_unanswered();
+    fail_unanswered(!unanswered);
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, now);

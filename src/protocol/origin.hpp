@@ -45,6 +45,7 @@ class Origin {
     std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
     bool unsent = false;              ///< It was refused here instead, as another process's.
     bool forgotten = false;           ///< The same process answers, but has lost the session.
+    bool stalled = false;             ///< It has answered, but nothing has settled.
   };
 
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
@@ -181,6 +182,8 @@ class Origin {
   [[nodiscard]] Instant held_until() const { return queue_.held_until(); }
   /// When its two seconds began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
+  /// How often the floor has risen over payload. It wraps.
+  [[nodiscard]] std::uint32_t advances() const { return advances_; }
   /// When they end, with all that is waited for.
   [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
@@ -306,7 +309,7 @@ class Origin {
   void refuse_unsent(Sequence sequence, Errc code = Errc::bad_key);
   void fail_if_rejected();
   void fail_at_rejection();
-  void fail_unanswered();
+  void fail_unanswered(bool stalled = false);
   [[nodiscard]] bool has_a_write_out() const;
   void acknowledge_reset(Instant now);
   [[nodiscard]] bool predates_a_debt(OriginChannel& channel) const;
@@ -428,6 +431,7 @@ class Origin {
   Lending lending_ = Lending::none;
   bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
   bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
+  std::uint32_t advances_ = 0;
 
   Instant progress_at_{};    // Or when work began to wait.
   Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.

@@ -80,9 +80,9 @@ void Origin::handle_replaced() {
   retire();
 }
 
-void Origin::fail_unanswered() {
+void Origin::fail_unanswered(bool stalled) {
   if (successor_answered_) return handle_replaced();
-  fail({.code = Errc::peer_failed}, Errc::peer_failed);
+  fail({.code = Errc::peer_failed, .stalled = stalled}, Errc::peer_failed);
 }
 
 bool Origin::has_a_write_out() const {

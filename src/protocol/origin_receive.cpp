@@ -301,7 +301,10 @@ bool Origin::is_awaited(const Flight& flight) const {
 // Draws the consequences of whatever has been acknowledged.
 void Origin::settle(Instant now) {
   if (failure_) return;
+  Sequence passed = queue_.floor();
   const bool progress = queue_.raise_floor();
+  while (passed < queue_.floor() && queue_[passed].payload_bytes() == 0) ++passed;
+  advances_ += passed < queue_.floor() ? 1 : 0;
   fence_timer_.stop_below(queue_.floor(), now);
   std::size_t settled_bytes = 0;
   Instant sent_at = now;

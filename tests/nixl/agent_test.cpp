@@ -20,7 +20,7 @@ struct Rank {
     EXPECT_TRUE(agent.register_memory({&range, 1}));
   }
 
-  void meet(const Rank& other) { ASSERT_TRUE(agent.add_peer(other.agent.metadata().value())); }
+  void meet(Rank& other) { ASSERT_TRUE(agent.add_peer(other.agent.metadata().value())); }
 
   /// Of one page, to the same place.
   std::shared_ptr<const Plan> write_to(const Rank& other, std::uint64_t page) {
@@ -130,7 +130,7 @@ TEST_F(NixlAgent, LandsTransfersIntoOnePageInTheirOrderWhicheverAreCancelled) {
   }
   for (std::size_t at = 0; at < postings.size(); at += 3) postings[at].cancel();
   for (std::size_t at = postings.size(); at-- > 0;) {
-    EXPECT_TRUE(postings[at].transfer->wait() || at % 3 == 0);
+    EXPECT_TRUE(postings[at].transfer.wait() || at % 3 == 0);
   }
   receiver.agent.backend().close();
   EXPECT_EQ(std::ranges::count(receiver.pool, 'd'), kPageBytes);
@@ -144,7 +144,7 @@ TEST_F(NixlAgent, CountsADeadPeersSilenceOnceForAllThatWaitAndTellsOfALostMessag
   Sequencer sequencer(transfers, doorbell, sender.node.incarnation(), 2s);
   Messenger messenger("sender", transfers, doorbell, 2s, 2s);
   EXPECT_TRUE(messenger.send(plan->peer, "lost"));
-  std::shared_ptr<SequencedTransfer> last;
+  std::optional<Transfer> last;
   for (int count = 0; count < 100; ++count) last = sequencer.add(plan, {}).value();
   EXPECT_EQ(last->wait(1min).error().code(), Errc::peer_failed);
 

@@ -27,7 +27,7 @@ class NixlOnADevice : public Scene {
     must(local.append({ours, kPageBytes, kPageBytes, kOrder.size()}));
     must(remote.append({theirs, kPageBytes, kPageBytes, kOrder.size()}));
     const auto plan = must(near.plan(operation, {local, kOrder}, {remote}));
-    must(must(near.backend().post(plan, "done")).transfer->wait());
+    must(must(near.backend().post(plan, "done")).transfer.wait());
   }
 
   Agent near{must(Backend::start(origin, "near"))};

@@ -99,3 +99,29 @@ def test_a_registered_view_outlasts_the_registration_around_it(ranks):
     receiver.agent.deregister_memory(receiver.registered)
     sender.move("WRITE", [1], [1])
     assert (receiver.pool[1] == sender.pool[1]).all()
+
+
+def test_a_pools_page_outlasts_the_view_that_was_registered_there(ranks):
+    sender, receiver = ranks
+    view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(view)
+    sender.move("WRITE", [1], [1])
+    assert (receiver.pool[1] == sender.pool[1]).all()
+    with pytest.raises(nixl.nixlNotFoundError):
+        receiver.agent.deregister_memory(view)
+    receiver.agent.deregister_memory(receiver.registered)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])
+
+
+def test_a_view_does_not_outlast_its_registration_for_a_pool_that_its_peer_never_got(ranks):
+    sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
+    view = receiver.agent.register_memory([receiver.pages[0]], "DRAM")
+    receiver.pages = receiver.pages[:1]
+    sender.meet(receiver)
+    receiver.agent.register_memory(receiver.registered)
+    receiver.agent.deregister_memory(view)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [0], [0])

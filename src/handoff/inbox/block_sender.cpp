@@ -16,11 +16,6 @@ constexpr std::uint64_t kWindowBytes = 64 << 20;
 constexpr std::uint64_t kVenturedBytes = 2 << 20;
 constexpr std::size_t kMostClaimsInFlight = 32;
 
-/// How often silence is counted during an outage.
-constexpr Duration kTick = 20ms;
-/// A longer tick means that this process was stopped or starved, which is not the peer's silence.
-constexpr Duration kLongestTick = 100ms;
-
 std::string_view meaning(Errc code) {
   switch (code) {
     case Errc::not_found:
@@ -180,7 +175,9 @@ void BlockSender::handle_completion(const Completion& completion, Instant now) n
     verdict_ = explain(Errc::peer_restarted);
     must_recover_ = must_reset_ = true;
   } else if (completion.value != 0) {
-    handle_refusal(static_cast<Errc>(completion.value), now);
+    const auto status = static_cast<Errc>(completion.value);
+    handle_refusal(status, now);
+    if (status == Errc::not_found && !is_resumed_ && !has_committed_) handle_no_inbox(issued.added);
   } else {
     judged_ = issued.added;
     handle_answer(*issued.kind, issued.result, now);
@@ -202,7 +199,7 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
     is_in_doubt_ = false;
     is_resumed_ = true;
     if (process_ == 0) process_ = endpoint_.peer_incarnation();
-    silence_counted_to_.reset();
+    recovery_.end_outage();
   }
 
   answered_at_ = now;
@@ -222,6 +219,7 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
   }
   // Not at any answer: a peer that takes claims and no bytes would then be tried for ever.
   if (news > 0 || slots_.empty()) silence_ = {};
+  if (news > 0) recovery_.forget_attempts();
 }
 
 void BlockSender::handle_refusal(Errc status, Instant now) {
@@ -231,17 +229,13 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
     case Errc::out_of_bounds:
       break;
     case Errc::try_again:
-      ask_again_at_ = now + kTick;
-      silence_counted_to_.reset();
+      ask_again_at_ = now + Recovery::kTick;
+      recovery_.end_outage();
       break;
     case Errc::not_found:
     case Errc::peer_restarted:
       is_unknown_ = true;
-      if (is_in_doubt_) {
-        verdict_ = explain(Errc::peer_restarted);
-      } else if (status == Errc::not_found && !is_resumed_ && !has_committed_) {
-        verdict_ = explain(status);
-      }
+      if (is_in_doubt_) verdict_ = explain(Errc::peer_restarted);
       break;
     case Errc::device_failed:
       verdict_ = explain(status);
@@ -251,32 +245,50 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
   }
 }
 
+// None has been sent. For those that came after the question left, an inbox may have opened.
+void BlockSender::handle_no_inbox(std::uint64_t added) {
+  const Error error = explain(Errc::not_found);
+  const ParcelList& waiting = parcels_.waiting();
+  while (!waiting.empty() && waiting.front()->ordinal < added)
+    parcels_.fail(*waiting.front(), error);
+  recovery_.end_outage();
+  silence_ = {};
+  process_ = named_process_;
+}
+
 void BlockSender::handle_failure(Errc code, Instant now) {
   must_recover_ = must_reset_ = true;
   if (std::exchange(has_failed_, true)) return;
-  const std::optional<Error> stuck = endpoint_.error();
-  const std::string_view story = stuck ? stuck->message() : "";
   if (code == Errc::bad_key) code = Errc::peer_restarted;  // The keys are of another process.
-  failure_ = explain(code, story.substr(std::min(story.find("; lane"), story.size())));
-  // A node that has only forgotten the endpoint says peer_restarted too. A reset tells them apart.
+  const Recovery::Setback setback = recovery_.assess(code, endpoint_.aftermath());
+  const std::optional<Error> stuck = endpoint_.error();
+  std::string_view story = stuck ? stuck->message() : "";
+  story.remove_prefix(std::min(story.find("; lane"), story.size()));
+  failure_ = explain(setback.code, setback.detail.empty() ? story : setback.detail);
+  // After peer_restarted a reset shows who is there.
   if (code != Errc::peer_failed && code != Errc::peer_restarted) verdict_ = failure_;
-  if (silence_counted_to_) return;
-  silence_counted_to_ = now;
-  if (code != Errc::peer_failed) return;
-  silence_ += std::min<Duration>(TransferOptions::kLeastDeadline, now - busy_since_.value_or(now));
+  try {
+    if (setback.starts_afresh) endpoint_.start_afresh();
+  } catch (const std::bad_alloc&) {
+    verdict_ = explain(Errc::origin_failed);
+  }
+  if (recovery_.is_in_outage()) return;
+  recovery_.begin_outage(now);
+  if (setback.has_moved) silence_ = {};
+  silence_ += std::min(setback.silence, now - busy_since_.value_or(now));
 }
 
 void BlockSender::count_silence(Instant now) {
   if (parcels_.empty()) {
     busy_since_.reset();
-    silence_counted_to_.reset();
+    recovery_.end_outage();
     silence_ = {};
     return;
   }
   if (!busy_since_) busy_since_ = now;
-  if (!silence_counted_to_ && !must_reset_) return;
-  silence_ += std::min(now - silence_counted_to_.value_or(now), kLongestTick);
-  silence_counted_to_ = now;
+  if (must_reset_ && !recovery_.is_in_outage()) recovery_.begin_outage(now);
+  if (!recovery_.is_in_outage()) return;
+  silence_ += recovery_.count(now);
   if (commits_in_flight_ == 0 && silence_ >= deadline_) give_up(failure_);
 }
 
@@ -299,8 +311,9 @@ void BlockSender::give_up(const Error& error) {
   }
   verdict_.reset();
   busy_since_.reset();
-  silence_counted_to_.reset();
+  recovery_.end_outage();
   silence_ = {};
+  recovery_.forget_attempts();
   must_recover_ = true;
   process_ = named_process_;
   begin_stream();
@@ -320,13 +333,13 @@ void BlockSender::close() noexcept {
 
 Instant BlockSender::due_at() const {
   if (parcels_.empty()) return kNever;
-  if (silence_counted_to_) return *silence_counted_to_ + kTick;
+  if (recovery_.is_in_outage()) return recovery_.counted_to() + Recovery::kTick;
   return issued_.empty() ? ask_again_at_.value_or(kNever) : kNever;
 }
 
 TransferState BlockSender::state() const {
   if (parcels_.empty()) return TransferState::done;
-  if (silence_counted_to_) return TransferState::retrying;
+  if (recovery_.is_in_outage()) return TransferState::retrying;
   return ask_again_at_ && parcels_.sent().empty() ? TransferState::held : TransferState::moving;
 }
 

@@ -8,6 +8,7 @@
 
 #include "handoff/inbox/messages.hpp"
 #include "handoff/inbox/parcels.hpp"
+#include "handoff/recovery.hpp"
 #include "stile/endpoint.hpp"
 
 namespace stile::handoff {
@@ -19,6 +20,9 @@ class InboxEndpoint {
   [[nodiscard]] virtual Status reset() = 0;
   [[nodiscard]] virtual std::uint64_t peer_incarnation() const = 0;
   [[nodiscard]] virtual std::optional<Error> error() const = 0;
+  [[nodiscard]] virtual node::Aftermath aftermath() const = 0;
+  /// As in Recovery::Setback.
+  virtual void start_afresh() = 0;
 
  protected:
   ~InboxEndpoint() = default;
@@ -60,6 +64,7 @@ class BlockSender {
 
   void handle_answer(Kind kind, const CallResult& result, Instant now);
   void handle_refusal(Errc status, Instant now);
+  void handle_no_inbox(std::uint64_t added);
   void handle_failure(Errc code, Instant now);
   void count_silence(Instant now);
   void recover();
@@ -100,9 +105,9 @@ class BlockSender {
   std::optional<Instant> ask_again_at_;  // While the inbox is short of slots.
 
   std::optional<Instant> busy_since_;
-  std::optional<Instant> silence_counted_to_;  // While blocks are riding out an outage.
-  Duration silence_{};                         // How much of the deadline is used up.
-  Error failure_{Errc::peer_failed};           // The endpoint's latest.
+  Recovery recovery_;
+  Duration silence_{};                // How much of the deadline is used up.
+  Error failure_{Errc::peer_failed};  // The endpoint's latest.
 };
 
 }  // namespace stile::handoff

@@ -4,6 +4,7 @@
 
 #include "handoff/inbox/outbox_driver.hpp"
 #include "handoff/inbox/sleep.hpp"
+#include "node/agent.hpp"
 #include "stile/inbox.hpp"
 
 namespace stile {
@@ -33,6 +34,7 @@ void Delivery::cancel() const {
 }
 
 Result<Outbox> Outbox::open(Node& node, const Address& peer, const OutboxOptions& options) {
+  if (node::Agent::birth_of(node).inherited()) return Birth::refusal();
   if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
   if (options.deadline < TransferOptions::kLeastDeadline) {
     return fail(Errc::invalid_argument,

@@ -45,6 +45,10 @@ class OutboxDriver final : private InboxEndpoint {
     return link_->endpoint.peer_incarnation();
   }
   [[nodiscard]] std::optional<Error> error() const override { return link_->endpoint.error(); }
+  [[nodiscard]] node::Aftermath aftermath() const override {
+    return node::Aftermath::of(link_->endpoint);
+  }
+  void start_afresh() override { std::ignore = link_->endpoint.redirect(link_->endpoint.peer()); }
 
   void feed(Instant now);
   void update_tally();

@@ -1,6 +1,8 @@
 // What an endpoint knows of its failure beyond the error, for the layers that recover it.
 #pragma once
 
+#include <cstdint>
+
 #include "stile/endpoint.hpp"
 #include "values/time.hpp"
 
@@ -11,6 +13,14 @@ struct Aftermath {
 
   /// Its `peer_restarted` came from the same process, which no longer has the session.
   bool is_forgotten = false;
+  /// Its `peer_failed` came from a peer that answered, while none of the work got any further.
+  bool has_stalled = false;
+  /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.
+  std::uint64_t presumed = 0;
+  /// How often payload has been acknowledged in order. It wraps.
+  std::uint32_t advances = 0;
+  /// Before a failure: for how long its work has had no answer.
+  Duration silence{};
   /// From then on no write that has failed can begin to land, even without a reset.
   Instant writes_expire_at{};
 };

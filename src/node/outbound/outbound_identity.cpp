@@ -34,7 +34,15 @@ protocol::Incarnation Outbound::wanted() const {
 
 Aftermath Outbound::aftermath() const {
   const std::lock_guard lock(mutex_);
-  return {.is_forgotten = origin_.failure() && origin_.failure()->forgotten,
+  const auto failure = origin_.failure().value_or(protocol::Origin::Failure());
+  const bool is_presumed = failure.code == Errc::peer_restarted && failure.unsent &&
+                           lanes_.sole_owner() == protocol::Incarnation::unknown &&
+                           origin_.presumes(origin_.last_met());
+  return {.is_forgotten = failure.forgotten,
+          .has_stalled = failure.stalled,
+          .presumed = is_presumed ? raw(origin_.last_met()) : 0,
+          .advances = origin_.advances(),
+          .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),
           .writes_expire_at = origin_.writes_expire_at()};
 }
 
@@ -149,6 +157,8 @@ Status Outbound::redirect(const Address& peer) {
   adopt(std::move(lanes));
   identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
   origin_.vouch_for(identity_.pin());
+  // The reset that must follow judges whoever answers anew.
+  if (origin_.failure()) origin_.presume(protocol::Incarnation::unknown);
   origin_.set_successor_answered(false);
   lane_errors_.clear();
   return {};

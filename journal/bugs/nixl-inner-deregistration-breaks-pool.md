@@ -1,0 +1,13 @@
+# Deregistering a view broke transfers to the pool around it
+
+**Status:** fixed.
+
+**Found by** an independent model that tested NIXL.
+
+**How it showed.** A pool and one of its pages were registered, and the page was deregistered. A `READ` of the pool then failed. The fix for nixl-outer-deregistration-breaks-inner caused this.
+
+**Cause.** A descriptor that is exactly a view gets the view's key. Its sender cannot know which of the two will be deregistered first.
+
+**Fix.** The owner keeps a view's key for as long as the pool's, if whoever got the one got the other too. So no key opens memory that its holder could not reach anyway. A view whose key was given out before the pool was registered is still revoked at once, and so are views beyond 65,536. A transfer to exactly such a view fails until newer metadata is added.
+
+**Test.** The last two tests in bindings/python/tests/nixl_answers_test.py.
