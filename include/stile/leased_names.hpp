@@ -21,7 +21,7 @@ class Confirmations;
 /// they name their owner. It serves raw addresses, as the Mooncake engine's.
 ///
 /// A transfer may begin only within the lease's length of two moments: when this node asked etcd
-/// and was told that the holder has the name, and when the holder last renewed it while sure.
+/// and was told that the holder has the name, and when the holder last renewed it in good time.
 /// A successor waits for longer than that before it offers memory. So no transfer that is meant for
 /// a successor reaches the process that it has replaced, whoever is paused or cut off. In return,
 /// transfers fail once an outage of etcd outlasts the lease.
@@ -46,7 +46,8 @@ class LeasedNames {
                                                  std::chrono::milliseconds length);
 
   /// Returns the lease's length and two renewals after the claim, when no transfer to an earlier
-  /// holder can begin any more. Offer no memory before. It fails if the name has been taken since.
+  /// holder can begin any more. Offer no memory before. The wait begins afresh if etcd loses
+  /// the claim. It fails if the name has been taken since, or if etcd then stays away for a lease.
   [[nodiscard]] Status outlast_predecessor(const std::stop_token& stop = {}) const;
 
   /// Asks etcd who has the name, asks that node, and takes a lease, which a thread then renews.

@@ -32,10 +32,6 @@ void Confirmations::stop() {
   });
 }
 
-Patience Confirmations::patience(const std::stop_token& stop) const {
-  return {stop, Patience::Clock::now() + etcd_->timeout(), etcd_->timeout() / 2};
-}
-
 void Confirmations::add(std::string_view name, const Claim& claim, nanoseconds asked_at) {
   const std::lock_guard lock(mutex_);
   Confirmation& last = by_name_.try_emplace(std::string(name), Confirmation{claim}).first->second;
@@ -67,7 +63,7 @@ void Confirmations::confirm_all() {
   if (by_name_.empty()) return;
   lock.unlock();
   const nanoseconds asked_at = values::boot_time();
-  const auto found = etcd_->get(edition_key(prefix_), patience(stop_.get_token()));
+  const auto found = etcd_->get(edition_key(prefix_), etcd_->within_timeout(stop_.get_token()));
   if (!found) return;
   const std::string edition = found->value_or(Entry{}).value;
 
@@ -85,7 +81,7 @@ void Confirmations::confirm_all() {
   }
   lock.unlock();
 
-  const auto entries = etcd_->get_ranges(unread, patience(stop_.get_token()));
+  const auto entries = etcd_->get_ranges(unread, etcd_->within_timeout(stop_.get_token()));
   if (!entries) return;
   for (std::size_t at = 0; at < unread.size(); ++at) {
     const std::string& key = unread[at].start;
@@ -98,7 +94,7 @@ void Confirmations::confirm_all() {
     known.is_held = holding.is_claimed_by(known.claim);
     if (known.is_held) known.asked_at = asked_at;
     // A vacant name, or an earlier claim from a backup, ends nothing: the holder may yet return.
-    if (holding.claim && holding.claim->is_later_than(known.claim)) by_name_.erase(place);
+    if (holding.has_ended(known.claim)) by_name_.erase(place);
   }
 }
 

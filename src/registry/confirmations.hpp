@@ -23,8 +23,6 @@ class Confirmations {
   Confirmations& operator=(const Confirmations&) = delete;
   ~Confirmations();
 
-  /// For a request that a transfer depends on: members that hang share a short time.
-  [[nodiscard]] Patience patience(const std::stop_token& stop) const;
   /// Etcd has shown this claim to a request that was sent at `asked_at`, by values::boot_time().
   void add(std::string_view name, const Claim& claim, std::chrono::nanoseconds asked_at);
   [[nodiscard]] bool covers(std::string_view name, RegionKey standing) const;

@@ -215,6 +215,10 @@ Result<bool> Etcd::apply(const Change& change, const Patience& patience) {
   std::vector<JsonText> writes;
   std::ranges::transform(change.puts, std::back_inserter(writes), put);
   std::ranges::transform(change.raises, std::back_inserter(writes), raise);
+  for (const std::string& key : change.deletes) {
+    writes.push_back(
+        JsonText::object({{"request_delete_range", JsonText::object({{"key", encode(key)}})}}));
+  }
   return call(
       gateway_, patience, "/v3/kv/txn",
       {{"compare", JsonText::array(change.unchanged, is_unchanged)},
@@ -245,6 +249,16 @@ Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
                 return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
                                 number_in<std::chrono::seconds>(reply, "TTL"), term_in(reply)};
               });
+}
+
+// Each new leader gives every lease its whole time again, after a restore too.
+Result<std::chrono::seconds> Etcd::uptime(const Patience& patience) {
+  constexpr std::chrono::seconds kNone{0};
+  constexpr std::chrono::seconds kRounding{1};
+  const auto found = age(kUptimeLease, patience);
+  if (!found) return tl::unexpected(found.error());
+  if (found->left >= kNone) return std::max(kUptimeLength - found->left - kRounding, kNone);
+  return grant(kUptimeLength, patience, kUptimeLease).map([&](LeaseId /*id*/) { return kNone; });
 }
 
 Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "registry/gateway.hpp"
+#include "registry/last_holders.hpp"
 
 namespace stile::registry {
 
@@ -36,6 +37,7 @@ struct Change {
   std::vector<Entry> unchanged;  ///< Each must still be at its revision.
   std::vector<Entry> puts;
   std::vector<Entry> raises{};  ///< Each is put unless its key has a value that sorts higher.
+  std::vector<std::string> deletes{};
 };
 
 struct Dated {
@@ -56,6 +58,10 @@ struct LeaseAge {
 
 class Etcd {
  public:
+  /// The lease by which uptime() tells. Nobody renews it, and it has no key.
+  static constexpr LeaseId kUptimeLease{0x5374696c65};
+  static constexpr std::chrono::seconds kUptimeLength = std::chrono::years(100);
+
   explicit Etcd(const RegistryConfig& config) : gateway_(config) {}
 
   [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key,
@@ -81,6 +87,8 @@ class Etcd {
   /// False if the lease is no more.
   [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});
+  /// At least so long has etcd had its data and its leader. The first to ask starts the count.
+  [[nodiscard]] Result<std::chrono::seconds> uptime(const Patience& patience = {});
   /// The present leader's, as a quorum confirms it. It reads the key to find out.
   [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Patience& patience = {});
   /// Deletes its keys too. If this fails, the lease expires.
@@ -88,10 +96,16 @@ class Etcd {
 
   /// For one request to one member.
   [[nodiscard]] std::chrono::milliseconds timeout() const { return gateway_.timeout(); }
+  /// For a request in which all members, if they hang, share that time.
+  [[nodiscard]] Patience within_timeout(const std::stop_token& stop) const {
+    return {stop, Patience::Clock::now() + timeout(), timeout() / 2};
+  }
   [[nodiscard]] Patience::Clock::duration last_latency() const { return gateway_.last_latency(); }
+  [[nodiscard]] LastHolders& last_holders() { return last_holders_; }
 
  private:
   Gateway gateway_;
+  LastHolders last_holders_;
 };
 
 }  // namespace stile::registry

@@ -201,55 +201,129 @@ Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(
   }
 }
 
-Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
-                                const Patience& patience) {
-  const values::Uncancellable uncancellable;
-  const std::size_t first = preferred_;
-  const auto url_in = [&](std::size_t turn) { return urls_[(first + turn) % urls_.size()]; };
-  Session spare;
-  std::list<Request> open;
-  std::string failures;
-  for (std::size_t turn = 0; turn < urls_.size() && !patience.stop.stop_requested(); ++turn) {
-    const auto untried = static_cast<int>(urls_.size() - turn);
-    // To pass over a member that is no slower than the last one would only add to the load.
-    const auto fair = std::max(patience.failover / std::ssize(urls_), 2 * last_took_.load());
-    const auto left = patience.left();
-    const auto timeout = std::min(config_.timeout, floor<milliseconds>(left));
-    const auto share = std::min(left / untried, fair);
-    const bool is_short = untried > 1 && ceil<milliseconds>(share) < timeout;
-    auto next_at = is_short ? Clock::now() + share : Clock::time_point::max();
-    open.emplace_back(spare ? std::exchange(spare, nullptr) : take_session(), turn,
-                      fmt::format("{}{}", url_in(turn), path), request.text(), timeout,
-                      patience.stop);
-    for (auto each = open.begin(); !open.empty() && Clock::now() < next_at;) {
-      if (each == open.end()) each = open.begin();
-      auto reply = each->advance(open.size() > 1 ? kSlice : next_at - Clock::now());
+/// The requests of one call. It fails once every member has failed its first.
+class Gateway::Round {
+ public:
+  Round(Gateway& gateway, std::string_view path, const JsonText& request, const Patience& patience)
+      : gateway_(gateway), path_(path), request_(request), patience_(patience) {
+    plan_repeat();
+  }
+
+  Result<JsonValue> run() {
+    while (!patience_.stop.stop_requested() && (turns_ < members_ || !firsts_.empty())) {
+      if (Clock::now() >= repeat_at_) ask_all_again();
+      while (turns_ < members_ && Clock::now() >= next_at_) ask_next();
+      if (auto reply = advance(firsts_)) return std::move(*reply);
+      if (auto reply = advance(repeats_)) return std::move(*reply);
+    }
+    if (patience_.stop.stop_requested()) return Patience::stopped();
+    gateway_.is_away_ = true;
+    return fail(Errc::system, "cannot use etcd: " + failures_);
+  }
+
+ private:
+  static constexpr auto kNever = Clock::time_point::max();
+
+  [[nodiscard]] const std::string& url_in(std::size_t turn) const {
+    return gateway_.urls_[(first_ + turn) % members_];
+  }
+  [[nodiscard]] milliseconds timeout() const {
+    return std::min(gateway_.config_.timeout, floor<milliseconds>(patience_.left()));
+  }
+  // To give up sooner on a member that is no slower than the last one would only add to the load.
+  [[nodiscard]] Clock::duration fair(Clock::duration wait) const {
+    return std::max(wait, 2 * gateway_.last_took_.load());
+  }
+
+  void ask(std::list<Request>& into, Session session, std::size_t turn) {
+    into.emplace_back(std::move(session), turn, fmt::format("{}{}", url_in(turn), path_),
+                      request_.text(), timeout(), patience_.stop);
+  }
+
+  void ask_next() {
+    const auto untried = static_cast<int>(members_ - turns_);
+    const auto share =
+        std::min(patience_.left() / untried, fair(patience_.failover / std::ssize(gateway_.urls_)));
+    const bool is_short = ceil<milliseconds>(share) < timeout();
+    ask(firsts_, spare_ ? std::exchange(spare_, nullptr) : gateway_.take_session(), turns_++);
+    if (turns_ == members_ || !at_once_) {
+      next_at_ = turns_ < members_ && is_short ? Clock::now() + share : kNever;
+    }
+  }
+
+  // On new connections: the machine at the far end of an old one may have gone.
+  void ask_all_again() {
+    repeats_.clear();
+    for (std::size_t turn = 0; turn < turns_; ++turn) ask(repeats_, gateway_.new_session(), turn);
+    at_once_ = true;
+    if (turns_ < members_) next_at_ = {};
+    plan_repeat();
+  }
+
+  void plan_repeat() {
+    if (patience_.repeat < patience_.left()) repeat_at_ = Clock::now() + fair(patience_.repeat);
+  }
+
+  std::optional<JsonValue> advance(std::list<Request>& requests) {
+    for (auto each = requests.begin(); each != requests.end();) {
+      const bool is_alone = firsts_.size() + repeats_.size() == 1;
+      auto reply = each->advance(is_alone ? std::min(next_at_, repeat_at_) - Clock::now() : kSlice);
       if (!reply) {
         ++each;
         continue;
       }
-      spare = each->take_client();
+      const bool is_repeat = &requests == &repeats_;
+      // Whatever has cut one connection may have cut the idle ones too.
+      if (!*reply || is_repeat) gateway_.drop_sessions();
       if (*reply) {
-        note_answer(first, each->turn(), each->age(), patience);
-        keep_session(std::move(spare));
-        return std::move(*reply);
+        // It is the quickest of all, however long it took. The others may well be gone.
+        if (at_once_) gateway_.stays_until_ = Clock::now() + kStayAfterFailover;
+        gateway_.note_answer(first_, each->turn(), each->age(), patience_);
+        gateway_.keep_session(each->take_client());
+        return std::move(**reply);
       }
-      failures += fmt::format("{}{}: {}{}", failures.empty() ? "" : "; ", url_in(each->turn()),
-                              reply->error().message(), each->advice(config_));
-      // It may have kept the last descriptors from the others, and would do so again.
-      if (each->turn() == 0 && turn > 0) preferred_ = (first + 1) % urls_.size();
-      if (each->turn() == turn && untried > 1) next_at = Clock::now();
-      each = open.erase(each);
+      if (!is_repeat) note_failure(*each, reply->error());
+      each = requests.erase(each);
     }
+    return std::nullopt;
   }
-  if (patience.stop.stop_requested()) return Patience::stopped();
-  return fail(Errc::system, "cannot use etcd: " + failures);
+
+  void note_failure(Request& request, const Error& error) {
+    spare_ = request.take_client();
+    failures_ += fmt::format("{}{}: {}{}", failures_.empty() ? "" : "; ", url_in(request.turn()),
+                             error.message(), request.advice(gateway_.config_));
+    // It may have kept the last descriptors from the others, and would do so again.
+    if (request.turn() == 0 && turns_ > 1) gateway_.preferred_ = (first_ + 1) % members_;
+    if (request.turn() + 1 == turns_ && turns_ < members_) next_at_ = {};
+  }
+
+  Gateway& gateway_;
+  const std::string_view path_;
+  const JsonText& request_;
+  const Patience& patience_;
+  const std::size_t members_ = gateway_.urls_.size();
+  const std::size_t first_ = gateway_.preferred_;
+  bool at_once_ = gateway_.is_away_;
+  std::size_t turns_ = 0;  // So many members have been asked.
+  Clock::time_point next_at_{};
+  Clock::time_point repeat_at_ = kNever;
+  Session spare_;
+  std::list<Request> firsts_;
+  std::list<Request> repeats_;
+  std::string failures_;
+};
+
+Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
+                                const Patience& patience) {
+  const values::Uncancellable uncancellable;
+  return Round(*this, path, request, patience).run();
 }
 
 void Gateway::note_answer(std::size_t first, std::size_t turn, Clock::duration took,
                           const Patience& patience) {
   const auto now = Clock::now();
   last_took_ = took;
+  is_away_ = false;
   // An answer that earns more time earns it for the next member, which may be quicker.
   if (turn > 0) stays_until_ = now + kStayAfterFailover;
   const bool is_slow = took > patience.failover / std::ssize(urls_) / 2;
@@ -265,6 +339,13 @@ void Gateway::keep_session(Session session) {
   if (pool_->idle.size() < kMaxIdleSessions) pool_->idle.push_back(std::move(session));
 }
 
+void Gateway::drop_sessions() {
+  if (pool_.inherited()) return;
+  std::vector<Session> idle;  // They go after the lock.
+  const std::lock_guard lock(pool_->mutex);
+  idle.swap(pool_->idle);
+}
+
 Gateway::Session Gateway::take_session() {
   if (!pool_.inherited()) {
     if (const std::lock_guard lock(pool_->mutex); !pool_->idle.empty()) {
@@ -273,6 +354,10 @@ Gateway::Session Gateway::take_session() {
       return session;
     }
   }
+  return new_session();
+}
+
+Gateway::Session Gateway::new_session() const {
   const auto is_https = [](const std::string& url) { return url.starts_with("https"); };
   Session session = std::make_unique<HttpClient>(std::ranges::any_of(urls_, is_https));
   CURL* const curl = session->handle();

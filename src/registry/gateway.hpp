@@ -27,8 +27,8 @@ class Gateway {
 
   /// Tries each endpoint once, from the one that answered last, or the next if that was slow. So a
   /// request that timed out may take effect twice, and must be harmless if it does. If time is
-  /// short, the next is asked before the last has timed out, and the first answer counts. A stop
-  /// is noticed within a second.
+  /// short, the next is asked before the last has timed out, and the first answer counts. After
+  /// a call that no member has answered, all are asked at once. A stop is noticed within a second.
   [[nodiscard]] Result<values::JsonValue> post(std::string_view path,
                                                const values::JsonText& request,
                                                const Patience& patience = {});
@@ -45,14 +45,19 @@ class Gateway {
     std::vector<Session> idle;
   };
 
+  class Round;
+
   void note_answer(std::size_t first, std::size_t turn, Patience::Clock::duration took,
                    const Patience& patience);
   [[nodiscard]] Session take_session();
+  [[nodiscard]] Session new_session() const;
   void keep_session(Session session);
+  void drop_sessions();
 
   const RegistryConfig config_;
   std::vector<std::string> urls_;
   std::atomic<std::size_t> preferred_{0};
+  std::atomic<bool> is_away_{false};  ///< No member answered the last call.
   std::atomic<std::chrono::steady_clock::duration> last_took_{};  ///< The last answer.
   std::atomic<std::chrono::steady_clock::time_point> stays_until_{};
   /// A forked child does without, since these connections are its parent's.

@@ -9,8 +9,13 @@
 
 namespace stile::registry {
 
+namespace {
+
+constexpr std::uint64_t kDayInSeconds = 24UL * 3600;
+
+}  // namespace
+
 std::optional<Claim> Claim::parse(std::string_view text) {
-  constexpr std::uint64_t kDayInSeconds = 24UL * 3600;
   std::array<std::uint64_t, 6> numbers{};
   for (std::uint64_t& number : numbers) {
     const std::size_t space = text.find(' ');
@@ -36,6 +41,29 @@ std::string Claim::to_string() const {
                      length.count(), transfer_lease.count(), address);
 }
 
+Replaced Replaced::parse(std::string_view text) {
+  const std::size_t space = text.find(' ');
+  if (space == std::string_view::npos) return {};
+  const auto length_s = values::parse_digits<std::uint64_t>(text.substr(0, space));
+  const auto until_s = values::parse_digits<std::uint64_t>(text.substr(space + 1));
+  if (!length_s || !until_s || *length_s > kDayInSeconds) return {};
+  return {std::chrono::seconds(*length_s), *until_s};
+}
+
+std::string Replaced::to_string() const {
+  return fmt::format("{} {}", length.count(), until_s);
+}
+
+// A longer lease does not put off the end of a shorter one's day, or no lease could be lengthened.
+void Replaced::add(const Replaced& others, std::uint64_t now_s) {
+  if (others.until_s <= now_s || others.length.count() == 0) return;
+  if (until_s <= now_s || others.length < length) {
+    *this = others;
+  } else if (others.length == length) {
+    until_s = std::max(until_s, others.until_s);
+  }
+}
+
 KeyRange Holding::keys_of(const std::string& key) {
   return {key, key + static_cast<char>(' ' + 1)};
 }
@@ -47,8 +75,9 @@ Holding Holding::among(std::span<const Entry> entries, const std::string& key) {
   };
   Holding holding{at(key), at(key + " claim"), std::nullopt};
   holding.claim = Claim::parse(holding.record.value);
-  holding.replaced_below =
-      values::parse_digits<std::uint64_t>(at(replaced_key(key)).value).value_or(0);
+  holding.release = at(key + " released");
+  holding.released = Claim::parse(holding.release.value);
+  holding.replaced = Replaced::parse(at(replaced_key(key)).value);
   return holding;
 }
 
@@ -72,7 +101,9 @@ tl::unexpected<Error> Holding::not_found() const {
 
 Holding Holding::with_last_entry() const {
   if (!is_vacant() || !claim) return *this;
-  return {{entry.key, claim->address, claim->lease, record.revision}, record, claim};
+  Holding last = *this;
+  last.entry = {entry.key, claim->address, claim->lease, record.revision};
+  return last;
 }
 
 Result<Address> Holding::address() const {

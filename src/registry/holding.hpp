@@ -40,13 +40,29 @@ struct Claim {
   }
 };
 
+/// What is known of the claims to a name that were replaced, and whose nodes may yet wake.
+struct Replaced {
+  std::chrono::seconds length{};  ///< Of the shortest of their leases.
+  std::uint64_t until_s = 0;      ///< They are allowed for until then, by etcd's clock.
+
+  /// Text that makes no sense tells of none.
+  [[nodiscard]] static Replaced parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+
+  /// Allows for the others too, if their time is not up at `now_s`.
+  void add(const Replaced& others, std::uint64_t now_s);
+};
+
 /// A name's keys, as they were at one moment.
 struct Holding {
   Entry entry;   ///< At Revision::never if the name is vacant.
   Entry record;  ///< The key that has the claim, likewise.
   std::optional<Claim> claim;
-  std::uint64_t term = 0;            ///< Of etcd's leader then, if this is from read().
-  std::uint64_t replaced_below = 0;  ///< See replaced_key().
+  std::uint64_t term = 0;  ///< Of etcd's leader then, if this is from read().
+  /// A release moves the record here for its day, where it ends earlier claims and bars no new one.
+  Entry release{};
+  std::optional<Claim> released{};
+  Replaced replaced{};
 
   [[nodiscard]] static KeyRange keys_of(const std::string& key);
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
@@ -65,6 +81,14 @@ struct Holding {
   [[nodiscard]] bool is_claimed_by(const Claim& other) const {
     return is_claimed() && claim && claim->standing == other.standing;
   }
+  /// The later of `claim` and `released`. Every earlier one has ended.
+  [[nodiscard]] const std::optional<Claim>& latest() const {
+    return released && (!claim || !claim->is_later_than(*released)) ? released : claim;
+  }
+  [[nodiscard]] bool has_ended(const Claim& other) const {
+    const std::optional<Claim>& last = latest();
+    return last && last->is_later_than(other);
+  }
   /// As it was before its entry expired, if it is vacant and has a claim. Otherwise as it is.
   [[nodiscard]] Holding with_last_entry() const;
   [[nodiscard]] Result<Address> address() const;
@@ -77,8 +101,7 @@ struct Holding {
   return prefix + " generation";
 }
 
-/// The generation of the last claim that took the name from another, likewise. It has no lease:
-/// the replaced node may wake at any time, even after its successor has released the name.
+/// Has a name's Replaced.
 [[nodiscard]] inline std::string replaced_key(const std::string& key) {
   return key + " replaced";
 }

@@ -60,8 +60,7 @@ void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
   const Patience patience{.stop = stop_.get_token()};
-  const Patience::Clock::duration interval = tenure_.interval();
-  auto pause = interval;
+  Patience::Clock::duration pause = tenure_.pace();
   while (!stop_.stop_requested()) {
     patience.sleep(pause);
     const auto began = Patience::Clock::now();
@@ -69,7 +68,8 @@ void Keeper::run() {
     if (stop_.stop_requested()) break;
     // A request that was slow, or timed out, must not put off the next too: after a restore, we
     // have two intervals to write our entry before a predecessor is sure.
-    pause = interval - std::min(Patience::Clock::now() - began, interval);
+    const Patience::Clock::duration pace = tenure_.pace();
+    pause = pace - std::min(Patience::Clock::now() - began, pace);
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();

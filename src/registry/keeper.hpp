@@ -18,12 +18,15 @@ class Keeper {
   ~Keeper();
 
   [[nodiscard]] Status status() const;
+  /// See Tenure for both.
+  [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return tenure_.forgotten_at(); }
+  [[nodiscard]] Status confirm(const Patience& patience) const { return tenure_.confirm(patience); }
   void stop();
 
  private:
   void run();
 
-  Tenure tenure_;  // The thread's alone.
+  Tenure tenure_;  // Only the thread changes it.
   const NameClaim::OnChange on_change_;
   mutable std::mutex mutex_;
   Status status_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "registry/confirmations.hpp"
+#include "registry/keeper.hpp"
 #include "registry/standing.hpp"
 #include "values/boot_time.hpp"
 #include "values/uncancellable.hpp"
@@ -73,14 +74,28 @@ LeasedNames::LeasedNames(const Registry& registry, NameClaim claim, milliseconds
           registry.etcd_, registry.prefix_, length, registry::renewal_interval(registry.lease_))) {}
 
 // If etcd loses our claim, an earlier holder can go on renewing, and be sure, for two intervals.
-// They also cover the drift between clocks.
+// They also cover the drift between clocks. It can go on for as long as etcd is without our claim,
+// so only a look at the end shows that the wait has counted.
 Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
+  const values::Uncancellable uncancellable;
+  if (!claim_.keeper_.usable()) return claim_.status();
+  const registry::Keeper& keeper = *claim_.keeper_;
   const auto renewals = registry::kRenewalsToMiss * registry::renewal_interval(registry_.lease_);
-  const Patience patience{stop, claimed_at_ + length_ + renewals};
-  patience.sleep(patience.left());
-  if (stop.stop_requested()) return Patience::stopped();
-  Status held = claim_.status();
-  return held || held.error().code() == Errc::system ? Status() : held;
+  const auto claimed_at = values::boot_time() - (Patience::Clock::now() - claimed_at_);
+  const auto due_at = [&] {
+    return std::max(claimed_at, keeper.forgotten_at()) + length_ + renewals;
+  };
+  const Patience patience{stop};
+  for (Status kept; true; patience.sleep(kPoll)) {
+    patience.sleep(due_at() - values::boot_time());
+    if (stop.stop_requested()) return Patience::stopped();
+    Status held = claim_.status();
+    if (!held && held.error().code() != Errc::system) return held;
+    const nanoseconds asked_at = values::boot_time();
+    if (!kept && asked_at > due_at() + length_) return kept;
+    kept = keeper.confirm(registry_.etcd_->within_timeout(stop));
+    if (kept && asked_at >= due_at()) return {};
+  }
 }
 
 Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view name,
@@ -100,7 +115,8 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
   nanoseconds give_up_at{};
   while (true) {
     const nanoseconds asked_at = values::boot_time();
-    const auto holding = Holding::read(*registry_.etcd_, *key, confirmations_->patience(stop));
+    const auto holding =
+        Holding::read(*registry_.etcd_, *key, registry_.etcd_->within_timeout(stop));
     // A request that overran says nothing of etcd: this process has been stopped.
     const bool overran = values::boot_time() > asked_at + registry_.etcd_->timeout() + 1s;
     if (!holding && overran && !std::exchange(has_overrun, true)) continue;

@@ -25,8 +25,9 @@ std::string lane_errors(const Node& node, const Address& peer) {
 
 }  // namespace
 
-Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds window)
-    : regions_(std::move(regions)), window_(window) {
+Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds window,
+                   nanoseconds transfer_lease)
+    : regions_(std::move(regions)), window_(window), transfer_lease_(transfer_lease) {
   publish(0ns, 0ns);
 }
 
@@ -62,8 +63,21 @@ void Standing::note_lapse() {
   publish(words_->sure_at, 0ns);
 }
 
+void Standing::note_forgotten() {
+  forgotten_at_ = values::boot_time();
+  note_lapse();
+}
+
+// An unsure holder has just read its claim. A successor to a leased name offers no memory until
+// etcd has kept its own for longer than the lease, so a shorter outage has hidden none that
+// matters.
 void Standing::note_renewal(nanoseconds asked_at) {
-  if (asked_at >= unsure_until_) publish(asked_at, asked_at + window_);
+  const nanoseconds last = words_->sure_at;
+  if (asked_at >= unsure_until_) {
+    publish(asked_at, asked_at + window_);
+  } else if (last > forgotten_at() && values::boot_time() < last + transfer_lease_) {
+    publish(asked_at, 0ns);
+  }
 }
 
 void Standing::end() {
@@ -105,7 +119,7 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
     return failure(Errc::peer_restarted, "another node has its ports");
   }
   if (!claim) return std::nullopt;
-  if (!done->ok() || reading.has_ended()) {
+  if (!done->ok() || reading.has_ended() || holding.has_ended(*claim)) {
     return failure(Errc::peer_restarted, "it has released the name, or lost it");
   }
   return reading;

@@ -5,6 +5,7 @@
 // successor has had the time to write its own entry again.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <memory>
 
@@ -16,7 +17,7 @@ namespace stile::registry {
 
 /// A holder's Standing as a peer has read it, followed by the holder's kNodeClock.
 struct Reading {
-  std::chrono::nanoseconds sure_at{};     ///< When it asked for its last renewal while sure.
+  std::chrono::nanoseconds sure_at{};     ///< When it asked for its last renewal that counts.
   std::chrono::nanoseconds sure_until{};  ///< Zero while it is unsure.
   std::chrono::nanoseconds now{};
 
@@ -31,11 +32,14 @@ class Standing {
  public:
   static constexpr std::size_t kBytes = offsetof(Reading, now);
 
-  /// `window` is the time of kRenewalsToMiss renewals.
-  Standing(std::shared_ptr<node::RegionTable> regions, std::chrono::nanoseconds window);
+  /// `window` is the time of kRenewalsToMiss renewals. See Claim for `transfer_lease`.
+  Standing(std::shared_ptr<node::RegionTable> regions, std::chrono::nanoseconds window,
+           std::chrono::nanoseconds transfer_lease);
 
   [[nodiscard]] RegionKey key() const { return key_; }
   [[nodiscard]] bool is_sure() const;
+  /// When etcd was last found without the claim's record, if ever. Any thread may ask.
+  [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return forgotten_at_; }
 
   // Each `asked_at` is when the request was sent, by values::boot_time().
 
@@ -45,6 +49,8 @@ class Standing {
   void note_answer(std::chrono::nanoseconds asked_at);
   /// The entry was missing or another's, or has only just been written again.
   void note_lapse();
+  /// The same, and so was the record: another node may have passed for the holder.
+  void note_forgotten();
   /// The lease has been renewed, and the name is still ours.
   void note_renewal(std::chrono::nanoseconds asked_at);
   void end();
@@ -57,6 +63,8 @@ class Standing {
   std::optional<Region> region_;
   RegionKey key_{};
   std::chrono::nanoseconds window_;
+  std::chrono::nanoseconds transfer_lease_;
+  std::atomic<std::chrono::nanoseconds> forgotten_at_{};
   std::chrono::nanoseconds last_asked_at_{};  // Of the requests that were answered.
   std::chrono::nanoseconds unsure_until_{};
 };

@@ -22,7 +22,7 @@ Clock::duration time_to_miss_renewals(std::chrono::seconds lease) {
 }
 
 bool is_unrenewed(const LeaseAge& age) {
-  return age.left < 0s || age.granted - age.left > time_to_miss_renewals(age.granted);
+  return age.left < 0s || age.granted - age.left > time_to_look_dead(age.granted);
 }
 
 // Until it is sure to look unrenewed, unless its holder lives. Thousands may be waiting at once, so
@@ -99,15 +99,23 @@ Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
   return confirm_unrenewed(etcd, {key, last.address, last.lease}, 0, patience);
 }
 
-}  // namespace
+// Etcd may have just been emptied or restored, and the name's holder have yet to notice.
+Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Patience& patience) {
+  const std::chrono::seconds enough =
+      std::min<std::chrono::seconds>(time_to_look_dead(lease), kLongestWaitForAVacantName);
+  for (int election = 0; election < kMaxElections; ++election) {
+    const auto uptime = etcd.uptime(patience);
+    if (!uptime) return tl::unexpected(uptime.error());
+    if (*uptime >= enough) return {};
+    patience.sleep(enough - *uptime);
+  }
+  return fail(Errc::system, "cannot use etcd: its leader keeps changing");
+}
 
 // It takes two witnesses. A holder that is only cut off from us still renews its lease, and one
 // that is only cut off from etcd still answers.
-Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, const Patience& patience) {
+Status confirm_dead(Etcd& etcd, Node& claimant, const Holding& holding, const Patience& patience) {
   const Holding last = holding.with_last_entry();
-  if (last.is_vacant()) return {};
-  if (last.is_claimed() && last.claim && last.claim->incarnation == claimant.incarnation())
-    return {};
   const Entry& entry = last.entry;
   const auto held = [&](std::string_view which) { return held_by(entry.key, entry.value, which); };
   if (!last.address()) return held("which is no node; use another prefix");
@@ -123,6 +131,43 @@ Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, const Pa
   }
   if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
   return confirm_unrenewed(etcd, entry, holding.term, patience);
+}
+
+// The holder for which we were last refused keeps the name if it answers, whatever etcd has lost.
+Status ask_the_forgotten(Etcd& etcd, Node& claimant, const Holding& holding,
+                         const Patience& patience) {
+  const std::string& key = holding.entry.key;
+  const std::optional<Claim> known = Claim::parse(etcd.last_holders().of(key));
+  const std::optional<Claim>& latest = holding.latest();
+  if (!known || (latest && !known->is_later_than(*latest))) return {};
+  const Holding as_it_was{{key, known->address, known->lease, Revision{1}}, {}, known};
+  if (known->incarnation == claimant.incarnation()) return {};
+  if (!ask_holder(claimant, as_it_was, patience)) return {};
+  return held_by(key, known->address, "which is alive");
+}
+
+}  // namespace
+
+std::chrono::seconds time_to_look_dead(std::chrono::seconds lease) {
+  return std::chrono::floor<std::chrono::seconds>(time_to_miss_renewals(lease));
+}
+
+Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, std::chrono::seconds lease,
+                    const Patience& patience) {
+  if (Status free = ask_the_forgotten(etcd, claimant, holding, patience); !free) return free;
+  const Holding last = holding.with_last_entry();
+  const bool has_none =
+      last.is_vacant() ||
+      (last.is_claimed() && last.claim &&
+       (last.claim->incarnation == claimant.incarnation() || last.has_ended(*last.claim)));
+  Status free = has_none ? wait_for_the_forgotten(etcd, lease, patience)
+                         : confirm_dead(etcd, claimant, holding, patience);
+  if (free) {
+    etcd.last_holders().forget(holding.entry.key);
+  } else if (holding.claim && free.error().code() == Errc::access_denied) {
+    etcd.last_holders().keep(holding.entry.key, holding.record.value);
+  }
+  return free;
 }
 
 tl::unexpected<Error> held_by(const std::string& key, std::string_view address,

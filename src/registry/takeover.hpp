@@ -1,7 +1,7 @@
 // When a new claim may take a name from its holder.
 //
-// This only keeps a second node with the same configuration from taking a working node's name. If
-// it errs, the later claim wins as always, and the holder hears that it has been replaced.
+// The later claim wins, so to take a name ends its holder's claim for good. The verdict holds only
+// while the name's keys stay as they were: a holder that may have looked dead writes its record.
 #pragma once
 
 #include "registry/holding.hpp"
@@ -9,9 +9,13 @@
 
 namespace stile::registry {
 
-/// Waits until the name is free to take, or gives `access_denied` and says who keeps it.
+/// Waits until the name is free to take, or gives `access_denied` and says who keeps it. A holder
+/// that etcd has forgotten is taken to have a lease as long as the claimant's, which is `lease`.
 [[nodiscard]] Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding,
-                                  const Patience& patience);
+                                  std::chrono::seconds lease, const Patience& patience);
+
+/// A claimant finds no holder dead whose lease was renewed within this time.
+[[nodiscard]] std::chrono::seconds time_to_look_dead(std::chrono::seconds lease);
 
 [[nodiscard]] tl::unexpected<Error> held_by(const std::string& key, std::string_view address,
                                             std::string_view which);

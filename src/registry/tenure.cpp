@@ -31,6 +31,8 @@ constexpr auto kLongestDeferral = 15s;
 constexpr std::chrono::hours kRecordLife{24};
 /// Etcd tells whole seconds. This leaves room for all the claims of one, below the next.
 constexpr std::uint64_t kGenerationsPerSecond = 1'000'000;
+/// In seconds. Nanoseconds reach no further.
+constexpr std::uint64_t kLatestDate = std::uint64_t{1} << 33U;
 
 std::int64_t random_id() {
   std::uint64_t bits = 0;
@@ -41,6 +43,14 @@ std::int64_t random_id() {
 /// Each holder with that transfer lease has a key that goes on from here with its name.
 std::string transfer_lease_key(const Tenure::Terms& terms) {
   return fmt::format("{} lease {} ", terms.prefix, terms.transfer_lease.count());
+}
+
+Entry new_edition(const std::string& prefix) {
+  return {edition_key(prefix), std::to_string(random_id())};
+}
+
+Entry highest_generation(const std::string& prefix, const Claim& claim) {
+  return {generation_key(prefix), fmt::format("{:020}", claim.generation)};
 }
 
 tl::unexpected<Error> lost_races(const std::string& key) {
@@ -60,13 +70,16 @@ Status Tenure::begin(Node& node, const Patience& patience) {
   node_ = node.agent_->context;
   // The claim may outlive the node, which may also be moved.
   if (!address_) address_ = [context = node_] { return context->address(); };
-  standing_ = std::make_unique<Standing>(node_->regions, kRenewalsToMiss * interval());
+  standing_ = std::make_unique<Standing>(node_->regions, kRenewalsToMiss * interval(),
+                                         terms_.transfer_lease);
+  id_ = standing_->key();
   claim_ = {.incarnation = node.incarnation(),
-            .standing = standing_->key(),
+            .standing = id_,
             .length = terms_.lease,
             .transfer_lease = terms_.transfer_lease};
 
   Status taken = take(node, patience);
+  holds_ = taken.has_value();
   if (taken) return taken;
   end();
   if (taken.error().code() == Errc::system) answer_until_etcd_does(*node.agent_);
@@ -89,7 +102,8 @@ Status Tenure::take(Node& node, const Patience& patience) {
     }
     // That of a race that we have lost would not outlast the wait.
     etcd_->revoke(std::exchange(claim_.lease, LeaseId::none), patience);
-    if (Status free = confirm_free(*etcd_, node, *holding, patience); !free) return free;
+    if (Status free = confirm_free(*etcd_, node, *holding, terms_.lease, patience); !free)
+      return free;
     if (holding->claim && terms_.transfer_lease != 0ms) {
       // The length has been lowered, and the last holder's senders may be cut off along with it.
       patience.sleep(holding->claim->transfer_lease - terms_.transfer_lease);
@@ -136,8 +150,26 @@ Status Tenure::choose_generation(const Holding& holding, const Patience& patienc
     claim_.generation =
         std::max({highest.date_s * kGenerationsPerSecond,
                   values::parse_digits<std::uint64_t>(highest.value).value_or(0) + 1,
-                  holding.claim.value_or(Claim{}).generation + 1});
+                  holding.latest().value_or(Claim{}).generation + 1});
+    epoch_ = values::boot_time() - std::chrono::seconds(highest.date_s % kLatestDate);
   });
+}
+
+std::uint64_t Tenure::date_s() const {
+  return static_cast<std::uint64_t>((values::boot_time() - epoch_) / 1s);
+}
+
+std::chrono::milliseconds Tenure::pace() const {
+  if (replaced_.until_s <= date_s()) return interval();
+  return std::min(interval(), renewal_interval(replaced_.length));
+}
+
+Status Tenure::confirm(const Patience& patience) const {
+  const auto holding = Holding::read(*etcd_, key_, patience);
+  if (!holding) return tl::unexpected(holding.error());
+  const std::optional<Claim>& latest = holding->latest();
+  if (holding->is_claimed() && latest && latest->standing == id_) return {};
+  return fail(Errc::system, fmt::format("etcd has lost this node's claim to {}", key_));
 }
 
 // So that those who knew its predecessor need not wait for etcd. Once that is back it may give the
@@ -167,9 +199,10 @@ void Tenure::answer_until_etcd_does(node::Agent& agent) {
 Status Tenure::renew(Patience patience) {
   if (!ousted_) return ousted_;
   // A member that hangs must not make us look dead to a claimant. Two or more share this time.
-  const auto looks_dead_after =
-      std::chrono::floor<std::chrono::seconds>(kRenewalsToMiss * interval() + 1s);
+  const auto looks_dead_after = time_to_look_dead(terms_.lease);
   patience.failover = (looks_dead_after - interval()) * 3 / 2;
+  // Nor must members that stay silent keep us from one that has been restored.
+  patience.repeat = pace();
   const auto asked_at = values::boot_time();
   if (claim_.lease != LeaseId::none) {
     const auto renewed = etcd_->renew(claim_.lease, patience);
@@ -177,9 +210,11 @@ Status Tenure::renew(Patience patience) {
     if (!renewed) return tl::unexpected(renewed.error());
     standing_->note_answer(asked_at);
     if (!*renewed) claim_.lease = LeaseId::none;
+    has_looked_dead_ |=
+        values::boot_time() - std::exchange(renewed_at_, asked_at) >= looks_dead_after;
   }
   const bool has_moved = address_().to_string() != claim_.address;
-  if (asked_at >= look_due_at_ || has_moved || !standing_->is_sure()) {
+  if (asked_at >= look_due_at_ || has_moved || has_looked_dead_ || !standing_->is_sure()) {
     look_due_at_ = {};
     if (Status held = check_entry(patience); !held) return held;
     // The successor to a leased name allows for our staying sure for only so long.
@@ -195,31 +230,37 @@ Status Tenure::check_entry(const Patience& patience) {
   for (int race = 0; race < kMaxRaces; ++race) {
     const auto holding = look(patience);
     if (!holding) return tl::unexpected(holding.error());
-    if (is_current(*holding)) return {};
-    // Otherwise only the node's address has changed.
-    const bool has_lapsed = !holding->is_claimed_by(claim_) || claim_.lease == LeaseId::none;
-    if (has_lapsed) standing_->note_lapse();
-    if (holding->claim && holding->claim->is_later_than(claim_)) {
-      ousted_ = held_by(key_, holding->claim->address,
+    if (holding->has_ended(claim_)) {
+      ousted_ = held_by(key_, holding->latest().value_or(Claim{}).address,
                         "which took it while this node was out of touch; this claim has ended");
-    } else if (claim_.generation < holding->replaced_below) {
-      ousted_ = fail(
-          Errc::access_denied,
-          fmt::format(
-              "another node took {} in etcd while this one was out of touch; this claim has ended",
-              key_));
-    }
-    if (!ousted_) {
       withdraw(patience);
       return ousted_;
     }
+    if (is_current(*holding)) {
+      if (!has_looked_dead_) return {};
+      // A claimant may have judged us, and have yet to write. If etcd takes no write, nor can it.
+      const auto written =
+          etcd_->apply({{holding->entry, holding->record}, {holding->record}}, patience);
+      if (written && !*written) continue;
+      has_looked_dead_ = !written;
+      return {};
+    }
+    // Otherwise only the node's address has changed.
+    const bool has_lapsed = !holding->is_claimed_by(claim_) || claim_.lease == LeaseId::none;
+    const auto note_any_lapse = [&] {
+      if (!holding->claim || holding->claim->standing != id_) return standing_->note_forgotten();
+      if (has_lapsed) standing_->note_lapse();
+    };
+    note_any_lapse();
+    // The name is ours, whether or not etcd takes the new address.
+    if (!has_lapsed && holding->entry.lease == claim_.lease) standing_->note_renewal(renewed_at_);
     const Entry& entry = holding->entry;
     if (!holding->is_vacant() && !holding->is_claimed() && entry.value != claim_.address) {
       return held_by(key_, entry.value, "which no node wrote there; delete the key");
     }
     const auto written = write_over(*holding, patience);
     // A successor's time to return counts only while etcd takes writes.
-    if (has_lapsed) standing_->note_lapse();
+    note_any_lapse();
     if (!written) return tl::unexpected(written.error());
   }
   return lost_races(key_);
@@ -237,7 +278,9 @@ Result<Holding> Tenure::look(const Patience& patience) {
 // stale meanwhile.
 Result<Holding> Tenure::look_in_turn(const Patience& patience) {
   for (int deferrals = 0;; ++deferrals) {
-    auto holding = look(patience);
+    // Whoever leases names is told within one timeout that etcd is silent, however large it is.
+    auto holding =
+        look(terms_.transfer_lease != 0ms ? etcd_->within_timeout(patience.stop) : patience);
     const auto queued_for = etcd_->last_latency() - kPromptAnswer;
     if (!holding || queued_for <= 0ms || deferrals == kMostDeferrals) return holding;
     const auto most =
@@ -255,27 +298,35 @@ bool Tenure::is_current(const Holding& holding) const {
 Result<bool> Tenure::write_over(const Holding& holding, const Patience& patience) {
   if (Status kept = keep_record_lease(patience); !kept) return tl::unexpected(kept.error());
   if (claim_.lease == LeaseId::none) {
+    renewed_at_ = values::boot_time();
     const auto lease = etcd_->grant(terms_.lease, patience);
     if (!lease) return tl::unexpected(lease.error());
     claim_.lease = *lease;
   }
   claim_.address = address_().to_string();
 
-  Change change{
-      .unchanged = {holding.entry, holding.record},
-      .puts = {{key_, claim_.address, claim_.lease},
-               {holding.record.key, claim_.to_string(), record_lease_},
-               {edition_key(terms_.prefix), std::to_string(random_id())}},
-      .raises = {{generation_key(terms_.prefix), fmt::format("{:020}", claim_.generation)}}};
-  if (holding.claim && holding.claim->standing != claim_.standing) has_predecessor_ = true;
-  if (has_predecessor_) change.raises.push_back({replaced_key(key_), change.raises.front().value});
+  Change change{.unchanged = {holding.entry, holding.record, holding.release},
+                .puts = {{key_, claim_.address, claim_.lease},
+                         {holding.record.key, claim_.to_string(), record_lease_},
+                         new_edition(terms_.prefix)},
+                .raises = {highest_generation(terms_.prefix, claim_)}};
+  const std::uint64_t now_s = date_s();
+  replaced_.add(holding.replaced, now_s);
+  if (holding.claim && holding.claim->standing != id_) {
+    replaced_.add({holding.claim->length, now_s + kRecordLife / 1s}, now_s);
+  }
+  if (replaced_.until_s > now_s) {
+    change.puts.push_back({replaced_key(key_), replaced_.to_string(), record_lease_});
+  }
   if (terms_.transfer_lease != 0ms) {
     change.puts.push_back({transfer_lease_key(terms_) + terms_.name, "", claim_.lease});
   }
   const auto written = etcd_->apply(change, patience);
   if (!written) return tl::unexpected(written.error());
-  if (!*written || holding.record.lease == record_lease_) return *written;
-  etcd_->revoke(holding.entry.lease, patience);
+  if (!*written) return false;
+  has_looked_dead_ = false;
+  if (holding.record.lease == record_lease_) return true;
+  if (holding.entry.lease != claim_.lease) etcd_->revoke(holding.entry.lease, patience);
   etcd_->revoke(holding.record.lease, patience);
   return true;
 }
@@ -302,7 +353,36 @@ void Tenure::end() {
 void Tenure::withdraw(const Patience& patience) {
   standing_->end();
   etcd_->revoke(std::exchange(claim_.lease, LeaseId::none), patience);
-  etcd_->revoke(std::exchange(record_lease_, LeaseId::none), patience);
+  const bool is_left = std::exchange(holds_, false) && ousted_ && leave_record(patience);
+  const LeaseId lease = std::exchange(record_lease_, LeaseId::none);
+  if (!is_left) etcd_->revoke(lease, patience);
+}
+
+// An earlier claim's node may be asleep, even one that etcd had forgotten when we came. Gives
+// whether etcd may now have our record, under either key.
+bool Tenure::leave_record(const Patience& patience) {
+  for (int race = 0; race < kMaxRaces; ++race) {
+    const auto holding = Holding::read(*etcd_, key_, patience);
+    if (!holding) return true;
+    if (holding->has_ended(claim_)) return false;
+    if (holding->released && holding->released->standing == id_) return true;
+    const bool is_there = holding->claim && holding->claim->standing == id_;
+    if (!keep_record_lease(patience)) return is_there;
+    Change change{.unchanged = {holding->record, holding->release},
+                  .puts = {{holding->release.key, claim_.to_string(), record_lease_}},
+                  .raises = {highest_generation(terms_.prefix, claim_)}};
+    if (is_there) {
+      change.deletes.push_back(holding->record.key);
+    } else {
+      change.puts.push_back(new_edition(terms_.prefix));
+    }
+    const auto written = etcd_->apply(change, patience);
+    if (!written) return true;
+    if (!*written) continue;
+    etcd_->revoke(holding->release.lease, patience);
+    break;
+  }
+  return true;
 }
 
 }  // namespace stile::registry

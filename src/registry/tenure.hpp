@@ -43,6 +43,15 @@ class Tenure {
   [[nodiscard]] std::chrono::milliseconds interval() const {
     return renewal_interval(terms_.lease);
   }
+  /// How often to renew. After a restore we must be back before a replaced node is sure, so this is
+  /// no longer than that node's interval.
+  [[nodiscard]] std::chrono::milliseconds pace() const;
+
+  // Once it has begun, any thread may call these two.
+
+  /// Asks etcd whether this is the latest claim, and has its entry.
+  [[nodiscard]] Status confirm(const Patience& patience) const;
+  [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return standing_->forgotten_at(); }
 
  private:
   [[nodiscard]] Status take(Node& node, const Patience& patience);
@@ -54,6 +63,8 @@ class Tenure {
   [[nodiscard]] bool is_current(const Holding& holding) const;
   [[nodiscard]] Result<bool> write_over(const Holding& holding, const Patience& patience);
   [[nodiscard]] Status keep_record_lease(const Patience& patience);
+  [[nodiscard]] std::uint64_t date_s() const;
+  [[nodiscard]] bool leave_record(const Patience& patience);
   void withdraw(const Patience& patience);
   void answer_until_etcd_does(node::Agent& agent);
 
@@ -64,12 +75,17 @@ class Tenure {
   std::shared_ptr<node::Context> node_;
   std::unique_ptr<Standing> standing_;
   Claim claim_;
+  RegionKey id_{};  // The claim's standing, for other threads.
+  Replaced replaced_;
   Status ousted_;                 // An error, once a later claim has been met.
   bool answers_to_it_ = false;    // The node counts it among its claimed names.
-  bool has_predecessor_ = false;  // It has written over a claim that was never released.
+  bool holds_ = false;            // From begin() until it is released or ousted.
+  bool has_looked_dead_ = false;  // To any claimant, since it last wrote its record.
   // We choose the id, so that grants whose answers are lost do not pile up for a day.
   LeaseId record_lease_ = LeaseId::none;
   // By values::boot_time().
+  std::chrono::nanoseconds epoch_{};  // When etcd's clock read zero.
+  std::chrono::nanoseconds renewed_at_{};
   std::chrono::nanoseconds looked_at_{};
   std::chrono::nanoseconds look_due_at_{};
   std::chrono::nanoseconds record_due_at_{};

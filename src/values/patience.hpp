@@ -19,6 +19,8 @@ struct Patience {
   Clock::time_point until = Clock::time_point::max();
   /// Where there are several servers to try, the last is to have its turn within this time.
   Clock::duration failover = Clock::duration::max();
+  /// For as long as none answers, all are asked again this often.
+  Clock::duration repeat = Clock::duration::max();
 
   [[nodiscard]] Clock::duration left() const {
     return std::max(until - Clock::now(), Clock::duration::zero());

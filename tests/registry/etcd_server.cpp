@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "registry/gateway.hpp"
+#include "registry/etcd.hpp"
 #include "support/checks.hpp"
 #include "support/peer_process.hpp"
 
@@ -27,7 +27,10 @@ void run_tool(const Arguments& command) {
 }
 
 EtcdServer::EtcdServer(const Options& options)
-    : tls_(options.tls), election_ms_(options.election_ms), members_(options.members) {
+    : tls_(options.tls),
+      election_ms_(options.election_ms),
+      seems_old_(options.seems_old),
+      members_(options.members) {
   run_tool({"etcd", "--version"});
   for (Member& member : members_) {
     const Address free = must(Node::start(config_for(private_lanes(2)))).address();
@@ -103,6 +106,11 @@ void EtcdServer::restart() {
       return registry.list().has_value();
     });
   }
+  if (!seems_old_) return;
+  using registry::Etcd;
+  await("a lease", [&] {
+    return Etcd(config()).grant(Etcd::kUptimeLength - 1h, {}, Etcd::kUptimeLease).has_value();
+  });
 }
 
 // One that is its own authority, and serves for both ends.

@@ -21,6 +21,8 @@ class EtcdServer {
     /// Serves https, and only to clients with a certificate.
     bool tls = false;
     unsigned election_ms = 1000;
+    /// It tells claimants that it has run for an hour, so they wait for no holder that it has lost.
+    bool seems_old = true;
   };
 
   /// Returns once the cluster answers, as restart() does.
@@ -57,6 +59,7 @@ class EtcdServer {
 
   const bool tls_;
   const unsigned election_ms_;
+  const bool seems_old_;
   ScratchDirectory directory_;
   std::vector<Member> members_;
 };

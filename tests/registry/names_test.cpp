@@ -417,7 +417,8 @@ TEST_F(Names, LeasesOfADayDoNotPileUpWhileTheAnswersToTheirGrantsAreLost) {
   const auto leases = [&] {
     registry::Gateway gateway(etcd_.config());
     return must(gateway.post("/v3/lease/leases", values::JsonText::object()))["leases"]
-        .children.size();
+               .children.size() -
+           1;  // That of Etcd::uptime().
   };
   registry::Tenure tenure(client_of(member), {"/stile/", "a", 1h});
   must(tenure.begin(node_));

@@ -222,16 +222,6 @@ TEST_F(Restores, ANodeIsOustedByASuccessorWhoseEntryHasExpiredAndMustClaimAfresh
   EXPECT_EQ(reached_by_name(), node_.incarnation());
 }
 
-TEST_F(Restores, ANodeIsOustedByASuccessorThatHasSinceReleasedTheName) {
-  must(first_.begin(node_));
-  must(second_.begin(node_));  // A node need not wait to replace a claim of its own.
-  second_.end();
-  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
-  EXPECT_EQ(code_of(registry_.find("a")), Errc::not_found);
-  const NameClaim afresh = must(registry_.claim(other_, "a"));
-  EXPECT_EQ(must(registry_.find("a")), other_.address());
-}
-
 TEST_F(Restores, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
   NameClaim first = must(open_with_lease(40s).claim(other_, "a"));
   Node asker = must(Node::start({}));

@@ -1,0 +1,220 @@
+// A name never leads to a replaced node, and a living holder is never ousted.
+#include <future>
+#include <thread>
+
+#include "registry/names.hpp"
+#include "registry/standing.hpp"
+#include "stile/leased_names.hpp"
+#include "values/boot_time.hpp"
+
+namespace stile::test {
+namespace {
+
+using registry::Tenure;
+
+class Succession : public Names {
+ protected:
+  void empty_etcd() {
+    etcd_.kill();
+    etcd_.lose_data();
+    etcd_.restart();
+  }
+
+  void delete_by_hand(const std::string& key) { must(by_hand_.apply({{}, {}, {}, {key}})); }
+
+  void fill_etcd() {
+    // Its answer has no header, and so passes for an error.
+    std::ignore =
+        registry::Gateway(etcd_.config())
+            .post("/v3/maintenance/alarm",
+                  values::JsonText::object({{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}}));
+  }
+
+  [[nodiscard]] registry::Reading standing_of_the_holder() {
+    return must(registry::ask_holder(other_, holding_of("a"), {})).value_or(registry::Reading{});
+  }
+
+  // A node need not wait to replace a claim of its own, so most tests give it both.
+  Tenure first_ = tenure_with(1h);
+  Tenure second_ = tenure_with(1h);
+};
+
+TEST_F(Succession, AReleasedClaimEndsAnEarlierOneAndBarsNoNewOne) {
+  must(first_.begin(node_));
+  must(second_.begin(node_));
+  second_.end();
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+  EXPECT_EQ(code_of(registry_.find("a")), Errc::not_found);
+  const NameClaim afresh = must(registry_.claim(other_, "a"));
+  EXPECT_EQ(reached_by_name(), other_.incarnation());
+}
+
+TEST_F(Succession, SoItDoesIfEtcdHadForgottenTheEarlierOne) {
+  must(first_.begin(node_));
+  expire_for_a_day();
+  must(second_.begin(other_));
+  second_.end();
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+}
+
+TEST_F(Succession, AndIfItIsReleasedJustAfterARestore) {
+  must(first_.begin(node_));
+  etcd_.back_up();
+  must(second_.begin(node_));
+  etcd_.restore();
+  second_.end();
+  EXPECT_THAT(registry_.connect(other_, "a"), FailsWith(Errc::peer_restarted, "lost it"));
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+}
+
+TEST_F(Succession, AndIfItComesAndGoesBetweenTheEarlierOnesLookAndItsWrite) {
+  std::atomic<bool> is_armed = false;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (!text_of(passage).starts_with("POST /v3/kv/txn") || !is_armed.exchange(false)) return;
+    must(registry_.claim(other_, "a")).release();
+  });
+  Tenure sleeper(client_of(member), {"/stile/", "a", 1h});
+  must(sleeper.begin(node_));
+  expire_for_a_day();
+  is_armed = true;
+  EXPECT_THAT(sleeper.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+}
+
+TEST_F(Succession, ReleasesOfOneNameLeaveOneLease) {
+  for (int round = 0; round < 5; ++round) must(registry_.claim(node_, "a")).release();
+  registry::Gateway gateway(etcd_.config());
+  // The other is that of Etcd::uptime().
+  EXPECT_EQ(
+      must(gateway.post("/v3/lease/leases", values::JsonText::object()))["leases"].children.size(),
+      2U);
+}
+
+TEST_F(Succession, AVerdictLapsesOnceTheHolderHasRenewed) {
+  Tenure holder = tenure_with(10s);
+  must(holder.begin(node_));
+  must(node_.inject({.action = FaultAction::drop}));
+  std::once_flag once;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (!text_of(passage).starts_with("POST /v3/kv/txn")) return;
+    std::call_once(once, [&] {
+      node_.clear_faults();
+      EXPECT_THAT(holder.renew(), Succeeds());
+    });
+  });
+  Tenure claimant(client_of(member), {"/stile/", "a", 1h});
+  EXPECT_THAT(claimant.begin(other_), FailsWith(Errc::access_denied, "is alive"));
+  EXPECT_THAT(holder.renew(), Succeeds());
+}
+
+TEST_F(Succession, ASuccessorRenewsAsOftenAsAnyNodeThatWasReplacedThatDay) {
+  must(tenure_with(10s).begin(node_));
+  must(first_.begin(node_));
+  EXPECT_EQ(first_.pace(), 1s);
+  must(second_.begin(node_));
+  EXPECT_EQ(second_.pace(), 1s);
+  second_.end();
+  Tenure third = tenure_with(1h);
+  must(third.begin(other_));
+  EXPECT_EQ(third.pace(), 1s);
+}
+
+TEST_F(Succession, ButNotAsOftenAsOneThatReleasedTheNameOrWasReplacedEarlier) {
+  must(registry_.claim(node_, "a")).release();
+  const std::uint64_t now_s = must(by_hand_.get_dated("/any")).date_s;
+  put_by_hand(registry::replaced_key("/stile/a"), registry::Replaced{10s, now_s - 1}.to_string());
+  must(first_.begin(other_));
+  EXPECT_EQ(first_.pace(), first_.interval());
+}
+
+TEST_F(Succession, ASuccessorWithALongLeaseIsSoonBackAfterARestore) {
+  Tenure replaced = tenure_with(10s);
+  must(replaced.begin(node_));
+  etcd_.back_up();
+  const NameClaim successor = must(open_with_lease(24h).claim(node_, "a"));
+  etcd_.restore();
+  await("the successor's claim", [&] {
+    std::this_thread::sleep_for(20ms);
+    return holding_of("a").claim.value_or(registry::Claim{}).length == 24h;
+  });
+}
+
+TEST_F(Succession, AStandbyAsksTheHolderThatEtcdHasForgotten) {
+  must(first_.begin(node_));
+  ASSERT_THAT(registry_.claim(other_, "a"), FailsWith(Errc::access_denied, "is alive"));
+  empty_etcd();
+  EXPECT_THAT(registry_.claim(other_, "a"), FailsWith(Errc::access_denied, "is alive"));
+  first_.end();
+  EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
+}
+
+TEST(NewEtcd, KeepsAClaimantWaitingForHoldersThatItHasLost) {
+  EtcdServer etcd({.seems_old = false});
+  Node node = must(Node::start({}));
+  const auto expect_to_wait = [&](const auto& restart, std::string_view name) {
+    const auto start = Clock::now();
+    restart();
+    EXPECT_THAT(must(Registry::open(etcd.config())).claim(node, name), Succeeds());
+    EXPECT_GE(Clock::now() - start, 3s);
+  };
+  expect_to_wait([] {}, "in-an-empty-one");
+  etcd.back_up();
+  expect_to_wait([&] { etcd.restore(); }, "in-a-restored-one");
+}
+
+TEST_F(Succession, AHolderWhoseRecordWasDeletedKeepsItsEntry) {
+  must(first_.begin(node_));
+  const registry::LeaseId lease = holding_of("a").entry.lease;
+  delete_by_hand("/stile/a claim");
+  EXPECT_THAT(first_.renew(), Succeeds());
+  EXPECT_TRUE(holding_of("a").is_claimed());
+  EXPECT_EQ(holding_of("a").entry.lease, lease);
+}
+
+TEST_F(Succession, AHolderWhoseNewAddressAFullEtcdRefusesStaysSure) {
+  Address address = node_.address();
+  Tenure holder(client_, {"/stile/", "a", 1h}, [&] { return address; });
+  must(holder.begin(node_));
+  const auto before = standing_of_the_holder().sure_until;
+  fill_etcd();
+  address.lanes.pop_back();
+  EXPECT_EQ(code_of(holder.renew()), Errc::system);
+  EXPECT_GT(standing_of_the_holder().sure_until, before);
+}
+
+TEST_F(Succession, AnOutageShorterThanANameLeaseDoesNotLetThatRunOut) {
+  Tenure holder(client_, {"/stile/", "a", 2s, 1h});
+  must(holder.begin(node_));
+  std::this_thread::sleep_for(2 * holder.interval());
+  auto asked_at = values::boot_time();
+  must(holder.renew());
+  EXPECT_FALSE(standing_of_the_holder().is_sure());
+  EXPECT_GE(standing_of_the_holder().sure_at, asked_at);
+}
+
+TEST_F(Succession, ButOneAfterWhichTheClaimIsMissingDoes) {
+  Tenure holder(client_, {"/stile/", "a", 1h, 1h});
+  must(holder.begin(node_));
+  const auto before = standing_of_the_holder().sure_at;
+  empty_etcd();
+  must(holder.renew());
+  must(holder.renew());
+  EXPECT_EQ(standing_of_the_holder().sure_at, before);
+}
+
+TEST_F(Succession, TheWaitForAPredecessorBeginsAfreshIfEtcdLosesTheClaim) {
+  const LeasedNames names = must(LeasedNames::claim(registry_, node_, "a", 3s));
+  std::this_thread::sleep_for(2s);
+  const auto lost_at = Clock::now();
+  expire_for_a_day();
+  EXPECT_THAT(names.outlast_predecessor(), Succeeds());
+  EXPECT_GE(Clock::now() - lost_at, 5s);
+}
+
+TEST_F(Succession, AndFailsIfEtcdDoesNotReturn) {
+  const LeasedNames names = must(LeasedNames::claim(open_with_lease(2s), node_, "a", 1s));
+  etcd_.kill();
+  EXPECT_EQ(code_of(names.outlast_predecessor()), Errc::system);
+}
+
+}  // namespace
+}  // namespace stile::test
