@@ -8,7 +8,9 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(stile_shared PROPERTIES
   OUTPUT_NAME stile EXPORT_NAME stile LINK_DEPENDS ${exports} LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-target_link_options(stile_shared PRIVATE LINKER:--version-script=${exports},-Bsymbolic-functions,--as-needed)
+# It is never unloaded, since it may have installed a signal handler.
+target_link_options(stile_shared PRIVATE
+  LINKER:--version-script=${exports},-Bsymbolic-functions,--as-needed,-z,nodelete)
 target_include_directories(stile_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(stile_shared INTERFACE tl::expected)
 target_compile_features(stile_shared INTERFACE cxx_std_20)
@@ -41,7 +43,7 @@ stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
-# What stile.nixl and the NIXL plugin share. It uses the public API, and is no part of it.
+# What stile.nixl and the NIXL plugin share. It uses the public API and handoff/gate.hpp.
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
 add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
