@@ -33,6 +33,8 @@ Worse, a sender that had a dead rank's name and addresses, and had not yet writt
 The name then says which process is meant. The connectors of vLLM, SGLang and LMCache only join that number to a host. But a program may check that it is below 65,536, as SGLang's parser of other addresses does.
 That fails at once and says why. It is still a reason to leave ports bare where there is no range: the kernel chooses among 28,000.
 
+**Where the caller is known, it can be cured.** Stile's plugin for vLLM gives Mooncake's connector a tagged port always, so a fixed port needs no probe there.
+
 **Test.** `test_a_port_of_a_range_names_one_process_so_its_next_owner_needs_no_probe` has the range. In bindings/python/tests/mooncake_test.py, `test_a_successors_managed_buffers_are_usable_without_a_probe` fails without the fix.
 `test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dead_ones` is expected to fail. It is the second run above, and
 `test_a_dead_processs_addresses_are_refused_until_a_probe` is the first.

@@ -27,7 +27,11 @@ constexpr auto kDeferredPoll = 2ms;
 struct Engine {
   Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life,
          std::chrono::nanoseconds its_deadline)
-      : node(its_node), deadline(its_deadline), buffers(*its_node), peers(copy_life), transfers(*its_node) {
+      : node(its_node),
+        deadline(its_deadline),
+        buffers(*its_node),
+        peers(copy_life),
+        transfers(*its_node) {
     transfers.make_failures_final();  // The peer has no grant to revoke.
     transfers.give_up_on_absent_peers();
   }
@@ -319,33 +323,7 @@ py::set devices_of(const Spans& spans) {
   return devices;
 }
 
-void bind_peers(py::module_& module) {
-  module.attr("TABLE_NAME") = kTableName;
-  module.attr("TABLE_BYTES") = kTableBytes;
-  module.attr("TIMES_NAME") = kTimesName;
-  module.attr("TIME_BYTES") = kTimeBytes;
-  module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
-  module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;
-  module.attr("EDITION_BYTES") = kEditionBytes;
-  module.attr("ROW_BYTES") = kRowBytes;
-
-  using Holder = LeasedNames::Holder;
-  py::class_<Holder>(module, "NameHolder")
-      .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
-      .def("standing",
-           [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
-
-  py::class_<PeerRecord, std::shared_ptr<PeerRecord>>(module, "PeerRecord")
-      .def_readonly("is_lost", &PeerRecord::is_lost)
-      .def("found_at",
-           [](PeerRecord& self, std::string_view peer) {
-             self.address.lanes = must(Address::parse(peer)).lanes;
-           })
-      .def("keep_copy", &PeerRecords::keep_copy)
-      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
-        return std::shared_ptr<Ranges>(self, &self->ever_registered);
-      });
-
+void bind_requests(py::module_& module) {
   py::class_<Spans, std::shared_ptr<Spans>>(module, "Spans")
       .def(py::init([](py::handle local, py::handle remote, py::handle sizes_bytes) {
         return std::make_shared<Spans>(Spans::of(local, remote, sizes_bytes));
@@ -379,6 +357,34 @@ void bind_peers(py::module_& module) {
       .def("wait", [](Request& self, double seconds) { return wait(self, from_seconds(seconds)); })
       .def("error", &error_of)
       .def("result", [](const Request& self) { return to_bytes(answer_or_throw(self)); });
+}
+
+void bind_peers(py::module_& module) {
+  module.attr("TABLE_NAME") = kTableName;
+  module.attr("TABLE_BYTES") = kTableBytes;
+  module.attr("TIMES_NAME") = kTimesName;
+  module.attr("TIME_BYTES") = kTimeBytes;
+  module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
+  module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;
+  module.attr("EDITION_BYTES") = kEditionBytes;
+  module.attr("ROW_BYTES") = kRowBytes;
+
+  using Holder = LeasedNames::Holder;
+  py::class_<Holder>(module, "NameHolder")
+      .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
+      .def("standing",
+           [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
+
+  py::class_<PeerRecord, std::shared_ptr<PeerRecord>>(module, "PeerRecord")
+      .def_readonly("is_lost", &PeerRecord::is_lost)
+      .def("found_at",
+           [](PeerRecord& self, std::string_view peer) {
+             self.address.lanes = must(Address::parse(peer)).lanes;
+           })
+      .def("keep_copy", &PeerRecords::keep_copy)
+      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
+        return std::shared_ptr<Ranges>(self, &self->ever_registered);
+      });
 
   py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
       .def(py::init(
@@ -410,6 +416,7 @@ void bind_peers(py::module_& module) {
 
 void bind_mooncake(py::module_& module) {
   bind_peers(module);
+  bind_requests(module);
 
   py::class_<ManagedMemory>(module, "ManagedMemory")
       .def(py::init<std::size_t, std::size_t>())
@@ -419,7 +426,8 @@ void bind_mooncake(py::module_& module) {
 
   py::class_<Self>(module, "Engine")
       .def(py::init([](const OwnedNode& node, double copy_life_s, double deadline_s) {
-        return Self("engine", node.node().share(), from_seconds(copy_life_s), from_seconds(deadline_s));
+        return Self("engine", node.node().share(), from_seconds(copy_life_s),
+                    from_seconds(deadline_s));
       }))
       .def("claim", &claim)
       .def("outlast_predecessor", &outlast_predecessor)

@@ -145,3 +145,17 @@ def test_wherever_checking_a_batch_of_statuses_is_interrupted_it_may_be_asked_ag
         statuses = codes.pop() if codes else near.engine.batch_transfer_check_status(batch_ids)
         assert statuses == [1, 1]
         submit()
+
+
+def test_a_notification_may_be_bytes_and_loses_none(near, peer):
+    one = peer.name, near.base, peer.base, 8, WRITE
+    assert near.engine.transfer_sync(*one, TransferNotify(b"prefill", b"\xff\0")) == 0
+    assert peer.engine.get_notifies() == [TransferNotify("prefill", b"\xff\0")]
+    with pytest.raises(TypeError):
+        near.engine.transfer_sync(*one, TransferNotify("prefill", 7))
+
+
+def test_a_tickets_status_prints_by_name_and_no_allocation_wraps_around(near, peer):
+    allocations = [2**64 - 1], [8], [peer.base], [8]
+    ticket = near.engine.submit_scatter_write(peer.name, *allocations, [[0]], [[0]], [[0]])
+    assert str(ticket.status) == "ScatterTransferCompletionStatus.FAILED_DRAINED"

@@ -100,8 +100,11 @@ def _addresses(
         raise InvalidArgument("its lists are not equally long")
     addresses = []
     for base, capacity, starts, sizes in zip(bases, capacities, offsets, lengths, strict=True):
+        base, capacity = operator.index(base), operator.index(capacity)
+        if not 0 <= base <= base + capacity < 1 << 64:
+            raise InvalidArgument(f"no allocation at {base} has {capacity} bytes")
         for start, size in zip(map(operator.index, starts), map(operator.index, sizes)):
             if not 0 <= start <= start + size <= capacity:
                 raise InvalidArgument(f"{size} bytes from offset {start} do not fit in {capacity}")
-            addresses.append(operator.index(base) + start)
+            addresses.append(base + start)
     return addresses

@@ -1,21 +1,25 @@
 """From the arguments of `initialize()`, and the environment, to a node and a registry."""
 
+import contextlib
 import dataclasses
 import errno
+import itertools
 import logging
 import os
 import re
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from .. import Config, InvalidArgument, Node, Registry, SystemFailure, _core
-from . import _names
+from . import _fresh_port, _names
 
 log = logging.getLogger("stile.mooncake")
 
 _NO_METADATA_SERVER = "P2PHANDSHAKE"
 _ETCD_PORT = 2379
+_MOST_PORTS_TRIED = 64
 _WILDCARDS = "0.0.0.0", "[::]"
 # Transfers ride out an outage of etcd that is shorter, and `initialize` waits for longer.
 _NAME_LEASE_S = 10
@@ -38,7 +42,10 @@ def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
     host, port = _names.split(local_hostname)
     config = Config.from_environment()
     if config.lanes != Config().lanes:
-        return _start(dataclasses.replace(config, cards=config.cards or cards))
+        config = dataclasses.replace(config, cards=config.cards or cards)
+        return _start_configured(config, host, port, etcd)
+    if not port and etcd is None and not config.ports:
+        port = _fresh_port.choose()
     if not host or (host == "localhost" and etcd and etcd.is_remote):
         host = _everywhere()
     try:
@@ -71,6 +78,9 @@ def port_for_peers(node: Node, local_hostname: str, in_etcd: bool) -> int:
         elif _address_of(config.lanes[0].listen) != "":
             line = "no lane is at %s, so peers that call this engine by that host cannot reach it"
             log.warning(line, named)
+    elif others := {host for host, _ in lanes} - {host for host, its in lanes if its == port}:
+        line = "no lane at %s has port %d, so peers cannot reach this engine by that host"
+        log.warning(line, " or ".join(sorted(others)), port)
     # A range's few ports soon pass from one process to another, whose name must not be the same.
     return _names.tagged(port, node.address.incarnation) if config.ports else port
 
@@ -89,6 +99,37 @@ def _start(config: Config) -> Node:
         return Node(config)
     except InvalidArgument as error:
         raise InvalidArgument(f"{error} (set STILE_KEY_FILE, or STILE_CONFIG)") from None
+
+
+def _start_configured(config: Config, host: str, port: int | None, etcd: Etcd | None) -> Node:
+    """Peers join one port to whichever of its hosts they know, so each card gets that port."""
+    for each in itertools.islice(_ports_to_try(config, host, port, etcd), _MOST_PORTS_TRIED):
+        with contextlib.suppress(SystemFailure):
+            return _start(_with_port(config, each))
+    return _start(config)
+
+
+def _ports_to_try(config: Config, host: str, port: int | None, etcd: Etcd | None) -> Iterator[int]:
+    bounds = [int(digits) for digits in re.findall("[0-9]{1,5}", config.ports)]
+    allowed = range(bounds[0], bounds[-1] + 1) if bounds else range(1, 1 << 16)
+    if port and port in allowed:
+        yield port
+    if etcd is None and not bounds and (fresh := _fresh_port.choose()):
+        yield fresh
+    elif etcd is None and bounds and not _address_of(host):
+        yield from _fresh_port.free_among(allowed)
+
+
+def _with_port(config: Config, port: int) -> Config:
+    """It is for the first lane of each card, unless that has a port."""
+    lanes, cards = [], set()
+    for lane in config.lanes:
+        card, _, its_port = lane.listen.rpartition(":")
+        is_first = card not in cards or ("/" in card and "%" not in card)  # These take one each.
+        cards.add(card)
+        listen = f"{card}:{port}" if is_first and its_port == "0" else lane.listen
+        lanes.append(dataclasses.replace(lane, listen=listen))
+    return dataclasses.replace(config, lanes=tuple(lanes))
 
 
 def _start_on(host: str, port: int | None) -> Node:

@@ -17,14 +17,20 @@ if TYPE_CHECKING:
 _LENGTH_BYTES = 4
 
 
-class TransferOpcode(enum.IntEnum):
+class _Enum(enum.IntEnum):
+    def __str__(self) -> str:
+        """As Mooncake's print."""
+        return f"{type(self).__name__}.{self.name}"
+
+
+class TransferOpcode(_Enum):
     """Which way a transfer goes."""
 
     Read = 0
     Write = 1
 
 
-class TransferStatus(enum.IntEnum):
+class TransferStatus(_Enum):
     """Mooncake's statuses for the rows of `drain_completions()`."""
 
     WAITING = 0
@@ -46,24 +52,34 @@ class InnerTransferEngine:
 
 @dataclass
 class TransferNotify:
-    """What a transfer tells its peer once all of it has arrived."""
+    """What a transfer tells its peer once all of it has arrived. Bytes come as text, if UTF-8."""
 
-    name: str = ""
-    msg: str = ""
+    name: str | bytes = ""
+    msg: str | bytes = ""
 
 
 def pack(notify: TransferNotify) -> bytes:
-    name = notify.name.encode()
-    return len(name).to_bytes(_LENGTH_BYTES) + name + notify.msg.encode()
+    name = _encode(notify.name)
+    return len(name).to_bytes(_LENGTH_BYTES) + name + _encode(notify.msg)
 
 
 def unpack(data: bytes) -> TransferNotify:
     end = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES])
-    name, msg = (part.decode(errors="replace") for part in (data[_LENGTH_BYTES:end], data[end:]))
-    return TransferNotify(name, msg)
+    return TransferNotify(_decode(data[_LENGTH_BYTES:end]), _decode(data[end:]))
 
 
-class ScatterTransferCompletionStatus(enum.IntEnum):
+def _encode(part: str | bytes) -> bytes:
+    return part.encode() if isinstance(part, str) else bytes(memoryview(part))
+
+
+def _decode(part: bytes) -> str | bytes:
+    try:
+        return part.decode()
+    except UnicodeDecodeError:
+        return part
+
+
+class ScatterTransferCompletionStatus(_Enum):
     """Unless it is unknown, the transfer's local memory is the caller's again."""
 
     COMPLETED = 0
