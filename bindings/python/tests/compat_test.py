@@ -1,4 +1,4 @@
-"""What the folder of `stile.compat` does for Mooncake's modules, and for stand-ins of its clients."""
+"""What the folder of `stile.compat` does for Mooncake's modules, and for stand-in clients."""
 
 import asyncio
 import os

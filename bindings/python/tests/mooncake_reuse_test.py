@@ -68,7 +68,8 @@ def test_a_managed_buffer_is_all_zeros_also_when_its_address_is_used_again(monke
     monkeypatch.setattr("stile.mooncake._running._MOST_RESTING", 0)
     engine = Worker().engine
     first = engine.allocate_managed_buffer(PAGE)
-    assert engine.write_bytes_to_buffer(first, b"old", 3) == engine.free_managed_buffer(first, 0) == 0
+    assert engine.write_bytes_to_buffer(first, b"old", 3) == 0
+    assert engine.free_managed_buffer(first, PAGE) == 0
     assert engine.allocate_managed_buffer(PAGE) == first
     assert engine.read_bytes_from_buffer(first, PAGE) == bytes(PAGE)
 

@@ -77,7 +77,7 @@ class Deferred:
         """True if there is no more to do for it."""
         if not transfer.is_deferred:
             return True
-        if entry.steps.gi_running:  # type: ignore[attr-defined]
+        if entry.steps.gi_running:
             entry.steps = entry.begin_again()  # This call has come in the middle of its step.
         try:
             if (bound := run_for(entry.steps, 0)) is not None:

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** the model that wrote [the fix that caused it](vllm-mooncake-abort-gives-wrong-tokens.md).
+**Found by** the model that wrote [the fix that caused it](vllm-mooncake-abort-gives-wrong-tokens.md), and by an independent one that killed prefill.
 
 **How it showed.** Prefill did not answer within the connector's 60 s. An aborted request's blocks were never freed, and any other request hung.
 
