@@ -6,7 +6,10 @@ SharedMemory is when it is dropped, and the next one takes its addresses while a
 
 import gc
 import mmap
+import sys
+import traceback
 import weakref
+from collections.abc import Iterator
 
 from . import _core
 
@@ -29,9 +32,26 @@ def _note_all() -> None:
     for kind in kinds:
         kinds.extend(kind.__subclasses__())
     _core.after_new(kinds, _note)
-    for each in gc.get_referrers(*kinds):
+    for each in _reachable() if _heap_is_frozen() else gc.get_referrers(*kinds):
         if issubclass(type(each), mmap.mmap):
             _note(each)
+
+
+def _heap_is_frozen() -> bool:
+    """Some versions of Python freeze a few objects of their own, so the count does not tell."""
+    return gc.get_freeze_count() > 0 and all(it is not sys.modules for it in gc.get_referrers(sys))
+
+
+def _reachable() -> Iterator[object]:
+    """The collector lists no frozen object, but it does say what any object refers to."""
+    level: list[object] = [sys.modules, *gc.get_objects()]
+    for frame in sys._current_frames().values():
+        level.extend(each.f_locals for each, _ in traceback.walk_stack(frame))
+    seen: set[int] = set()
+    while new := {id(it): it for it in level if id(it) not in seen and gc.is_tracked(it)}:
+        seen.update(new)
+        yield from new.values()
+        level = gc.get_referents(*new.values())
 
 
 _note_all()

@@ -3,6 +3,8 @@
 import array
 import gc
 import mmap
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -68,3 +70,27 @@ def test_offsets_that_may_have_wrapped_are_refused_in_any_container(pair, contai
     offsets = container(np.array([20], np.uint8) * np.uint8(16))
     with pytest.raises(stile.InvalidArgument, match="8 bits"):
         pair.peer.put_pages(noise(1024), pair.at(0), offsets, [0], 16)
+
+
+_FROZEN_FIRST = """
+import gc, mmap, sys, numpy as np
+
+def main(local):
+    gc.freeze()
+    import stile
+    node = stile.Node()
+    for mapping in local, kept[0]["deep"]:
+        node.register(stile.memory_at(np.frombuffer(mapping, np.uint8).ctypes.data, 8))
+        try:
+            mapping.close()
+            sys.exit("it was closed under its region")
+        except BufferError:
+            pass
+
+kept = [{"deep": mmap.mmap(-1, 4096)}]
+main(mmap.mmap(-1, 4096))
+"""
+
+
+def test_a_mapping_is_found_that_was_frozen_before_the_import():
+    subprocess.run([sys.executable, "-c", _FROZEN_FIRST], check=True, timeout=120)
