@@ -1,5 +1,6 @@
 // Memory on a GPU. A copy that a hung device was given cannot be recalled, so the tensor that it
 // names must not go back to its allocator, whichever way Stile comes to let go of it.
+#include <algorithm>
 #include <list>
 
 #include "failure.hpp"
@@ -11,6 +12,7 @@ namespace stile::python {
 namespace {
 
 struct Loan {
+  int device;
   DeviceWatch watch;
   std::shared_ptr<const void> owner;
 };
@@ -25,7 +27,7 @@ Loans& kept_back() {
 void end_loan(Loans* just_one) {
   const std::unique_ptr<Loans> loan(just_one);
   if (!loan->front().watch.may_still_be_copying()) return;
-  const bool is_news = kept_back().empty();
+  const bool is_news = std::ranges::count(kept_back(), loan->front().device, &Loan::device) == 0;
   kept_back().splice(kept_back().end(), *loan);
   if (!is_news) return;
   park_if_exiting([] {
@@ -51,7 +53,7 @@ Memory Memory::located() const {
   const std::optional<int> ordinal = *found;
   if (!ordinal) return *this;
   free_what_is_safe();
-  const std::shared_ptr<Loans> loan(new Loans{{DeviceWatch(*ordinal), owner}}, end_loan);
+  const std::shared_ptr<Loans> loan(new Loans{{*ordinal, DeviceWatch(*ordinal), owner}}, end_loan);
   return {bytes, read_only, loan, ordinal};
 }
 
