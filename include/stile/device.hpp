@@ -19,6 +19,8 @@ namespace stile {
 class DeviceWatch {
  public:
   explicit DeviceWatch(int device);
+  /// As if it had been made when the process started.
+  [[nodiscard]] static DeviceWatch since_start(int device);
 
   /// Whether this process has since given up copies that the device has not been seen to finish.
   [[nodiscard]] bool may_still_be_copying() const;

@@ -11,4 +11,5 @@
 **Fix.** The whole process is asked, and each registration keeps a `DeviceWatch` until its memory is known to
 be free.
 
-**Test.** None in the repository yet.
+**Test.** `test_nixl_keeps_a_tensor_that_another_node_may_yet_write` in
+bindings/python/tests/hung_device_test.py.

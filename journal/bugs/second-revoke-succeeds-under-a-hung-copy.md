@@ -10,4 +10,5 @@
 
 **Fix.** It keeps a `DeviceWatch`, and answers from that.
 
-**Test.** None in the repository yet.
+**Test.** `test_every_revocation_says_that_it_may_yet_write` in
+bindings/python/tests/hung_device_test.py.

@@ -55,6 +55,12 @@ bool memory::is_in_doubt(int device) {
 
 DeviceWatch::DeviceWatch(int device) : device_(device), since_(ever_begun) {}
 
+DeviceWatch DeviceWatch::since_start(int device) {
+  DeviceWatch watch(device);
+  watch.since_ = 0;
+  return watch;
+}
+
 bool DeviceWatch::may_still_be_copying() const {
   return has_doubt_after(since_, device_);
 }

@@ -49,6 +49,10 @@ extern "C" void stand_in_set_health(int device, int health) {
   set_health(device, static_cast<Health>(health));
 }
 
+extern "C" std::size_t stand_in_ranges_issued(int device) {
+  return usage(device).ranges_issued;
+}
+
 // An allocation of device 0 whose contents are those bytes, so that a test can watch them land.
 extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
   const Call call;

@@ -16,6 +16,11 @@ int destroy(Handle* handle) {
   return kOk;
 }
 
+/// Nothing is ever queued on it here.
+bool is_legacy(const Stream* stream) {
+  return reinterpret_cast<std::uintptr_t>(stream) == 1;
+}
+
 }  // namespace
 
 extern "C" {
@@ -40,14 +45,14 @@ int cuStreamDestroy_v2(Stream* stream) {
 }
 
 int cuStreamQuery(Stream* stream) {
+  if (is_legacy(stream)) return Call(Needs::no_capture).error;
   const Call call(Needs::no_capture, stream);
   if (call.error) return call.error;
   return stream->steps.empty() ? kOk : kNotReady;
 }
 
 int cuStreamSynchronize(Stream* stream) {
-  // The legacy stream, on which nothing is ever queued here.
-  if (reinterpret_cast<std::uintptr_t>(stream) == 1) return Call(Needs::no_capture).error;
+  if (is_legacy(stream)) return Call(Needs::no_capture).error;
   Call call(Needs::no_capture, stream);
   if (call.error) return call.error;
   call.wait_until(

@@ -177,9 +177,20 @@ LeasedNames::Holder find_holder(const Self& self, OwnedNode& owner, const std::s
   return until_interrupted(std::move(call), owner.closing());
 }
 
+void revoke(const std::vector<std::shared_ptr<Region>>& regions) {
+  if (regions.empty()) return;
+  const Unlocked unlocked;
+  for (const auto& region : regions) region->revoke();
+}
+
 void shut_down(Self& self) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = self.close();
+  if (const auto on_devices = engine->buffers.on_devices(); !on_devices.empty()) {
+    revoke(on_devices);
+    const Unlocked unlocked;
+    engine->transfers.close();
+  }
   engine->transfers.close();
   engine->buffers.clear();
   const std::shared_ptr<LeasedNames> names = std::exchange(engine->names, nullptr);
@@ -192,6 +203,7 @@ void shut_down(Self& self) {
 std::optional<std::uint64_t> unregister(const Self& self, const Numbers& addresses) {
   const std::shared_ptr<Engine> engine = share_of(self);
   const std::set<std::uint64_t> starts(addresses.begin(), addresses.end());
+  revoke(engine->buffers.on_devices(&starts));
   std::vector<SharedRequest> users = unfinished(*engine);
   std::erase_if(users, [&](const SharedRequest& request) {
     return std::ranges::none_of(request->holders, [&](auto at) { return starts.contains(at); });

@@ -2,9 +2,12 @@
 #include <pybind11/stl/filesystem.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "batch.hpp"
 #include "bindings.hpp"
+#include "stile/device.hpp"
+#include "storage_lock.hpp"
 
 namespace stile::python {
 namespace {
@@ -149,6 +152,12 @@ void bind_memory(py::module_& module) {
       .def(py::init<>())
       .def("add", &Batch::add)
       .def("add_parts", &Batch::add_parts);
+
+  module.def("lock_storage", [](py::handle storage, std::uintptr_t flag, const py::dict& shadows) {
+    return lock_storage(storage.ptr(), std::bit_cast<bool*>(flag), shadows.ptr());
+  });
+  module.def("device_has_hung",
+             [](int device) { return DeviceWatch::since_start(device).may_still_be_copying(); });
 }
 
 }  // namespace

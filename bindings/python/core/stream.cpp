@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "failure.hpp"
@@ -83,7 +84,16 @@ void Stream::fence() {
 
 void Stream::close() {
   remember_cause(error());
-  endpoint_.close();
+  const auto uses_a_device = [](const Pending& pending) {
+    return std::ranges::any_of(pending.held,
+                               [](const Memory& it) { return it.device.has_value(); });
+  };
+  if (std::ranges::any_of(pending_, uses_a_device)) {  // That can take seconds.
+    const Unlocked unlocked;
+    endpoint_.close();
+  } else {
+    endpoint_.close();
+  }
   collect();
 }
 

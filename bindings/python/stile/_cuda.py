@@ -8,6 +8,7 @@ import math
 import operator
 import os
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -16,6 +17,9 @@ from ._errors import DeviceFailed, InvalidArgument
 
 LEGACY_STREAM = 1
 _RELAXED_CAPTURE = 2
+_UNTIMED_EVENT = 2
+_NOT_READY = 600
+_LONGEST_NAP_SECONDS = 0.001
 _NOT_INITIALIZED, _NO_CONTEXT = 3, 201  # The process, or the thread, has never used CUDA.
 
 
@@ -43,10 +47,35 @@ def finish_stream(stream: int | None, device: int | None) -> None:
     """Waits for what a library other than torch has queued there, for memory on that device."""
     if stream is None or (cuda := driver()) is None:
         return
+    _check_health(device)
+    handle, event = ctypes.c_void_p(stream), ctypes.c_void_p()
     with _beside_captures(), _on(cuda, device):
-        code = cuda.cuStreamSynchronize(ctypes.c_void_p(stream))
-    if code not in (_NOT_INITIALIZED, _NO_CONTEXT) or stream != LEGACY_STREAM:
-        _check(code)
+        code = cuda.cuStreamQuery(handle)
+        if code in (_NOT_INITIALIZED, _NO_CONTEXT) and stream == LEGACY_STREAM:
+            return
+        if code != _NOT_READY:
+            return _check(code)
+        # Another thread may never let the stream run empty.
+        _check(cuda.cuEventCreate(ctypes.byref(event), _UNTIMED_EVENT))
+        try:
+            _check(cuda.cuEventRecord(event, handle))
+            _await(cuda, event, device)
+        finally:
+            cuda.cuEventDestroy_v2(event)
+
+
+def _await(cuda: ctypes.CDLL, event: ctypes.c_void_p, device: int | None) -> None:
+    """Unlike the driver's own waits, it ends at Ctrl-C, and when the device is found hung."""
+    began = time.monotonic()
+    while (code := cuda.cuEventQuery(event)) == _NOT_READY:
+        _check_health(device)
+        time.sleep(min((time.monotonic() - began) / 16, _LONGEST_NAP_SECONDS))
+    _check(code)
+
+
+def _check_health(device: int | None) -> None:
+    if device is not None and _core.device_has_hung(device):
+        raise DeviceFailed(f"CUDA device {device} has failed, or has hung and not yet caught up")
 
 
 def _check(code: int) -> None:
@@ -86,9 +115,12 @@ def _torch_stream(device: int) -> Any:
 
 def finish_torch(device: int) -> None:
     """Waits for what torch has queued on its current stream."""
-    if (stream := _torch_stream(device)) is not None:
-        with _beside_captures():
-            stream.synchronize()
+    if (stream := _torch_stream(device)) is None or (cuda := driver()) is None:
+        return
+    _check_health(device)
+    with _beside_captures(), _on(cuda, device):
+        event = stream.record_event()
+        _await(cuda, ctypes.c_void_p(handle_of(event)), device)
 
 
 def event_after_torch(devices: Iterable[int]) -> object | None:
@@ -96,8 +128,11 @@ def event_after_torch(devices: Iterable[int]) -> object | None:
     first, *others = sorted(devices)
     for device in others:
         finish_torch(device)
-    stream = _torch_stream(first)
-    return None if stream is None else stream.record_event()
+    if (stream := _torch_stream(first)) is None:
+        return None
+    _check_health(first)
+    event: object = stream.record_event()
+    return event
 
 
 def handle_of(event: Any) -> int:

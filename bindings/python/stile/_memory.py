@@ -6,7 +6,7 @@ import operator
 import sys
 from typing import Any, TypeAlias
 
-from . import _core, _cuda, _tensors
+from . import _core, _cuda, _storages, _tensors
 from ._errors import InvalidArgument, NotHostMemory
 from ._mappings import mapping_under
 
@@ -131,7 +131,9 @@ def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
         seen.append(buffer)
         if isinstance(buffer, mmap.mmap) and buffer.closed:
             raise InvalidArgument("the mapping that this is a view of has been closed")
-        if not isinstance(buffer, memoryview) and not _is_of_numpy(buffer):
+        if _tensors.is_of_torch(buffer):  # As under `tensor.numpy()`.
+            memory = memory.keeping(_storages.lock(buffer))
+        elif not isinstance(buffer, memoryview) and not _is_of_numpy(buffer):
             with contextlib.suppress(InvalidArgument):  # It may be a link that lends nothing.
                 memory = memory.keeping(_core.Memory.of_buffer(buffer, True))
     last = seen[-1]
@@ -192,9 +194,11 @@ def _on_its_device(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
 def _borrow_tensor(tensor: Any, any_order: bool) -> _core.Memory:
     capsule, is_cuda = _tensors.export(tensor)
     of_torch = _tensors.is_torch_memory(tensor)
-    if is_cuda:
-        return _on_its_device(_core.Memory.of_tensor(capsule, any_order, of_torch), tensor)
-    array = None if of_torch else _array_behind(capsule)
+    array = None if of_torch or is_cuda else _array_behind(capsule)
     # torch has no read-only tensors, and NumPy puts none in a capsule that cannot say so.
     memory = _core.Memory.of_tensor(capsule, any_order, of_torch or array is not None)
+    if of_torch:
+        memory = memory.keeping(_storages.lock(tensor))
+    if is_cuda:
+        return _on_its_device(memory, tensor)
     return _with_its_mapping(memory) if array is None else _with_its_owners(memory, array)

@@ -61,7 +61,7 @@ def test_the_default_stream_is_that_of_the_arrays_own_device(pair, monkeypatch):
         cuda.cuCtxGetDevice(ctypes.byref(device := ctypes.c_int()))
         return device.value
 
-    cuda.cuStreamSynchronize = lambda _: waited_on.append(current()) or 0
+    cuda.cuStreamQuery = lambda _: waited_on.append(current()) or 0
     monkeypatch.setattr(_cuda, "driver", lambda: cuda)
     pair.peer.put(array, pair.at(0)).wait(60)
     assert (waited_on, current()) == ([first.ordinal], second.ordinal)

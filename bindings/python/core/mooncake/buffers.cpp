@@ -39,16 +39,17 @@ bool Buffers::add(Node& node, const Numbers& addresses, const Numbers& sizes_byt
     map.insert(address, {size_bytes, region.handle().key, serial});
     std::optional<DeviceWatch> watch;
     if (const std::optional<int> device = region.device()) watch.emplace(*device);
-    registrations.emplace(address, Registration{watch, std::move(region)});
+    registrations.emplace(address,
+                          Registration{watch, std::make_shared<Region>(std::move(region))});
   }
   table_.reserve(addresses.size());
 
   for (const std::uint64_t address : addresses) {
     Registration& registration = registrations.at(address);
     if (for_peers) {
-      registration.row = table_.add(address, registration.region.handle());
+      registration.row = table_.add(address, registration.region->handle());
     } else {
-      registration.region.revoke();  // It has served to check the memory.
+      registration.region->revoke();  // It has served to check the memory.
     }
   }
   serial_ += static_cast<std::uint32_t>(addresses.size());
@@ -62,12 +63,30 @@ std::optional<DeviceWatch> Buffers::watch_of(std::uint64_t address) const {
   return found == registrations_.end() ? std::nullopt : found->second.watch;
 }
 
+std::vector<std::shared_ptr<Region>> Buffers::on_devices(
+    const std::set<std::uint64_t>* starts) const {
+  std::vector<std::shared_ptr<Region>> regions;
+  const auto note = [&](const Registration& each) {
+    if (each.watch) regions.push_back(each.region);
+  };
+  if (starts == nullptr) {
+    for (const auto& [address, registration] : registrations_) note(registration);
+    return regions;
+  }
+  for (const std::uint64_t start : *starts) {
+    if (const auto found = registrations_.find(start); found != registrations_.end())
+      note(found->second);
+  }
+  return regions;
+}
+
 bool Buffers::remove(std::uint64_t address) noexcept {
   const auto found = registrations_.find(address);
   if (found == registrations_.end()) return false;
   if (const auto row = found->second.row) table_.remove(*row);
   map_.erase(address);
-  registrations_.erase(found);  // Which revokes it.
+  found->second.region->revoke();
+  registrations_.erase(found);
   return true;
 }
 

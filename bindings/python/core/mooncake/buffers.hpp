@@ -5,6 +5,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
+#include <vector>
 
 #include "address_map.hpp"
 #include "stile/device.hpp"
@@ -23,6 +26,10 @@ class Buffers {
                          bool for_peers);
   /// For the buffer that starts there, if it is on a GPU.
   [[nodiscard]] std::optional<DeviceWatch> watch_of(std::uint64_t address) const;
+  /// Those on a GPU, of all buffers or of those that start there. To revoke one can take seconds,
+  /// so that is best done ahead of removing it, without the interpreter's lock.
+  [[nodiscard]] std::vector<std::shared_ptr<Region>> on_devices(
+      const std::set<std::uint64_t>* starts = nullptr) const;
   /// On return no peer touches it. False if no buffer starts there.
   bool remove(std::uint64_t address) noexcept;
   void clear() noexcept;
@@ -34,7 +41,7 @@ class Buffers {
  private:
   struct Registration {
     std::optional<DeviceWatch> watch;
-    Region region;
+    std::shared_ptr<Region> region;
     std::optional<std::uint32_t> row{};
   };
 

@@ -1,7 +1,9 @@
 """Memory from the real PyTorch, NumPy 2 and PyArrow. `./dev torch` runs these."""
 
+import copy
 import mmap
 import sys
+from multiprocessing.reduction import ForkingPickler
 from multiprocessing.shared_memory import SharedMemory
 
 import numpy as np
@@ -157,3 +159,41 @@ def test_a_tensor_over_a_released_block_keeps_its_bytes() -> None:
 def test_a_slice_of_a_tensor_with_no_storage_is_refused(pair):
     with pytest.raises(stile.InvalidArgument, match="will not lend"):
         pair.peer.put(torch._efficientzerotensor((4, 16))[1], pair.at(0))
+
+
+MOVES = [
+    lambda it: it.resize_(4 * MIB),
+    lambda it: it.untyped_storage().resize_(0),
+    lambda it: torch.ones(4 * MIB, out=it[:0]),
+    lambda it: it.share_memory_(),
+    ForkingPickler.dumps,  # As a queue does.
+]
+
+
+@pytest.mark.parametrize("move", MOVES)
+@pytest.mark.parametrize("view", [lambda it: it, lambda it: it[8:], torch.Tensor.untyped_storage])
+def test_a_storage_cannot_move_until_its_last_borrower_has_gone(pair, view, move):
+    tensor = torch.zeros(1024)
+    address = tensor.data_ptr()
+    borrowers = [pair.target.register(view(tensor)), stile.PagePool(view(tensor), 8)]
+    for _ in range(2):
+        with pytest.raises((RuntimeError, BufferError), match="not resizable|Stile is using"):
+            move(tensor.detach())
+        assert tensor.data_ptr() == address
+        getattr(borrowers.pop(), "revoke", lambda: None)()
+    move(tensor)
+    assert tensor.untyped_storage().data_ptr() != address
+
+
+def test_a_tensor_under_an_array_in_use_cannot_be_shared(pair):
+    tensor = torch.zeros(1024)
+    assert_locked_while_in_use(pair, tensor.numpy(), tensor.share_memory_)
+    assert not tensor.untyped_storage().resizable()
+
+
+def test_a_tensor_in_use_can_be_sent_to_another_process_if_it_is_shared_already(pair):
+    tensor = torch.zeros(1024).share_memory_()
+    address = tensor.data_ptr()
+    with pair.target.register(tensor):
+        ForkingPickler.dumps(tensor)
+        assert tensor.data_ptr() == address and torch.equal(copy.deepcopy(tensor), tensor)
