@@ -7,7 +7,8 @@ namespace {
 
 using namespace nixl;
 
-/// A descriptor is accepted just if some registration covers it, and comes back as it was given.
+/// A descriptor is accepted just if it is empty or some registration covers it, and comes back as
+/// it was given.
 void check_lists(const Metadata& metadata, Input input) {
   const std::vector<Registration>& all = metadata.registrations;
   if (all.empty()) return;
@@ -19,13 +20,15 @@ void check_lists(const Metadata& metadata, Input input) {
     const Strided more{input.near(memory.address), input.near(1), input.near(1), input.below(4)};
     std::vector<ByteRange> each;
     bool wraps = false;
-    for (std::uint64_t at = more.address; each.size() < more.count && !wraps;) {
-      each.push_back({at, more.size_bytes});
+    const bool is_empty = more.size_bytes == 0;  // Then it may point anywhere.
+    for (std::uint64_t at = is_empty ? 0 : more.address; each.size() < more.count && !wraps;) {
+      each.push_back({is_empty ? more.address + at : at, more.size_bytes});
       wraps = each.size() < more.count && __builtin_add_overflow(at, more.stride_bytes, &at);
     }
-    const bool covered = !wraps && std::ranges::any_of(all, [&](const Registration& one) {
+    const auto covers_each = [&](const Registration& one) {
       return std::ranges::all_of(each, [&](auto r) { return one.covers(r.offset, r.size_bytes); });
-    });
+    };
+    const bool covered = !wraps && (is_empty || std::ranges::any_of(all, covers_each));
     STILE_CHECK(list.append(more).has_value() == covered);
     if (covered) expected.insert(expected.end(), each.begin(), each.end());
   }

@@ -1,6 +1,6 @@
 # An endpoint forgets the lanes that it was given, and then cannot reach a live peer
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested clients' records.
 
@@ -8,4 +8,6 @@
 
 **Cause.** A successor's lanes replace the endpoint's. The given ones are never dialled again, even once that successor is lost, and `sought` no longer offers them for matching.
 
-**Fix.** None has been tried yet. The finder's proposal: When the process whose lanes were learnt is lost, dial and match the given lanes too.
+**Fix.** Once a successor has been silent for 100 ms, the endpoint dials the given lanes beside the learnt ones, and asks at each as a new endpoint would. The next handshake narrows them again.
+
+**Test.** `ThePeerIsReachedAtTheGivenLanesAfterARunWithFewer` in tests/node/succession_test.cpp.

@@ -1,6 +1,6 @@
 # After a quiet minute, a Mooncake sender forgets its peer's late lanes, and one card's failure cuts it off
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested Mooncake and names.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The peer's record keeps the address of the last search, and a sound peer is never searched for again. Only the endpoint learns the new lanes, and it is closed after a minute. Its successor is made from the old address, of one lane. So is each later search.
 
-**Fix.** None has been tried yet. The finder's proposal: Keep the lanes that an endpoint has learnt for as long as the process is remembered, and open the next one with them. Plain transfers go through the same code.
+**Fix.** The node keeps what its endpoints have learnt, by process and given address, for the last 4,096. A later endpoint takes that up if the given lanes do not answer.
+
+**Test.** `LearntLanesOutlastTheirEndpoint` in tests/node/succession_test.cpp.

@@ -1,6 +1,6 @@
 # After a peer behind forwarded ports restarts, notifications and calls fail for good
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested the core.
 
@@ -8,4 +8,6 @@
 
 **Cause.** After a silence, a reset takes the first lane's answer. Having one lane so far, the successor is marked presumed. Only a handle, or a redirect with its incarnation, clears that. Its answers on the other lanes never do.
 
-**Fix.** None has been tried yet. The finder's proposal: Clear it once `held_lanes_` covers every lane, or a later handshake lists all that were given.
+**Fix.** A relayed successor gets up to half a second to answer on the other lanes before it is accepted. Every later handshake ends the presumption if it completes the set, or lists all the given lanes. So with one relay silent, such a reset takes half a second longer.
+
+**Test.** `ASuccessorBehindEveryRelayGetsNotificationsAfterOneReset` in tests/node/succession_test.cpp.

@@ -1,6 +1,10 @@
 // The lanes that an endpoint was given outlast whoever answers at some of them meanwhile.
 #include <gmock/gmock.h>
 
+#include <list>
+
+#include "node/agent.hpp"
+#include "support/forwarder.hpp"
 #include "support/pair.hpp"
 
 namespace stile::test {
@@ -55,6 +59,55 @@ TEST_F(Succession, ThePeerIsReachedThoughANeighbourHasAnsweredAReset) {
   rest.lanes[0] = private_lanes(4).lanes[0];
   peer = must(Node::start(config_for(rest)));
   EXPECT_EQ(reset_and_put(endpoint, *peer), Errc::ok);
+}
+
+TEST_F(Succession, ThePeerIsReachedAtTheGivenLanesAfterARunWithFewer) {
+  Endpoint endpoint = origin.connect(address);
+  ASSERT_EQ(outcome(endpoint.ping(Tag{})), Errc::ok);
+  peer.reset();
+  peer = start_on_first_lane(1);
+  ASSERT_EQ(reset_and_put(endpoint, *peer), Errc::ok);
+  peer.reset();
+  peer = must(Node::start(config_for(address)));
+  must(peer->inject({.action = FaultAction::drop, .lane = 0}));
+  EXPECT_EQ(reset_and_put(endpoint, *peer), Errc::ok);
+}
+
+TEST_F(Succession, APresumedSuccessorKeepsItsLanesAcrossAReset) {
+  Endpoint endpoint = origin.connect(address);
+  ASSERT_EQ(outcome(endpoint.ping(Tag{})), Errc::ok);
+  peer.reset();
+  peer = start_on_first_lane(4);
+  await("its answer", [&] { return outcome(endpoint.reset(Tag{})) == Errc::ok; });
+  must(peer->inject({.action = FaultAction::drop, .lane = 0}));
+  EXPECT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
+}
+
+TEST_F(Succession, LearntLanesOutlastTheirEndpoint) {
+  const Address lone{{address.lanes.front()}, address.incarnation};
+  std::optional<Endpoint> endpoint = origin.connect(lone);
+  ASSERT_EQ(outcome(endpoint->ping(Tag{})), Errc::ok);
+  endpoint.reset();
+  await("its peer to be forgotten",
+        [&] { return node::Agent::of(origin).context->peers.size() == 0; });
+  must(peer->inject({.action = FaultAction::drop, .lane = 0}));
+  endpoint = origin.connect(lone);
+  EXPECT_EQ(outcome(endpoint->ping(Tag{})), Errc::ok);
+}
+
+TEST_F(Succession, ASuccessorBehindEveryRelayGetsNotificationsAfterOneReset) {
+  std::list<Forwarder> relays;
+  Address relayed = address;
+  for (LaneAddress& lane : relayed.lanes) lane.socket = relays.emplace_back(lane.socket).front();
+  Endpoint endpoint = origin.connect(relayed);
+  ASSERT_EQ(outcome(endpoint.notify({}, Tag{})), Errc::ok);
+  must(origin.inject({.action = FaultAction::drop}));
+  ASSERT_EQ(outcome(endpoint.notify({}, Tag{})), Errc::peer_failed);
+  peer.reset();
+  peer = must(Node::start(config_for(address)));
+  origin.clear_faults();
+  ASSERT_EQ(outcome(endpoint.reset(Tag{})), Errc::ok);
+  EXPECT_EQ(outcome(endpoint.notify({}, Tag{})), Errc::ok);
 }
 
 }  // namespace

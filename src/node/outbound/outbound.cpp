@@ -172,6 +172,7 @@ void Outbound::heed_peer(Instant now) {
   origin_.set_redial_gap(unheard ? context_->dials.redial_gap(now) : Duration());
   if (!origin_.is_in_doubt(now)) return;
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
+  if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
   for (std::size_t at = 0; at < lanes_.address().lanes.size(); ++at) {
     const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
     origin_.handle_news(lane, peer_->ports().news_of(lanes_.socket(lane)), now);

@@ -182,6 +182,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Incarnation wanted() const;
   void recall_lanes();
   void borrow_lanes();
+  void restore_lanes();
+  [[nodiscard]] bool presumes_pin() const;
   void turn_to(Layout layout);
   [[nodiscard]] PeerIdentity::Situation situation() const;
   void note_candidates();

@@ -49,13 +49,20 @@ Aftermath Outbound::aftermath() const {
 // A successor's lanes need not lead to the process that it replaced.
 void Outbound::recall_lanes() {
   if (origin_.failure()) return;
-  // Nor may a neighbour's lanes decide who succeeds it, or keep the peer from being dialled again.
-  const bool is_presumed =
-      identity_.pin() != protocol::Incarnation::unknown && origin_.presumes(identity_.pin());
-  const bool seeks_anew = !origin_.is_bound() && is_presumed;
   auto layout = origin_.presumes(wanted()) ? std::nullopt : lanes_.recall(wanted());
-  if (!layout && seeks_anew) layout = lanes_.recall_given();
-  if (layout) turn_to(std::move(*layout));
+  if (layout) return turn_to(std::move(*layout));
+  // Nor may a neighbour's lanes decide who succeeds it, or keep the peer from being dialled again.
+  if (!origin_.is_bound() && presumes_pin()) restore_lanes();
+}
+
+bool Outbound::presumes_pin() const {
+  return identity_.pin() != protocol::Incarnation::unknown && origin_.presumes(identity_.pin());
+}
+
+// An endpoint that keeps to one process has that one's lanes, and wants nobody else.
+void Outbound::restore_lanes() {
+  if (lanes_.sole_owner() != protocol::Incarnation::unknown) return;
+  if (auto layout = lanes_.restore_given(presumes_pin())) adopt(std::move(*layout));
 }
 
 void Outbound::turn_to(Layout layout) {
@@ -67,6 +74,12 @@ void Outbound::turn_to(Layout layout) {
 // The one lane that was given is silent. It may have passed to another node, so the lanes that it
 // came with are of use only for work that names their process.
 void Outbound::borrow_lanes() {
+  if (wanted() != protocol::Incarnation::unknown && !lanes_.is_laid_out_for(wanted())) {
+    if (auto layout = context_->peers.learnt().find(wanted(), lanes_.given())) {
+      lanes_.inherit(wanted());
+      return turn_to(std::move(*layout));
+    }
+  }
   if (!lanes_.awaits_lanes()) return;
   const auto known = context_->peers.find(wanted());
   if (!known) return;
@@ -104,15 +117,28 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   const protocol::Incarnation who{answerer.address.incarnation};
   const Match match = peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_new = who != outbound_.identity_.pin();
-  const Verdict verdict = outbound_.identity_.judge(lane, who, match, outbound_.situation());
+  const bool is_relayed = answerer.recognition == lanes::Recognition::translated;
+  const Verdict verdict =
+      outbound_.identity_.judge(lane, who, match, outbound_.situation(), is_relayed);
   outbound_.note_candidates();
   if (verdict == Verdict::decline && match != Match::none &&
       outbound_.identity_.keeps_candidate_waiting(outbound_.situation()))
     outbound_.origin_.wait_for_successor(clock_now());
   if (verdict == Verdict::accept) {
-    if (is_new && outbound_.identity_.is_presumed() && !peer_lanes().is_as_given(lane, answerer))
+    // A relayed node lists none of the given lanes. It shows that it has them by answering on each.
+    const bool is_behind_all = is_relayed &&
+                               peer_lanes().address().lanes == peer_lanes().given().lanes &&
+                               outbound_.identity_.holds_every_lane(outbound_.situation());
+    if (is_behind_all || peer_lanes().is_as_given(lane, answerer)) {
+      outbound_.origin_.vouch_for(who);
+    } else if (is_new && outbound_.identity_.is_presumed()) {
       outbound_.origin_.presume(who);
-    if (auto layout = peer_lanes().hear(lane, answerer)) outbound_.adopt(std::move(*layout));
+    }
+    if (auto layout = peer_lanes().hear(lane, answerer)) {
+      if (who == peer_lanes().named())
+        outbound_.context_->peers.learnt().note(who, peer_lanes().given(), *layout);
+      outbound_.adopt(std::move(*layout));
+    }
     if (answerer.recognition == lanes::Recognition::advertised &&
         answerer.address == peer().lanes())
       outbound_.context_->peers.note_process(peer(), who);

@@ -10,7 +10,7 @@ using protocol::Incarnation;
 using protocol::LaneId;
 
 PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match match,
-                                          const Situation& situation) {
+                                          const Situation& situation, bool is_relayed) {
   // A handle outranks the pin. But where a new endpoint's first handle is stale, the process that
   // its address names need not wait for every lane to be tried.
   const bool pin_is_wanted =
@@ -25,8 +25,14 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
   if (situation.is_bound && who != situation.owner) return Verdict::replaced;
   if (who != pin_) {
     const Match enough = pin_ == Incarnation::unknown ? Match::partial : Match::whole;
-    is_presumed_ = who != situation.owner && match < enough &&
-                   !is_on_every_lane({who, lane, match}, situation);
+    const bool is_presumed = who != situation.owner && match < enough &&
+                             !is_on_every_lane({who, lane, match}, situation);
+    // It may be about to answer on the other lanes, and so be fit for the calls that follow.
+    if (is_presumed && is_relayed && !has_tried_every_lane(situation) &&
+        situation.now - newcomer_at_ < kHeadStart &&
+        situation.now - situation.silent_since < kResetPrefersFor)
+      return Verdict::decline;
+    is_presumed_ = is_presumed;
   }
   accept(lane, who);
   return Verdict::accept;
@@ -126,6 +132,7 @@ void PeerIdentity::note(const Finding& finding, const Situation& situation) {
     return old.lane == finding.lane || (is_new && old.who == Incarnation::unknown);
   });
   findings_.push_back(finding);
+  if (is_new) newcomer_at_ = finding.at;
   was_nowhere_ = lanes_to(pin_) == 0 && (was_nowhere_ || has_tried_every_lane(situation));
 }
 

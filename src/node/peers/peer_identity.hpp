@@ -67,9 +67,14 @@ class PeerIdentity {
   /// It got the pin with only some of the lanes, so it may be a neighbour.
   [[nodiscard]] bool is_presumed() const { return is_presumed_; }
 
-  /// `who` has admitted a dial on that lane.
+  /// Every lane has led to the pinned process.
+  [[nodiscard]] bool holds_every_lane(const Situation& situation) const {
+    return (situation.lanes & ~held_lanes_) == 0;
+  }
+
+  /// `who` has admitted a dial on that lane. Behind a relay, it cannot say which lanes are its own.
   [[nodiscard]] Verdict judge(protocol::LaneId lane, protocol::Incarnation who, Match match,
-                              const Situation& situation);
+                              const Situation& situation, bool is_relayed = false);
   /// Nothing listens at that lane, or a node that does not answer to the address.
   void note_refusal(protocol::LaneId lane, const Situation& situation);
   /// `who` was heard then, on a connection that had been accepted.
@@ -115,6 +120,7 @@ class PeerIdentity {
   protocol::Incarnation pin_;
   std::vector<Finding> findings_;    // Since a process was accepted or heard. Mostly empty.
   std::vector<Finding> bystanders_;  // One for a lane at most.
+  Instant newcomer_at_{};            // When a process that is not among the findings last answered.
   unsigned held_lanes_ = 0;          // A bit for each that has led to the pinned process.
   bool is_typed_;
   bool has_met_ = false;

@@ -94,17 +94,20 @@ lanes::Sought PeerLanes::sought(LaneId lane, protocol::Incarnation process) cons
   lanes::Sought sought{.dialled = socket(lane), .alias = alias_, .claim = claim_};
   if (!follows_ || guessing_) {
     sought.address = given();
+  } else if (number(lane) + layout_.restored >= address().lanes.size()) {
+    sought.address = lasting();
+    if (is_lone()) sought.alias = first();
   } else if (is_lone() && lane == LaneId{0}) {
     sought.address.lanes = {{layout_.anchor}};
   } else if (layout_.lacks_anchor && lane != LaneId{0}) {
     // The peer may never have had all of these at once.
-    sought.address = address();
+    sought.address = learnt();
     sought.address.lanes.erase(sought.address.lanes.begin() + layout_.first_given);
     sought.alias = layout_.anchor;
   } else {
     // What has been learnt, since the peer may come back without the lane that was given. But it
     // is that lane, and not the peer's first, that says who it is if nothing else is the same.
-    sought.address = address();
+    sought.address = learnt();
     std::swap(sought.address.lanes.front(), sought.address.lanes[layout_.first_given]);
     if (alias_ == SocketAddress() && (is_lone() || layout_.anchor != first())) {
       sought.alias = first();
@@ -118,7 +121,10 @@ Match PeerLanes::match(LaneId lane, const lanes::Answerer& answerer, bool is_sel
   const SocketAddress& dialled = socket(lane);
   const Address& told = answerer.address;
   const auto is_listed = [&](const LaneAddress& each) { return has(told, each.socket); };
-  const bool lists_all = std::ranges::all_of(address().lanes, is_listed);
+  const auto& lanes = address().lanes;
+  const bool lists_all = (!layout_.is_presumed &&
+                          std::all_of(lanes.begin(), lanes.end() - layout_.restored, is_listed)) ||
+                         (layout_.restored > 0 && std::ranges::all_of(lasting().lanes, is_listed));
   const bool is_relayed = answerer.recognition == Recognition::translated;
   // A private address, such as a container bridge's, is a lane of every host's node.
   if (is_self && !lists_all && answerer.recognition == Recognition::advertised) return Match::none;
@@ -174,13 +180,45 @@ std::optional<Layout> PeerLanes::recall(protocol::Incarnation process) {
   return std::move(former.layout);
 }
 
-std::optional<Layout> PeerLanes::recall_given() {
-  Layout layout =
-      is_lone() && !formers_.empty() ? formers_.front().layout : Layout{given(), 0, first()};
-  if (layout.address == address() || (is_lone() && formers_.empty())) return std::nullopt;
-  turn_to(protocol::Incarnation::unknown);
-  alias_ = {};
-  return layout;
+const Address& PeerLanes::lasting() const {
+  return is_lone() && !formers_.empty() ? formers_.front().layout.address : given();
+}
+
+Address PeerLanes::learnt() const {
+  Address lanes = address();
+  lanes.lanes.resize(lanes.lanes.size() - layout_.restored);
+  return lanes;
+}
+
+std::optional<Layout> PeerLanes::restore_given(bool is_presumed) const {
+  if (layout_.restored > 0 || formers_.empty()) return std::nullopt;
+  Layout layout = layout_;
+  layout.address = address();
+  layout.is_presumed = is_presumed;
+  std::vector<LaneAddress>& lanes = layout.address.lanes;
+  const auto is_missing = [&](const LaneAddress& lane) {
+    return lane.socket != layout.anchor && !has(layout.address, lane.socket);
+  };
+  for (const LaneAddress& lane : lasting().lanes) {
+    if (!is_missing(lane)) continue;
+    if (lanes.size() == kMaxLanes) {  // It takes the place of the last that was only learnt.
+      const auto is_spare = [&](const LaneAddress& each) {
+        return !has(lasting(), each.socket) && &each > &lanes[layout.first_given];
+      };
+      const auto spare = std::find_if(lanes.rbegin(), lanes.rend(), is_spare);
+      if (spare == lanes.rend()) break;
+      lanes.erase(std::prev(spare.base()));
+    }
+    lanes.push_back(lane);
+    ++layout.restored;
+  }
+  return layout.restored > 0 ? std::optional(std::move(layout)) : std::nullopt;
+}
+
+void PeerLanes::inherit(protocol::Incarnation process) {
+  turn_to(process);
+  follows_ = true;
+  guessing_ = false;
 }
 
 std::optional<Layout> PeerLanes::borrow(protocol::Incarnation process, const Address& told) {
@@ -211,7 +249,7 @@ std::optional<Layout> PeerLanes::hear(LaneId lane, const lanes::Answerer& answer
   if (!first().is_loopback() && std::ranges::any_of(told.lanes, is_loopback)) return std::nullopt;
   if (!follows_) return std::nullopt;
   guessing_ = false;
-  return told == address() ? std::nullopt : lay_out(at_anchor, answerer);
+  return told == address() && layout_.restored == 0 ? std::nullopt : lay_out(at_anchor, answerer);
 }
 
 std::optional<Layout> PeerLanes::lay_out(bool at_anchor, const lanes::Answerer& answerer) const {
@@ -224,7 +262,8 @@ std::optional<Layout> PeerLanes::lay_out(bool at_anchor, const lanes::Answerer& 
     return Layout{told, answerer.lane, layout_.anchor};
   }
   if (!has(address(), layout_.anchor)) return std::nullopt;
-  if (told.lanes.size() >= address().lanes.size()) {  // That card has been renumbered.
+  if (told.lanes.size() >=
+      address().lanes.size() - layout_.restored) {  // That card has been renumbered.
     return Layout{told, layout_.first_given, told.lanes[layout_.first_given].socket};
   }
   // With fewer lanes it is only missing, and is waited for. Any new ones are taken up meanwhile.

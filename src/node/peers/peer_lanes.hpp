@@ -27,6 +27,11 @@ struct Layout {
   SocketAddress anchor{};
   /// The anchor is waited for, and `address` is the peer's with that lane added.
   bool lacks_anchor = false;
+  /// So many lanes at the end are not the process's. They were given, and the peer may return
+  /// there.
+  std::uint8_t restored = 0;
+  /// That process may be a neighbour, so to have its lanes is no sign of being the peer.
+  bool is_presumed = false;
 
   /// From a LaneId to a place in `address`, or back.
   [[nodiscard]] unsigned trade(unsigned at) const {
@@ -112,8 +117,16 @@ class PeerLanes {
   [[nodiscard]] std::optional<Layout> hear(protocol::LaneId lane, const lanes::Answerer& answerer);
   /// That process is wanted. Gives the layout to adopt, if its own has given way to another's.
   [[nodiscard]] std::optional<Layout> recall(protocol::Incarnation process);
-  /// Likewise, the layout that it had before any process succeeded another.
-  [[nodiscard]] std::optional<Layout> recall_given();
+  /// Another process may be wanted. Gives the layout to adopt, if the present one lacks some of the
+  /// lanes that were given. It keeps its own, since its process may still answer.
+  [[nodiscard]] std::optional<Layout> restore_given(bool is_presumed) const;
+  /// Whether that process has told it its lanes, or another endpoint's have been taken for them.
+  [[nodiscard]] bool is_laid_out_for(protocol::Incarnation process) const {
+    return laid_out_for_ == process;
+  }
+  /// An earlier endpoint with the same address has learnt that process's lanes, and the caller is
+  /// about to adopt them.
+  void inherit(protocol::Incarnation process);
   /// It was given one lane, and has yet to hear of the others.
   [[nodiscard]] bool awaits_lanes() const { return follows_ && guessing_; }
   /// That process is wanted, and has told another endpoint its lanes. Gives the layout to adopt, if
@@ -134,6 +147,10 @@ class PeerLanes {
 
   void turn_to(protocol::Incarnation process);
   [[nodiscard]] const SocketAddress& first() const { return given().lanes.front().socket; }
+  /// The given lanes. Those of a lone one are what its first process had.
+  [[nodiscard]] const Address& lasting() const;
+  /// address(), without those that have been restored.
+  [[nodiscard]] Address learnt() const;
   [[nodiscard]] bool is_lone() const { return given().lanes.size() == 1; }
   [[nodiscard]] std::optional<Layout> lay_out(bool at_anchor,
                                               const lanes::Answerer& answerer) const;

@@ -11,6 +11,7 @@
 
 #include "node/peers/dial_budget.hpp"
 #include "node/peers/lag_watch.hpp"
+#include "node/peers/learnt_lanes.hpp"
 #include "node/peers/liveness.hpp"
 #include "node/peers/silent_ports.hpp"
 #include "protocol/ids.hpp"
@@ -65,6 +66,8 @@ class Peers {
   [[nodiscard]] protocol::Incarnation owner_of(RegionKey key, const SocketAddress& lane) const;
 
   [[nodiscard]] std::size_t size() const;
+  /// Unlike a Peer, these outlast the endpoints.
+  [[nodiscard]] LearntLanes& learnt() { return learnt_; }
 
  private:
   friend class Peer;
@@ -76,6 +79,7 @@ class Peers {
   void forget(Peer& peer) noexcept;
   void forget_keys(Peer& peer) noexcept;
 
+  LearntLanes learnt_;
   mutable std::mutex mutex_;
   // A Peer leaves these as it is destroyed, and so may be found here with no owner left.
   std::map<const Address*, Peer*, ByLanes> by_lanes_;
