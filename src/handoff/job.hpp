@@ -49,6 +49,7 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   std::size_t in_flight = 0;  ///< Batches and calls.
   bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
   bool is_expiring = false;   ///< It has failed, and only waits until none of it can land.
+  bool is_barrier = false;    ///< It has no pages, and a quiesce() waits for it.
   bool is_gated = false;      ///< As in gate.hpp.
   bool cancelled = false;
   bool abandoned = false;
