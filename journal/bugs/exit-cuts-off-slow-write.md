@@ -10,4 +10,4 @@
 
 **Fix.** The exit waits while any transfer is `moving`. One that stands still fails its endpoint, and is no longer.
 
-**Test.** None in the repository yet. The finder's script, which needs a slow link, holds.
+**Test.** `NixlExitTimed` in tests/nixl/waiters_test.cpp.

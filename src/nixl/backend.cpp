@@ -105,6 +105,7 @@ Result<Metadata> Backend::metadata() const {
 Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   if (closed_) return closed();
+  if (size_bytes == 0) return Registration{address};  // Engines list buffers that they do not use.
   Result<Region> region = node_.register_region(memory_at(address, size_bytes),
                                                 Rights::read | Rights::write, nullptr, address);
   if (!region) return tl::unexpected(region.error());

@@ -45,7 +45,7 @@ std::optional<Metadata> parse(std::string_view bytes) {
   Metadata metadata{std::string(*name), *address, header.host, header.edition & kEditionMask};
   metadata.process = static_cast<std::uint32_t>(header.edition >> kEditionBits);
   for (Registration each; unpack(bytes, each);) {
-    if (each.end() <= each.address) return std::nullopt;
+    if (each.end() < each.address) return std::nullopt;
     metadata.registrations.push_back(each);
   }
   if (!bytes.empty()) return std::nullopt;

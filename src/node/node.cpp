@@ -216,7 +216,7 @@ Snapshot Node::snapshot() const {
   snapshot.lanes.resize(context.editions.current().identity.places.size());
   if (agent_.inherited()) return snapshot;
   snapshot.regions = context.regions->size();
-  snapshot.notifications = context.notifications->size();
+  snapshot.notifications = context.notifications->total_size();
   snapshot.io_threads = context.scheduler.most_threads();
   snapshot.io_threads_started = context.scheduler.started_threads();
   snapshot.keys = keys();

@@ -73,6 +73,14 @@ TEST_F(NixlAgent, RefusesAPeerThatListensOnAnotherHostsLoopback) {
   EXPECT_THAT(std::string(added.error().message()), testing::HasSubstr("STILE_HOST"));
 }
 
+// As the plugin does it, which has no Agent to leave them out.
+TEST_F(NixlAgent, RegistersAndDescribesMemoryOfNoBytes) {
+  Metadata metadata = backend.metadata().value();
+  metadata.registrations = {backend.register_memory(sender.range.offset, 0).value()};
+  EXPECT_EQ(Metadata::decode(metadata.encode()).value().registrations, metadata.registrations);
+  EXPECT_TRUE(backend.deregister_memory(metadata.registrations.front().key));
+}
+
 TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {
   Metadata metadata = receiver.agent.backend().metadata().value();
   metadata.address.incarnation = 0;

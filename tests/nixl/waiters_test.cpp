@@ -1,7 +1,10 @@
-// A transfer that waits for an earlier one has the same deadline as any other.
+// How long NIXL's transfers wait: behind an earlier one, and at the end of the process.
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "nixl/agent.hpp"
+#include "support/forwarder.hpp"
 
 namespace stile::nixl {
 namespace {
@@ -9,8 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Rank {
-  Rank(const char* name, std::chrono::seconds deadline)
-      : agent(std::make_shared<Backend>(node, name, deadline)) {
+  Rank(const char* name, std::chrono::seconds deadline, std::size_t page_bytes = 4096)
+      : page(page_bytes), agent(std::make_shared<Backend>(node, name, deadline)) {
     EXPECT_TRUE(agent.register_memory({&range, 1}));
   }
 
@@ -25,7 +28,7 @@ struct Rank {
     return agent.backend().post(plan, std::nullopt).value().transfer;
   }
 
-  std::vector<char> page = std::vector<char>(4096);
+  std::vector<char> page;
   ByteRange range{reinterpret_cast<std::uintptr_t>(page.data()), page.size()};
   Node node = Node::start({}).value();
   Agent agent;
@@ -53,6 +56,22 @@ TEST(NixlWaitersTimed, AreNotChargedForAnotherPeersSilence) {
   EXPECT_TRUE(second.wait(1min));
   EXPECT_TRUE(first.done());
   EXPECT_EQ(reader.page.back(), 'h');
+}
+
+TEST(NixlExitTimed, WaitsForABatchThatTakesOverTwoSecondsToLand) {
+  Rank reader("reader", 10s, 1 << 20);
+  Rank owner("owner", 10s, 1 << 20);
+  const test::Forwarder slow(owner.node.address().lanes.front().socket, [](const auto& passage) {
+    std::this_thread::sleep_for(3us * passage.bytes.size());
+  });
+  Metadata metadata = Metadata::decode(owner.agent.metadata().value()).value();
+  metadata.address.lanes = {{slow.front()}};
+  ASSERT_TRUE(reader.agent.add_peer(metadata.encode()));
+  const Transfer transfer = reader.read(owner);
+  const auto began = std::chrono::steady_clock::now();
+  reader.agent.backend().flush();
+  EXPECT_TRUE(transfer.wait(0s));
+  EXPECT_GT(std::chrono::steady_clock::now() - began, 2500ms);
 }
 
 }  // namespace

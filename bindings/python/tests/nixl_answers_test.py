@@ -30,6 +30,7 @@ def test_an_agent_and_its_node_each_get_their_own_notifications(ranks):
     sender.move("WRITE", [0], [0], b"first")
     with sender.agent.node.connect(receiver.agent.node.address) as endpoint:
         endpoint.notify(b"plain").wait()
+    assert receiver.agent.node.snapshot().notifications == 2
     assert receiver.agent.get_new_notifs() == {"sender": [b"first"]}
     assert receiver.agent.node.notifications.poll().data == b"plain"
 

@@ -52,6 +52,11 @@ std::shared_ptr<NotificationQueue> NotificationQueue::set_aside(std::string_view
   return aside_;
 }
 
+std::size_t NotificationQueue::total_size() {
+  const std::lock_guard lock(mutex_);
+  return size() + (aside_ ? aside_->size() : 0);
+}
+
 void NotificationQueue::close() {
   for (NotificationQueue* next = this; next != nullptr;) {
     NotificationQueue& queue = *next;

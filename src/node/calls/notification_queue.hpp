@@ -51,6 +51,9 @@ class NotificationQueue {
   [[nodiscard]] Result<int> descriptor();
   [[nodiscard]] std::size_t size() const { return size_.load(); }
 
+  /// With those that are set aside.
+  [[nodiscard]] std::size_t total_size();
+
   [[nodiscard]] std::shared_ptr<NotificationQueue> set_aside(std::string_view prefix);
 
   NotificationLedger ledger;
