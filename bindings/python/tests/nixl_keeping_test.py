@@ -66,7 +66,7 @@ def test_an_exec_that_fails_gives_no_notification_up(rank):
         agent.node.clear_faults()
         agent.send_notif("receiver", b"second")
     """
-    run_program(source)
+    run_program(source, stderr=r"(.* lane \d to .*\n)*")
     assert receiver.hear("sender", 2) == [b"first", b"second"]
 
 
