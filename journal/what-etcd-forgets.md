@@ -39,5 +39,5 @@ afresh, and etcd is restored during it. In both, the old holder and the sender m
 
 ## Tests that changed
 
-The tests' etcd now claims to have run for an hour, unless a test asks otherwise: their leases of an hour would each have waited a minute. `Names.LeasesOfADayDoNotPileUp…` leaves that one lease out of
+The tests' etcd now claims to have run for an hour, unless a test asks otherwise: each would otherwise begin with a wait. `Names.LeasesOfADayDoNotPileUp…` leaves that one lease out of
 its count, and `Requests.AVacantNameTakesSix…` counts the request for its age.

@@ -10,7 +10,7 @@
 
 **Fix.** A vacant name is taken only once etcd has had its leader for as long as a holder takes to look dead. A registry that was refused also asks that holder again. See [the design](../what-etcd-forgets.md).
 
-**What is left.** A claimant that has never met the holder goes by its own lease, and by etcd's start. A holder that takes longer than that to return loses the name.
+**What is left.** A claimant that has never met the holder goes by its own lease, and by etcd's start. A holder that takes longer than that to return loses the name. The wait is 7 s at most, so that is possible with a lease of over a minute. A first version waited up to a minute, which held up the first agent of a new cluster for as long.
 
 **Cost.** One more request for a claim. The first in a new etcd waits 3 s by default, and so may one just after an election.
 

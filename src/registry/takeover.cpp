@@ -15,6 +15,8 @@ constexpr int kMaxElections = 8;
 constexpr auto kPoll = 100ms;
 constexpr auto kLongestPoll = 5s;
 constexpr auto kLongestWaitForAVacantName = 1min;
+/// Each new cluster waits so long too. It is a renewal of a lease of a minute, and a second.
+constexpr auto kLongestWaitForTheForgotten = 7s;
 
 /// Etcd tells what is left of a lease in whole seconds, so this has a second's margin.
 Clock::duration time_to_miss_renewals(std::chrono::seconds lease) {
@@ -102,7 +104,7 @@ Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
 // Etcd may have just been emptied or restored, and the name's holder have yet to notice.
 Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Patience& patience) {
   const std::chrono::seconds enough =
-      std::min<std::chrono::seconds>(time_to_look_dead(lease), kLongestWaitForAVacantName);
+      std::min<std::chrono::seconds>(time_to_look_dead(lease), kLongestWaitForTheForgotten);
   for (int election = 0; election < kMaxElections; ++election) {
     const auto uptime = etcd.uptime(patience);
     if (!uptime) return tl::unexpected(uptime.error());
