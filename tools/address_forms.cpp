@@ -86,6 +86,21 @@ std::string without_incarnation(std::string_view address) {
   return std::string(address.substr(0, address.find('@')));
 }
 
+std::string without_region_keys(std::string text) {
+  constexpr std::size_t kKeyDigits = 16;
+  constexpr std::string_view kHex = "0123456789abcdefABCDEF";
+  // As in KEY:SIZE:RIGHTS. No address has so many digits before a colon.
+  for (std::size_t colon = text.find(':', kKeyDigits); colon != std::string::npos;
+       colon = text.find(':', colon + 1)) {
+    const std::size_t end = text.find_first_not_of("0123456789", colon + 1);
+    if (end == std::string::npos || end == colon + 1 || text[end] != ':') continue;
+    const std::size_t start = colon - kKeyDigits;
+    if (text.find_first_not_of(kHex, start) == colon)
+      text.replace(start, kKeyDigits, kKeyDigits, '*');
+  }
+  return text;
+}
+
 Status check_peer(const std::string& peer) {
   if (!Address::parse("127.0.0.1:1" + peer.substr(without_incarnation(peer).size())))
     return bad_address(peer, "16 hexadecimal digits after the @");

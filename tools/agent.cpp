@@ -162,7 +162,20 @@ int serve(const sigset_t& signals, const Node& node, AnnounceFile& file, const T
   }
 }
 
-Status run_until(const sigset_t& signals, const AgentSettings& settings) {
+/// Changes `path` if another user has taken a default one.
+template <typename Make>
+auto make_at(std::filesystem::path& path, const Make& make) {
+  auto made = make(path);
+  // A want of space has nothing to do with the name.
+  if (made || made.error().message().starts_with("cannot reserve")) return made;
+  const auto refuge = refuge_from(path);
+  if (!refuge) return made;
+  spdlog::warn("{}; using {} in its place", made.error().message(), refuge->native());
+  path = *refuge;
+  return make(path);
+}
+
+Status run_until(const sigset_t& signals, AgentSettings settings) {
   const AgentLog agent_log(settings.log_level);
   // Senders wait through the start and the stop, which are no proof that there is no inbox.
   std::optional<InboxServer::Hold> hold(std::in_place);
@@ -173,15 +186,18 @@ Status run_until(const sigset_t& signals, const AgentSettings& settings) {
   if (!log) return tl::unexpected(log.error());
   const auto metrics = serve_metrics(*node, settings.metrics);
   if (!metrics) return tl::unexpected(metrics.error());
-  const auto shared = SharedRegion::create(settings.region_file, settings.region_bytes);
+  const auto shared = make_at(settings.region_file, [&](const auto& path) {
+    return SharedRegion::create(path, settings.region_bytes);
+  });
   if (!shared) return tl::unexpected(shared.error());
   const auto region = node->register_region(shared->memory(), settings.rights, &shared->doorbell());
   if (!region) return tl::unexpected(region.error());
   if (auto published = node->publish(settings.name, region->handle().to_string()); !published) {
     return published;
   }
-  const auto control = ControlServer::start(*node, settings.control_socket,
-                                            [](auto request) { spdlog::warn("{}", request); });
+  const auto control = make_at(settings.control_socket, [&](const auto& path) {
+    return ControlServer::start(*node, path, [](auto request) { spdlog::warn("{}", request); });
+  });
   if (!control) return tl::unexpected(control.error());
   const auto inbox = serve_inbox(settings, *node);
   if (!inbox) return tl::unexpected(inbox.error());

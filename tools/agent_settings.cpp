@@ -224,14 +224,6 @@ Status check_etcd_flags(const AgentFlags& flags, const RegistryConfig& etcd) {
 
 }  // namespace
 
-std::filesystem::path default_control_socket() {
-  return fmt::format("/dev/shm/stile-{}.control", ::geteuid());
-}
-
-std::filesystem::path default_region_file() {
-  return fmt::format("/dev/shm/stile-{}.region", ::geteuid());
-}
-
 Status check_settings(const std::vector<AgentSetting>& settings) {
   AgentSettings alone;
   return apply_flags({.agent = settings}, alone).and_then([&] {

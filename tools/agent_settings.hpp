@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "default_files.hpp"
 #include "stile/config.hpp"
 #include "stile/error.hpp"
 #include "stile/inbox.hpp"
@@ -15,10 +16,6 @@
 #include "stile/registry.hpp"
 
 namespace stile::tools {
-
-/// One for each user, so that `stile status` finds a lone agent without being told.
-[[nodiscard]] std::filesystem::path default_control_socket();
-[[nodiscard]] std::filesystem::path default_region_file();
 
 struct AgentSettings {
   Config node;

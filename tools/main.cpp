@@ -304,14 +304,14 @@ Status run(std::string_view command, const Flags& flags) {
       return run_ping(settings.node, flags.peer, flags.pings);
     });
   }
-  if (std::error_code unknown;
-      !std::filesystem::exists(flags.control_socket, unknown) && !unknown) {
+  const std::filesystem::path socket = find_control_socket(flags.control_socket);
+  if (std::error_code unknown; !std::filesystem::exists(socket, unknown) && !unknown) {
     return fail(Errc::system,
                 fmt::format("cannot reach a node at {}: No such file or directory; start `stile "
                             "agent` or a ControlServer, and name its socket with -s",
                             flags.control_socket));
   }
-  const ControlClient node(flags.control_socket);
+  const ControlClient node(socket);
   if (command == "top")
     return run_top(node, {std::chrono::microseconds(flags.interval_us), flags.frames});
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);
@@ -321,6 +321,9 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("One-sided remote writes and atomics over lanes that fail", "stile");
   app.set_version_flag("--version", "stile " STILE_VERSION);
   app.require_subcommand(1);
+  app.failure_message([](const CLI::App* parser, const CLI::Error& error) {
+    return without_region_keys(CLI::FailureMessage::simple(parser, error));
+  });
   Flags flags;
   add_commands(app, flags);
   try {
@@ -338,7 +341,10 @@ int run_command_line(int argc, char** argv) {
   }
   const Status usage = check_usage(command, flags);
   const Status done = usage ? run(command, flags) : usage;
-  if (!done) fmt::print(stderr, "stile {}: {}\n", command, done.error().message());
+  if (!done) {
+    fmt::print(stderr, "stile {}: {}\n", command,
+               without_region_keys(std::string(done.error().message())));
+  }
   if (!usage) return 2;
   return done ? 0 : 1;
 }

@@ -156,7 +156,8 @@ Result<Address> resolve_each_lane(std::string_view peer) {
 /// If the one lane that we know does not name the others, pinging it will say why.
 Result<Address> find_lanes(Node& node, std::string_view peer) {
   if (peer.find(',') != std::string_view::npos) return resolve_each_lane(peer);
-  const auto socket = SocketAddress::resolve(peer.substr(peer.starts_with('+') ? 1 : 0));
+  const auto socket =
+      SocketAddress::resolve(without_incarnation(peer.substr(peer.starts_with('+') ? 1 : 0)));
   if (!socket) return tl::unexpected(socket.error());
   const Address lone{.lanes = {{*socket}}};
   if (auto valid = lone.validate(); !valid) return tl::unexpected(valid.error());

@@ -1,7 +1,7 @@
 # Local programs believed a region that another user had planted at the agent's path
 
-**Status:** fixed in part: a forgery is refused, and the packaged agent's names cannot be taken. An agent that is run by
-hand can still be kept from starting, unless its files are in a directory of its own.
+**Status:** fixed in part: a forgery is refused, and the packaged agent's names cannot be taken. The default ones
+have [a refuge](squatter-keeps-the-agent-from-starting.md). A name that the user chooses in an open directory can still be taken.
 
 **Found by** independent testing of the agent.
 
@@ -27,4 +27,3 @@ what to do. A new installation's region has another path, and less room; an upgr
 
 **Test.** `SharedRegions.AreNotBelievedIfAnotherUserMayHavePlantedThem` in tests/values/shared_region_test.cpp, which
 fails without the fix. Its second half needs root, to give the file away. tests/install/package.sh checks the package's paths.
-What is left is shown by tests/known/squatter-keeps-the-agent-from-starting, which is expected to fail.

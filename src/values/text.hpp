@@ -10,6 +10,7 @@
 namespace stile::values {
 
 /// `text` in quotes, cut short and escaped so that it is safe in a log or on a terminal.
+/// The key of any region's handle in it is hidden.
 [[nodiscard]] std::string quote(std::string_view text);
 
 /// Digits and nothing else: no sign, space or prefix. Empty if they do not fit.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <cstdlib>
+#include <mutex>
 
 #include "node/context.hpp"
 #include "values/cluster_key.hpp"
@@ -16,6 +17,7 @@ namespace {
 constexpr const char* kVariable = "STILE_KEY_FILE";
 constexpr std::chrono::milliseconds kBetweenReads{1000};
 constexpr std::chrono::milliseconds kSettlingTime{100};
+constexpr std::chrono::milliseconds kLongestReadAtStop{500};
 
 bool same(std::span<const ClusterKey> a, std::span<const ClusterKey> b) {
   return std::ranges::equal(a, b, {}, &ClusterKey::bytes, &ClusterKey::bytes);
@@ -25,7 +27,9 @@ bool has(std::span<const ClusterKey> keys, const ClusterKey& key) {
   return std::ranges::count(keys, key.bytes, &ClusterKey::bytes) > 0;
 }
 
-Status validate(std::span<const ClusterKey> keys) {
+}  // namespace
+
+Status validate_keys(std::span<const ClusterKey> keys) {
   if (keys.empty() || keys.size() > kMaxClusterKeys)
     return fail(Errc::invalid_argument, fmt::format("a node takes 1 to {} keys", kMaxClusterKeys));
   // It is what a node without a key uses, so it would admit anyone.
@@ -33,8 +37,6 @@ Status validate(std::span<const ClusterKey> keys) {
     return fail(Errc::invalid_argument, "the cluster key is all zeros; see `stile keygen`");
   return {};
 }
-
-}  // namespace
 
 Result<std::vector<ClusterKey>> settle_keys(Config& config) {
   const char* const named =
@@ -59,27 +61,94 @@ Result<std::vector<ClusterKey>> settle_keys(Config& config) {
   return config.key ? std::vector{*config.key} : std::vector<ClusterKey>();
 }
 
+/// What the thread has, which may outlive the keeper.
+class KeyKeeper::Follower {
+ public:
+  Follower(KeyKeeper& keeper, std::filesystem::path file, std::vector<ClusterKey> keys)
+      : file_(std::move(file)), adopted_(std::move(keys)), keeper_(&keeper) {}
+
+  void run() {
+    std::unique_lock lock(mutex_);
+    for (bool changing = false; !changed_.wait_for(lock, changing ? kSettlingTime : kBetweenReads,
+                                                   [&] { return keeper_ == nullptr; });) {
+      try {
+        lock.unlock();
+        auto keys = values::load_keys(file_);
+        lock.lock();
+        if (keeper_ == nullptr) break;
+        const Result<bool> result = adopt(std::move(keys));
+        changing = result.value_or(false);
+        error_ = result ? std::string_view() : result.error().message();
+      } catch (const std::bad_alloc&) {  // The keys stay as they are until the next try.
+        if (!lock) lock.lock();
+      }
+    }
+    has_ended_ = true;
+    changed_.notify_all();
+  }
+
+  /// False if the thread is stuck.
+  [[nodiscard]] bool stop() {
+    std::unique_lock lock(mutex_);
+    keeper_ = nullptr;
+    changed_.notify_all();
+    return changed_.wait_for(lock, kLongestReadAtStop, [&] { return has_ended_; });
+  }
+
+  [[nodiscard]] std::string error() const {
+    const std::lock_guard lock(mutex_);
+    return error_;
+  }
+
+ private:
+  // A file that is half written may lack a key, whose connections would be closed for nothing. So
+  // it is believed once it has been the same twice. True if it should be read again soon.
+  Result<bool> adopt(Result<std::vector<ClusterKey>> keys) {
+    const std::vector<ClusterKey> before = std::exchange(seen_, {});
+    if (!keys) return tl::unexpected(keys.error());
+    seen_ = *keys;
+    if (same(*keys, adopted_)) return false;
+    if (!same(*keys, before)) return true;
+    if (auto done = keeper_->set(*keys); !done) return tl::unexpected(done.error());
+    adopted_ = std::move(*keys);
+    return false;
+  }
+
+  const std::filesystem::path file_;
+  std::vector<ClusterKey> adopted_;  // What it last took from the file,
+  std::vector<ClusterKey> seen_;     // and what it last read there.
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  KeyKeeper* keeper_;  // Null once that has stopped.
+  std::string error_;
+  bool has_ended_ = false;
+};
+
 Status KeyKeeper::start(std::vector<ClusterKey> keys, const std::filesystem::path& file) {
   if (keys.empty()) return {};
-  if (auto valid = validate(keys); !valid) return valid;
+  if (auto valid = validate_keys(keys); !valid) return valid;
   context_.keyring.replace(keys);
   context_.editions.common.keyring = &context_.keyring;
   if (file.empty()) return {};
-  adopted_ = std::move(keys);
+  follower_ = std::make_shared<Follower>(*this, file, std::move(keys));
   try {
-    follower_ = values::start_thread<std::jthread>(
-        [this, file](const std::stop_token& stop) { follow(stop, file); });
+    thread_ = values::start_thread([follower = follower_] { follower->run(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot follow the key file: {}", error.what()));
   }
   return {};
 }
 
+void KeyKeeper::stop() {
+  if (!thread_.joinable()) return;
+  follower_->stop() ? thread_.join() : thread_.detach();
+}
+
 Status KeyKeeper::set(std::span<const ClusterKey> keys) {
   if (context_.editions.common.keyring == nullptr)
     return fail(Errc::invalid_argument,
                 "a node that has started without a key cannot be given one");
-  if (auto valid = validate(keys); !valid) return valid;
+  if (auto valid = validate_keys(keys); !valid) return valid;
   if (context_.keyring.replace(keys)) context_.scheduler.wake_all();
   return {};
 }
@@ -87,46 +156,8 @@ Status KeyKeeper::set(std::span<const ClusterKey> keys) {
 KeysSnapshot KeyKeeper::snapshot() const {
   KeysSnapshot snapshot;
   for (const auto& entry : context_.keyring.entries()) snapshot.ids.push_back(entry.key.id());
-  const std::lock_guard lock(mutex_);
-  snapshot.file_error = file_error_;
+  if (follower_) snapshot.file_error = follower_->error();
   return snapshot;
-}
-
-void KeyKeeper::follow(const std::stop_token& stop, const std::filesystem::path& file) {
-  std::condition_variable stopped;
-  const std::stop_callback wake(stop, [&] {
-    const std::lock_guard lock(mutex_);
-    stopped.notify_one();
-  });
-  for (bool changing = false;;) {
-    std::unique_lock lock(mutex_);
-    if (stopped.wait_for(lock, changing ? kSettlingTime : kBetweenReads,
-                         [&] { return stop.stop_requested(); }))
-      return;
-    lock.unlock();
-    try {
-      const Result<bool> result = read(file);
-      changing = result.value_or(false);
-      lock.lock();
-      file_error_ = result ? std::string_view() : result.error().message();
-    } catch (const std::bad_alloc&) {
-      continue;  // The keys stay as they are until the next try.
-    }
-  }
-}
-
-// A file that is half written may lack a key, whose connections would be closed for nothing. So
-// it is believed once it has been the same twice.
-Result<bool> KeyKeeper::read(const std::filesystem::path& file) {
-  const std::vector<ClusterKey> before = std::exchange(seen_, {});
-  auto keys = values::load_keys(file);
-  if (!keys) return tl::unexpected(keys.error());
-  seen_ = *keys;
-  if (same(*keys, adopted_)) return false;
-  if (!same(*keys, before)) return true;
-  if (auto done = set(*keys); !done) return tl::unexpected(done.error());
-  adopted_ = std::move(*keys);
-  return false;
 }
 
 }  // namespace stile::node

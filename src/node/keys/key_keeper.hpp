@@ -2,10 +2,11 @@
 //
 // A key file is read every second, on a thread of its own, since its file system may hang. It is
 // not watched: inotify misses network file systems, and a user may have only 128 instances.
+// A thread that is stuck there is left behind when the node stops, and touches the node no more.
 #pragma once
 
 #include <filesystem>
-#include <mutex>
+#include <memory>
 #include <span>
 #include <string>
 #include <thread>
@@ -22,30 +23,31 @@ struct Context;
 /// and `config.key_file` is set only if it is to be followed.
 [[nodiscard]] Result<std::vector<ClusterKey>> settle_keys(Config& config);
 
+/// Whether a node can have these.
+[[nodiscard]] Status validate_keys(std::span<const ClusterKey> keys);
+
 class KeyKeeper {
  public:
   explicit KeyKeeper(Context& context) : context_(context) {}
+  KeyKeeper(const KeyKeeper&) = delete;
+  KeyKeeper& operator=(const KeyKeeper&) = delete;
+  ~KeyKeeper() { stop(); }
 
   /// With what settle_keys() has found.
   [[nodiscard]] Status start(std::vector<ClusterKey> keys, const std::filesystem::path& file);
   /// Before the node's threads do.
-  void stop() { follower_ = {}; }
+  void stop();
 
   // As the Node's.
   [[nodiscard]] Status set(std::span<const ClusterKey> keys);
   [[nodiscard]] KeysSnapshot snapshot() const;
 
  private:
-  void follow(const std::stop_token& stop, const std::filesystem::path& file);
-  /// True if it has changed, and should be read again soon.
-  [[nodiscard]] Result<bool> read(const std::filesystem::path& file);
+  class Follower;
 
   Context& context_;
-  std::vector<ClusterKey> adopted_;  // The follower's: what it last took from the file,
-  std::vector<ClusterKey> seen_;     // and what it last read there.
-  mutable std::mutex mutex_;
-  std::string file_error_;
-  std::jthread follower_;
+  std::shared_ptr<Follower> follower_;
+  std::thread thread_;
 };
 
 }  // namespace stile::node

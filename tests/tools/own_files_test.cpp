@@ -1,0 +1,76 @@
+// Neither another user nor a file system that hangs keeps an agent from starting or stopping.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/fanotify.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "stile/shared_region.hpp"
+#include "support/running_agent.hpp"
+#include "values/file.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::HasSubstr;
+
+void start_among_squatters() {
+  constexpr uid_t kNobody = 65534;
+  const auto squat = [&](const char* path) {
+    std::ofstream(path) << "taken";
+    ASSERT_EQ(::chown(path, kNobody, kNobody), 0);
+  };
+  const Arguments arguments = {"agent", "--region-size", "4KiB"};
+  {
+    const RunningAgent usual(arguments);
+    EXPECT_THAT(SharedRegion::open("/dev/shm/stile-0.region"), Succeeds());
+    EXPECT_THAT(run_stile(arguments), Complained(1, "is in use"));
+  }
+  for (const char* path : {"/dev/shm/stile-0.region", "/dev/shm/stile-0.control"}) {
+    std::filesystem::remove(path);
+    squat(path);
+  }
+  const RunningAgent agent(arguments);
+  EXPECT_THAT(SharedRegion::open("/run/stile-0.region"), Succeeds());
+  EXPECT_THAT(run_stile({"status"}).out, HasSubstr(agent.address.lanes[0].socket.to_string()));
+  EXPECT_THAT(run_stile(arguments), Complained(1, "is in use"));
+}
+
+// On a thread that has those two directories to itself.
+TEST(DefaultFiles, ThatAnotherUserHasTakenDoNotKeepTheAgentFromStarting) {
+  const auto try_alone = [] {
+    if (::geteuid() != 0 || ::unshare(CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        ::mount("test", "/dev/shm", "tmpfs", 0, "mode=1777") != 0 ||
+        ::mount("test", "/run", "tmpfs", 0, "mode=755") != 0) {
+      return false;
+    }
+    start_among_squatters();
+    return true;
+  };
+  if (!std::async(std::launch::async, try_alone).get()) GTEST_SKIP() << "only root can mount";
+}
+
+TEST(KeyFileThatHangs, DoesNotKeepItsNodeFromStopping) {
+  const ScratchDirectory directory;
+  ASSERT_THAT(ClusterKey::generate().save(directory / "key"), Succeeds());
+  RunningAgent agent(agent_in(directory, {"--key-file", directory / "key"}));
+  const values::File gate(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
+  if (!gate || ::fanotify_mark(gate.get(), FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD,
+                               (directory / "key").c_str()) != 0) {
+    GTEST_SKIP() << "only root can hold up an open()";
+  }
+  fanotify_event_metadata opening{};
+  ASSERT_EQ(::read(gate.get(), &opening, sizeof opening), sizeof opening);
+  const values::File held(opening.fd);
+  agent.program.signal(SIGTERM);
+  EXPECT_THAT(agent.program.finish(), ExitedCleanly());
+}
+
+}  // namespace
+}  // namespace stile::test
