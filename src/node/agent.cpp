@@ -83,20 +83,25 @@ std::size_t affordable_threads() {
                    values::descriptor_limit() / 32});
 }
 
-Status start_threads(Context& context, const Config& config) {
-  auto lanes = cores_of_lanes(config, context.ports.states()->ports);
+/// The same, within the limit on threads.
+Result<std::vector<Scheduler::Lane>> place_lanes(const Config& config,
+                                                 std::span<const ports::Port> ports) {
+  auto lanes = cores_of_lanes(config, ports);
   // Nearness is only a preference, and gives way to a limit on threads.
   if (lanes && config.io_threads != 0 && count_sets(*lanes) > config.io_threads) {
     lanes = cores_of_lanes(config, {});
   }
+  if (!lanes || config.io_threads == 0 || config.io_threads >= count_sets(*lanes)) return lanes;
+  return fail(Errc::invalid_argument,
+              fmt::format("the lanes have {} different sets of cores, so io_threads must be at "
+                          "least that",
+                          count_sets(*lanes)));
+}
+
+Status start_threads(Context& context, const Config& config) {
+  const auto lanes = place_lanes(config, context.ports.states()->ports);
   if (!lanes) return tl::unexpected(lanes.error());
   const std::size_t least = count_sets(*lanes);
-  if (config.io_threads != 0 && config.io_threads < least) {
-    return fail(Errc::invalid_argument,
-                fmt::format("the lanes have {} different sets of cores, so io_threads must be at "
-                            "least that",
-                            least));
-  }
   const auto chosen =
       static_cast<unsigned>(std::clamp<std::size_t>(affordable_threads(), least, kMaxThreads));
   return context.scheduler.start(
@@ -104,7 +109,33 @@ Status start_threads(Context& context, const Config& config) {
       std::min<std::chrono::microseconds>(config.busy_poll, std::chrono::days(365)));
 }
 
+Status watch_local_users(const Config& config, Context& context) {
+  if (config.key || config.insecure || context.local_users.emplace().can_tell()) return {};
+  return fail(Errc::system,
+              "this system does not say which user has made a connection, so a node needs a "
+              "cluster key (see `stile keygen`), or `insecure` to admit every user");
+}
+
 }  // namespace
+
+Status Agent::rehearse(Config config) {
+  const auto keys = settle_keys(config);
+  if (!keys) return tl::unexpected(keys.error());
+  if (auto valid = validate(config); !valid) return valid;
+  if (auto valid = keys->empty() ? Status() : validate_keys(*keys); !valid) return valid;
+  if (sodium_init() < 0) return fail(Errc::system, "cannot initialise libsodium");
+  const auto context = std::make_unique<Context>();
+  if (auto watched = watch_local_users(config, *context); !watched) return watched;
+  const auto names = PortKeeper::names_in(config);
+  if (!names) return tl::unexpected(names.error());
+  const std::vector<ports::Port> ports =
+      ports::survey(*names, ports::Host::read().value_or(ports::Host()), {}, lanes::is_local);
+  Status started = context->rdma.start(config, ports, context->news);
+  context->rdma.stop_waking();
+  context->rdma.clear();
+  if (!started) return started;
+  return place_lanes(config, ports).map([](const auto& /*lanes*/) {});
+}
 
 Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   auto keys = settle_keys(config);
@@ -117,11 +148,8 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   Context& context = *agent->context;
   if (auto started = agent->keys.start(std::move(*keys), config.key_file); !started)
     return tl::unexpected(started.error());
-  if (!config.key && !config.insecure && !context.local_users.emplace().can_tell()) {
-    return fail(Errc::system,
-                "this system does not say which user has made a connection, so a node needs a "
-                "cluster key (see `stile keygen`), or `insecure` to admit every user");
-  }
+  if (auto watched = watch_local_users(config, context); !watched)
+    return tl::unexpected(watched.error());
   context.editions.common.encrypt = config.encrypt;
   if (config.key && !lanes::AesGcm::is_wide())
     context.editions.common.offer.ciphers &= ~bit_of(lanes::Cipher::aes_gmac);

@@ -20,6 +20,8 @@ namespace stile::node {
 class Agent {
  public:
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(Config config);
+  /// The first error that start() would meet, short of listening. It sends nothing.
+  [[nodiscard]] static Status rehearse(Config config);
 
   [[nodiscard]] static const Agent& of(const Node& node) { return *node.agent_; }
   [[nodiscard]] static Birth birth_of(const Node& node) { return node.agent_.birth(); }

@@ -8,7 +8,7 @@
 
 #include "lanes/ports/ranks.hpp"
 #include "lanes/socket.hpp"
-#include "node/keys/key_keeper.hpp"
+#include "node/agent.hpp"
 #include "operations/machine.hpp"
 
 namespace stile {
@@ -143,6 +143,36 @@ class Examination {
     }
   }
 
+  [[nodiscard]] bool share_an_address(std::size_t one, std::size_t other) const {
+    const auto& a = ports_[one].address;
+    const auto& b = ports_[other].address;
+    return a && b &&
+           (a->ip == b->ip ||
+            (a->is_ipv4() == b->is_ipv4() && (a->is_wildcard() || b->is_wildcard())));
+  }
+
+  [[nodiscard]] std::optional<SocketAddress> port_of_two_lanes() const {
+    for (std::size_t lane = 0; lane < names_.size(); ++lane) {
+      const std::uint16_t port = names_[lane].tcp_port;
+      for (std::size_t other = 0; other < lane && port != 0; ++other) {
+        if (names_[other].tcp_port != port || !share_an_address(lane, other)) continue;
+        return SocketAddress{ports_[lane].address.value_or(SocketAddress{}).ip, port};
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Of those that a node takes from the range.
+  [[nodiscard]] std::size_t most_ports_on_one_address() const {
+    std::map<decltype(SocketAddress::ip), std::size_t> taken;
+    std::size_t most = 0;
+    for (std::size_t lane = 0; lane < names_.size(); ++lane) {
+      const auto& address = ports_[lane].address;
+      if (address && names_[lane].tcp_port == 0) most = std::max(most, ++taken[address->ip]);
+    }
+    return most;
+  }
+
   void check_port_range() {
     const auto range = ports::PortRange::parse(config_.ports);
     const std::uint64_t needed = std::uint64_t{cluster_.ranks} * names_.size();
@@ -151,6 +181,12 @@ class Examination {
     const auto is_fixed = [](const PortName& name) { return name.tcp_port != 0; };
     if (!range) {
       add(Level::fault, "ports", range.error().message(), remedy);
+    } else if (const auto shared = port_of_two_lanes()) {
+      add(Level::fault, "ports", fmt::format("two lanes are on {}", shared->to_string()), remedy);
+    } else if (const std::size_t least = most_ports_on_one_address();
+               range->first != 0 && range->size() < least) {
+      add(Level::fault, "ports",
+          fmt::format("one rank needs {}, and there are {}", least, range->size()), remedy);
     } else if (cluster_.ranks > 1 && std::ranges::any_of(names_, is_fixed)) {
       add(Level::advice, "ports",
           "a lane has a fixed port, so only one process can use this configuration", remedy);
@@ -244,7 +280,20 @@ std::vector<Finding> Checkup::of(const Config& config, ClusterSize cluster) {
     return {{Finding::Level::fault, "key", std::string(keys.error().message()),
              "copy the cluster's key file to this host"}};
   }
-  return operations::examine(operations::Machine::read(), settled, cluster);
+  std::vector<Finding> findings =
+      operations::examine(operations::Machine::read(), settled, cluster);
+  const Status starts = node::Agent::rehearse(config);
+  if (starts) return findings;
+  // A fault of the key or the lanes says it better.
+  const bool is_explained = std::ranges::any_of(findings, [](const Finding& each) {
+    return each.level == Finding::Level::fault &&
+           (each.subject == "key" || each.subject == "lanes");
+  });
+  if (!is_explained) {
+    findings.push_back({Finding::Level::fault, "start", std::string(starts.error().message()),
+                        "no node starts until that is corrected"});
+  }
+  return findings;
 }
 
 }  // namespace stile

@@ -90,7 +90,8 @@ PortKeeper::~PortKeeper() {
   thread_.join();
 }
 
-Status PortKeeper::read_names(const Config& config) {
+Result<std::vector<PortName>> PortKeeper::names_in(const Config& config) {
+  std::vector<PortName> names;
   for (const LaneConfig& lane : config.lanes) {
     auto name = PortName::parse(lane);
     if (!name) return tl::unexpected(name.error());
@@ -113,8 +114,15 @@ Status PortKeeper::read_names(const Config& config) {
                   fmt::format("peers cannot dial {}; give the lane an address to advertise",
                               dialled->to_string()));
     }
-    names_.push_back(std::move(*name));
+    names.push_back(std::move(*name));
   }
+  return names;
+}
+
+Status PortKeeper::read_names(const Config& config) {
+  auto names = names_in(config);
+  if (!names) return tl::unexpected(names.error());
+  names_ = std::move(*names);
   lanes_.resize(names_.size());
   return ports::PortRange::parse(config.ports).map([&](ports::PortRange range) { range_ = range; });
 }

@@ -27,6 +27,9 @@ class PortKeeper {
                                                                  Directory& directory,
                                                                  const Config& config);
 
+  /// Where it would listen, or why it may not.
+  [[nodiscard]] static Result<std::vector<ports::PortName>> names_in(const Config& config);
+
   PortKeeper(Context& context, Directory& directory) : context_(context), directory_(directory) {}
   PortKeeper(const PortKeeper&) = delete;
   PortKeeper& operator=(const PortKeeper&) = delete;
