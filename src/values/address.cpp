@@ -8,6 +8,7 @@
 #include <cstring>
 #include <optional>
 
+#include "values/file.hpp"
 #include "values/fork.hpp"
 #include "values/incarnation_text.hpp"
 #include "values/text.hpp"
@@ -83,8 +84,24 @@ std::optional<Ip> numeric_ip(const HostAndPort& parts) {
   return std::nullopt;
 }
 
-/// Prefers what other hosts can reach, and then IPv4, so that hosts whose resolvers sort
-/// differently agree on what a name means.
+/// Connecting a UDP socket sends nothing. A want of descriptors tells nothing of routes.
+bool lacks_a_route(const SocketAddress& to) {
+  constexpr std::uint16_t kAnyPort = 9;
+  sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(kAnyPort)};
+  sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(kAnyPort)};
+  std::memcpy(&ipv4.sin_addr, &to.ip[kIpv4Prefix.size()], sizeof ipv4.sin_addr);
+  std::memcpy(&ipv6.sin6_addr, to.ip.data(), sizeof ipv6.sin6_addr);
+  const values::File probe(
+      ::socket(to.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!probe) return errno == EAFNOSUPPORT;
+  const int outcome = to.is_ipv4()
+                          ? ::connect(probe.get(), reinterpret_cast<sockaddr*>(&ipv4), sizeof ipv4)
+                          : ::connect(probe.get(), reinterpret_cast<sockaddr*>(&ipv6), sizeof ipv6);
+  return outcome != 0 && (errno == ENETUNREACH || errno == EHOSTUNREACH || errno == EADDRNOTAVAIL);
+}
+
+/// Prefers what other hosts can reach, then what this one has a route to, and then IPv4, so that
+/// hosts whose resolvers sort differently agree on what a name means.
 std::optional<Ip> choose_ip(const addrinfo* found) {
   std::vector<SocketAddress> all;
   for (; found != nullptr; found = found->ai_next) {
@@ -97,7 +114,7 @@ std::optional<Ip> choose_ip(const addrinfo* found) {
   }
   if (all.empty()) return std::nullopt;
   const auto rank = [](const SocketAddress& each) {
-    return std::pair(each.is_loopback(), !each.is_ipv4());
+    return std::tuple(each.is_loopback(), lacks_a_route(each), !each.is_ipv4());
   };
   return std::ranges::min_element(all, {}, rank)->ip;
 }

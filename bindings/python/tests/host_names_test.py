@@ -129,3 +129,16 @@ def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monke
     (tmp_path / "open.toml").write_text("insecure = true")
     monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "open.toml"))
     assert TransferEngine().initialize("10.7.0.1", "P2PHANDSHAKE", "tcp", "") == -1
+
+
+def test_a_name_means_an_address_that_has_a_route(isolated, tmp_path):
+    if not isolated:
+        return
+    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    ip("addr add fd00::2/64 dev lo nodad")
+    key = stile.ClusterKey.generate()
+    with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
+        assert node.resolve("decode:7000") == node.address
