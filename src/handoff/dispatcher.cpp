@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/agent.hpp"
 #include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
@@ -19,6 +20,12 @@ Instant clock_now() {
 }  // namespace
 
 // Incarnations are random, and a process's dispatchers each have a stretch of numbers from there.
+std::weak_ptr<node::LaneNews> Dispatcher::news_of(const Node& node) {
+  if (node::Agent::birth_of(node).inherited()) return {};
+  const auto& context = node::Agent::of(node).context;
+  return std::shared_ptr<node::LaneNews>(context, &context->news);
+}
+
 std::uint64_t Dispatcher::first_writer(const Node& node) {
   static std::atomic<std::uint64_t> dispatchers{0};
   return node.incarnation() + (dispatchers++ << 32U);

@@ -26,7 +26,8 @@ struct Extras {
 class Dispatcher {
  public:
   Dispatcher(Node& node, Doorbell* doorbell)
-      : node_(node), shared_{.doorbell = doorbell, .next_writer = first_writer(node)} {}
+      : node_(node),
+        shared_{.doorbell = doorbell, .next_writer = first_writer(node), .news = news_of(node)} {}
 
   [[nodiscard]] Status submit(const Address& peer, const std::shared_ptr<Job>& job,
                               const Extras& extras = {});
@@ -46,6 +47,7 @@ class Dispatcher {
   using Feeders = std::multimap<std::pair<std::uint64_t, bool>, Feeder>;
 
   [[nodiscard]] static std::uint64_t first_writer(const Node& node);
+  [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();

@@ -6,6 +6,7 @@
 #include <new>
 #include <utility>
 
+#include "node/lane_news.hpp"
 #include "node/outbound/aftermath.hpp"
 
 namespace stile::handoff {
@@ -318,6 +319,10 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
     job.landed_bytes += issued.batch.bytes;
   } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
     job.error = explain(status);
+    const bool is_rejected =
+        status == Errc::bad_key || status == Errc::out_of_bounds || status == Errc::access_denied;
+    if (const auto news = shared_.news.lock(); news && is_rejected)
+      news->count_endpoint_error(status);
   } else if (!job.tickets->handle_refusal(now)) {
     job.error = explain(status, ": for 30 s it has been copying another writer's bytes there");
   }

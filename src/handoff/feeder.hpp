@@ -12,6 +12,10 @@
 #include "handoff/window.hpp"
 #include "stile/endpoint.hpp"
 
+namespace stile::node {
+class LaneNews;
+}
+
 namespace stile::handoff {
 
 /// The endpoint's refusals are soft, so an error that sticks is the peer's and no transfer's own.
@@ -32,6 +36,7 @@ class Feeder {
   struct Shared {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
+    std::weak_ptr<node::LaneNews> news{};  ///< Counts the transfers that are rejected.
     bool failures_are_final = false;
     std::vector<Put> puts{};
     std::vector<Get> gets{};

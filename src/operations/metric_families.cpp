@@ -81,7 +81,7 @@ void add_counters(Families& all, const Snapshot& snapshot) {
         snapshot.counters.*kCounterFields[at].member);
   }
   auto& errors = family(all, MetricType::Counter, "endpoint_errors",
-                        "Errors that stuck to an endpoint: the causes of failed operations.");
+                        "Errors that stuck to an endpoint, and transfers that were rejected.");
   for (const Errc code : kStickyErrors) {
     add(errors, snapshot.endpoint_errors[static_cast<std::size_t>(code)],
         {{"code", std::string(name(code))}});

@@ -154,7 +154,8 @@ typedef struct stile_snapshot {
   const stile_lane_totals* lanes;
   size_t lane_count;
   stile_histogram fence_waits;
-  /// Errors that have stuck to an endpoint, by stile_status, up to STILE_DEVICE_FAILED.
+  /// Errors that have stuck to an endpoint, and rejected transfers, by stile_status, up to
+  /// STILE_DEVICE_FAILED.
   const uint64_t* endpoint_errors;
   const stile_port_snapshot* ports;
   size_t port_count;

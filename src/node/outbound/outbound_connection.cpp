@@ -144,7 +144,12 @@ void OutboundConnection::detach() {
   context_.cap->release(claim_);
   // A target lends nothing.
   if (link_ && (link_->damaged() || link_->loan_spoilt())) {
-    report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
+    if (link_->admitted()) {
+      report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
+    } else {
+      // Anybody who has the port can send a wrong checksum.
+      context_.roster.count(&Counters::damaged_connections);
+    }
   }
   const Outbound::Access origin(*endpoint_);
   if (channel_.is_extra() || channel_.dial.is_renewal()) {
