@@ -141,7 +141,10 @@ void Origin::hang_up_all() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
-  if (has_a_write_out()) doubt_ = {incarnation_, lease_.expires_at()};
+  if (has_a_write_out()) {
+    const bool by_its_device = failure.rejected && rejection_ == Errc::device_failed;
+    doubt_ = {incarnation_, lease_.expires_at(), by_its_device};
+  }
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) dialer_.handle_peer_failed();
@@ -230,7 +233,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
       now >= clock_.expires_at() && !unread && !dialer_.has_yet_to_look(late, now);
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
-    fail_unanswered();
+    fail_unanswered(!unanswered);
   } else {
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, now);

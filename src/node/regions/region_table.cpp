@@ -49,16 +49,16 @@ void Registration::unpin(bool signalled) {
   pins_.unpin();
 }
 
-RegionKey RegionTable::draw_key() {
+RegionKey RegionTable::draw_key(IssuedKeys::Entry& entry) {
   RegionKey key{};
   while (protocol::raw(key) < kReservedKeys) randombytes_buf(&key, sizeof key);
-  issued_keys_.add(KeyDigest::of(key, owner_));
+  issued_keys_.add(KeyDigest::of(key, owner_), entry);
   return key;
 }
 
 void RegionTable::add(Registration& region) {
   for (;;) {
-    region.key = draw_key();
+    region.key = draw_key(region.among_issued_);
     const std::lock_guard lock(mutex_);
     if (!regions_.emplace(stem_of(region.key), &region).second) continue;
     ++size_;
@@ -230,6 +230,10 @@ void SessionRegions::changed(protocol::RegionView& region, const std::byte* word
 tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> SessionRegions::take_buffer(
     protocol::Device& device) {
   return take_landing_buffer(device, *session_);
+}
+
+bool SessionRegions::is_in_doubt(const protocol::Device& device) const {
+  return !static_cast<const CopyPump&>(device).is_quiet();
 }
 
 std::optional<std::int64_t> SessionRegions::read_clock() {
