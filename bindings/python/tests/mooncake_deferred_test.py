@@ -121,6 +121,24 @@ def test_a_finalizer_on_their_thread_may_wait_for_the_one_that_it_has_interrupte
     assert silent.read(0, PAGE) == near.read(0, PAGE)
 
 
+def test_one_still_ends_if_memory_runs_out_as_it_fails(near, silent):
+    class Unprintable(Exception):
+        def __str__(self):
+            raise MemoryError
+
+    hear, errors = _process.Process.hear, [Unprintable()]
+
+    def fail_once(process, question):
+        if errors:
+            raise errors.pop()
+        return hear(process, question)
+
+    batch_id = near.submit(silent)
+    with mock.patch.object(_process.Process, "hear", fail_once):
+        silent.process.thaw()
+        assert eventually(lambda: near.engine.transfer_check_status(batch_id)) == 1
+
+
 def test_an_exit_waits_for_them(silent):
     run_program(
         f"""

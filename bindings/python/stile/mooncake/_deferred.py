@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import inspect
 import sys
 import time
 from collections.abc import Callable
@@ -55,6 +56,8 @@ class Deferred:
             try:
                 self._thread = _thread.get_ident()
                 self._see_out()
+            except MemoryError:
+                time.sleep(_SHORTEST_PAUSE_S)
             finally:
                 self._thread = None
                 self._tending.release()
@@ -77,14 +80,12 @@ class Deferred:
         """True if there is no more to do for it."""
         if not transfer.is_deferred:
             return True
-        if entry.steps.gi_running:
-            entry.steps = entry.begin_again()  # This call has come in the middle of its step.
+        # This call has come in the middle of its step, or an exception has lost its outcome.
+        if inspect.getgeneratorstate(entry.steps) in (inspect.GEN_RUNNING, inspect.GEN_CLOSED):
+            entry.steps = entry.begin_again()
         try:
             if (bound := run_for(entry.steps, 0)) is not None:
                 self._engine.resume(transfer, bound)
         except Exception as error:
             transfer.give_up(str(error) or type(error).__name__)
-        except BaseException:  # A signal handler's.
-            entry.steps = entry.begin_again()
-            raise
         return not transfer.is_deferred
