@@ -3,18 +3,23 @@
 import array
 import asyncio
 import json
+import socket
 import tempfile
 import unittest
 from collections.abc import AsyncIterator
 from pathlib import Path
 from types import SimpleNamespace as Record
+from unittest import mock
 
 import stile.nixl
 import torch
+import zmq
 from stile.compat import _vllm
 from stile.compat._vllm.nixl import _Rank
 from stile.compat._vllm.scheduler import report
 from vllm import SamplingParams, config
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+from vllm.distributed.kv_transfer.kv_connector.v1 import nixl_connector
 from vllm.v1 import kv_cache_interface as caches
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.async_llm import AsyncLLM
@@ -151,6 +156,14 @@ class Serving(unittest.IsolatedAsyncioTestCase):
 
 
 class Reading(unittest.TestCase):
+    def test_a_handshake_with_a_silent_prefill_fails(self) -> None:
+        KVConnectorFactory.get_connector_class(Record(kv_connector="NixlConnector"))
+        port = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        worker = Record(_tp_size={"d": 1}, engine_id="d", tp_rank=0)
+        self.enterContext(mock.patch.object(_vllm.nixl, "_HANDSHAKE_TIMEOUT_MS", 1))
+        with self.assertRaises(zmq.Again):
+            nixl_connector.NixlConnectorWorker._nixl_handshake(worker, "127.0.0.1", port, 1, "p")
+
     def test_a_read_is_sound_only_if_prefill_has_not_released_its_blocks(self) -> None:
         agents = [stile.nixl.nixl_agent(name) for name in ("prefill", "decode")]
         blocks, places = [array.array("Q", [0]) for _ in agents], []

@@ -1,4 +1,4 @@
-"""The plugin for vLLM after 0.10.2, on a stand-in for the little of vLLM that it touches.
+"""The plugin for vLLM, on stand-ins for the little of it that the guard for aborts touches.
 
 tests/vllm has the tests with the real 0.10.2.
 """
@@ -9,6 +9,7 @@ from types import SimpleNamespace as Record
 
 import pytest
 import stile.compat
+from stile.compat._vllm import scheduler
 
 
 class Connector:
@@ -69,3 +70,77 @@ def test_blocks_that_no_read_is_to_fill_are_freed_as_before(connector_in):
 @pytest.mark.parametrize("version", [(0, 9, 2), (0, 17, 0), (1, 0, 0), (0, 0, "dev")])
 def test_other_versions_are_left_alone(connector_in, version):
     assert type(connector_in(*version)) is Connector
+
+
+@pytest.fixture
+def guarded(monkeypatch):
+    """A scheduler of 0.10.2, after the plugin has been loaded as vLLM loads it."""
+
+    class NixlConnector:
+        pass
+
+    class Scheduler:
+        def __init__(self):
+            self.connector = factory.get_connector_class(None)()
+            self.requests, self.finished_req_ids = {}, set()
+            self.finished_recving_kv_req_ids, self.freed = set(), []
+            self.kv_cache_manager = Record(free=self._free_blocks)
+
+        def add_request(self, request):
+            self.requests[request.request_id] = request
+
+        def schedule(self):
+            reads = {name: Record(local_block_ids=it.blocks) for name, it in self.requests.items()}
+            return Record(num_scheduled_tokens={}, kv_connector_metadata=Record(reqs_to_recv=reads))
+
+        def finish_requests(self, names, status):
+            for request in map(self.requests.get, names):
+                request.is_finished = lambda: True
+                if not self._connector_finished(request)[0]:
+                    self._free_blocks(request)
+
+        def _connector_finished(self, request):
+            return False, None
+
+        def _update_from_kv_xfer_finished(self, output):
+            self.finished_recving_kv_req_ids |= output.finished_recving
+
+        def _free_blocks(self, request):
+            self.freed.append(request)
+
+        update_from_output = has_finished_requests = None
+
+    factory = Record(get_connector_class=lambda _: NixlConnector)
+    for name, module in {
+        "vllm": Record(__version_tuple__=(0, 10, 2)),
+        "vllm.distributed.kv_transfer.kv_connector.factory": Record(KVConnectorFactory=factory),
+        "vllm.v1.core.sched.scheduler": Record(Scheduler=Scheduler),
+        "vllm.v1.engine.async_llm": Record(AsyncLLM=Record(generate=int, abort=int)),
+        "vllm.v1.request": Record(RequestStatus=Record(WAITING="waiting")),
+    }.items():
+        monkeypatch.setitem(sys.modules, name, module)
+    monkeypatch.setitem(stile.compat._vllm._GUARDS, "NixlConnector", lambda _: None)
+    monkeypatch.syspath_prepend(stile.compat.folder())
+    scheduler.guard.cache_clear()
+    importlib.metadata.entry_points(group="vllm.general_plugins")["stile"].load()()
+    return Scheduler()
+
+
+def test_with_0_10_2_blocks_are_kept_while_a_read_may_fill_them_and_no_longer(guarded):
+    def add(name, blocks):
+        request = Record(request_id=name, kv_transfer_params=None, blocks=blocks, is_finished=bool)
+        guarded.add_request(request)
+        return request
+
+    aborted, wanted, failed = (add(name, [1]) for name in ("aborted", "wanted", "failed"))
+    cached = add("cached", [])
+    guarded.schedule()
+    guarded.finish_requests(["aborted", "cached"], None)
+    assert guarded.freed == [cached]
+    ended = scheduler.report({aborted.request_id, wanted.request_id}, set())
+    guarded._update_from_kv_xfer_finished(Record(finished_recving=ended, finished_sending=None))
+    assert guarded.freed == [cached, aborted]
+    ended = scheduler.report({failed.request_id}, {failed.request_id})
+    guarded._update_from_kv_xfer_finished(Record(finished_recving=ended, finished_sending=None))
+    assert guarded.freed[2:] == [failed] and failed.status == "waiting"
+    assert guarded.finished_recving_kv_req_ids == {wanted.request_id}

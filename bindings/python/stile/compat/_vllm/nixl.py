@@ -7,9 +7,10 @@ counts from 1 again, so a number holds only for one run.
 """
 
 import array
+import contextlib
 import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from importlib import import_module
 from typing import Any
@@ -20,6 +21,8 @@ from .scheduler import report
 # Handoffs this far apart share a word, so the older one may be computed again for nothing.
 _WORDS, _WORD_BYTES = 1 << 16, 8
 _NUMBER, _RUN = "stile_handoff", "stile_run"
+# vLLM would wait for a dead prefill for ever, and all other handshakes behind that one.
+_HANDSHAKE_TIMEOUT_MS = 10_000
 _Call = Callable[..., Any]
 _log = logging.getLogger("vllm.stile")
 
@@ -165,6 +168,16 @@ def _guard_handshake(module: Any) -> None:
         listen(metadata, *arguments)
 
     owner._nixl_handshake_listener = listen_with_table
+    open_socket = module.zmq_ctx
+
+    @contextlib.contextmanager
+    def open_with_timeout(kind: Any, address: str) -> Iterator[Any]:
+        with open_socket(kind, address) as socket:
+            if kind == module.zmq.REQ:
+                socket.rcvtimeo = socket.sndtimeo = _HANDSHAKE_TIMEOUT_MS
+            yield socket
+
+    module.zmq_ctx = open_with_timeout
 
     @around(owner)
     def register_kv_caches(self: Any, old: _Call, caches: Any) -> None:
