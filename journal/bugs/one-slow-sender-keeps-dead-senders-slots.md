@@ -1,6 +1,6 @@
 # One slow sender let dead senders keep an inbox's slots
 
-**Status:** fixed.
+**Status:** fixed in part.
 
 **Found by** an independent model that tested the agent and its inbox.
 
@@ -8,6 +8,7 @@
 
 **Cause.** The fix for crowded inboxes took any one trickling sender as proof of a full link.
 
-**Fix.** It takes an eighth of the slots' holders, and two at least. So many on slow paths of their own still pass for a full link: the table does not see senders' connections. On a full link with 400 senders, 236 of 301 MiB then arrived, against 282 of 362 before.
+**Fix.** Among fewer than 16 holders, it takes two. Among more, one slow sender still delays the others by up to 16 s, since the table does not see senders' connections.
+To ask for an eighth of the holders was tried. With 400 senders on a full link, one run of two then delivered nothing in a minute, which is the worse bug.
 
-**Test.** `Slots.OfASilentSenderAreKeptLonger…` in tests/inbox/slot_table_test.cpp.
+**Test.** `TricklingSenders`, whose second test shows what is left, in tests/inbox/slot_table_test.cpp.

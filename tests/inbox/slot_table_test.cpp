@@ -62,29 +62,39 @@ TEST_F(Slots, AreNotAllClaimedByOneSenderThatThenSticks) {
   EXPECT_FALSE(open(2, 1).keys.empty());
 }
 
-TEST_F(Slots, OfASilentSenderAreKeptLongerOnlyWhileSeveralOthersTrickle) {
-  for (const std::size_t trickling : {1U, 2U}) {
-    SlotTable fresh{region, 3, 1, kStreams};
+struct TricklingSenders : Slots {
+  /// Each holds a slot, and has made no call for two seconds. Some have just landed a byte.
+  bool is_a_slot_taken_back(std::size_t holders, std::size_t trickling) {
+    std::vector<std::byte> bytes(holders);
+    const Region slots = must(node.register_region(bytes));
+    SlotTable fresh{slots, holders, 1, kStreams};
     const auto open_stream = [&](std::uint64_t stream, Instant at) {
       const InboxRequest request{stream, 1, Kind::open, 0, 1, 1, stream};
       const auto result = fresh.handle(node.address(), std::as_bytes(std::span(&request, 1)), at);
       return result.as<InboxAnswer>().value();
     };
-    const Instant long_ago = Clock::now() - 2s;
-    const std::array answers{open_stream(0, long_ago), open_stream(1, long_ago),
-                             open_stream(2, long_ago)};
     const CompletionQueue completions;
     Endpoint endpoint = node.connect(node.address(), completions);
-    const Instant before = Clock::now();
-    for (std::size_t at = 0; at < trickling; ++at) {
-      RegionHandle handle = region.handle();
-      handle.key = answers.at(at).keys[0];
-      must(endpoint.put(std::as_bytes(std::span("x", 1)), handle.at(answers.at(at).slots[0])));
+    for (std::size_t stream = 0; stream < holders; ++stream) {
+      const InboxAnswer answer = open_stream(stream, now - 2s);
+      if (stream >= trickling) continue;
+      RegionHandle handle = slots.handle();
+      handle.key = answer.keys[0];
+      must(endpoint.put(std::as_bytes(std::span("x", 1)), handle.at(answer.slots[0]), Tag{}));
+      EXPECT_TRUE(completions.wait(kPatience).value().ok());
     }
-    must(endpoint.flush(Tag{}));
-    ASSERT_TRUE(completions.wait(kPatience).value().ok());
-    EXPECT_EQ(open_stream(3, before).keys[0] != RegionKey{}, trickling == 1);
+    return open_stream(holders, now).keys[0] != RegionKey{};
   }
+};
+
+TEST_F(TricklingSenders, LetASilentOneKeepItsSlotOnlyIfThereAreSeveral) {
+  EXPECT_TRUE(is_a_slot_taken_back(3, 1));
+  EXPECT_FALSE(is_a_slot_taken_back(3, 2));
+}
+
+TEST_F(TricklingSenders, KnownIssueOneIsEnoughInACrowd) {
+  EXPECT_TRUE(is_a_slot_taken_back(16, 0));
+  EXPECT_FALSE(is_a_slot_taken_back(16, 1));
 }
 
 TEST_F(Slots, GoToWaitingSendersInTurnHoweverOftenOneAsks) {

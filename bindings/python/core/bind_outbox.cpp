@@ -1,4 +1,5 @@
 #include <deque>
+#include <map>
 
 #include "bindings.hpp"
 #include "memory.hpp"
@@ -9,10 +10,20 @@ namespace {
 
 /// The failures of one outbox that no caller has been told of.
 struct Losses {
+  [[nodiscard]] std::uint64_t oldest() const { return errors.begin()->first; }
+  [[nodiscard]] const Error& first() const { return errors.begin()->second; }
+
+  /// Nobody can wait for that one any more, so no later one will ever be the first.
+  void orphan(std::uint64_t number) {
+    const auto found = errors.find(number);
+    if (found != errors.end()) errors.erase(std::next(found), errors.end());
+    is_orphaned = true;
+  }
+
   std::size_t count = 0;
-  Error first{Errc::ok};
-  std::uint64_t oldest = 0;  ///< How many blocks were sent before the first of them.
-  std::uint64_t newest = 0;  ///< And before the last.
+  /// Of those that may yet be the first, by how many blocks were sent before each.
+  std::map<std::uint64_t, Error> errors;
+  std::uint64_t newest = 0;
   bool is_orphaned = false;  ///< One of them has no Delivery left to tell of it.
 };
 
@@ -25,7 +36,7 @@ struct Flush {
 /// One block. The caller makes it, so that nothing is left to allocate once it has been sent.
 struct Sent {
   ~Sent() {
-    if (among) among->is_orphaned = true;
+    if (among) among->orphan(number);
   }
 
   [[nodiscard]] const Delivery& get() const {
@@ -47,13 +58,16 @@ struct Sent {
 
   void hear() {
     is_heard = true;
-    if (among) --std::exchange(among, nullptr)->count;
+    if (!among) return;
+    among->errors.erase(number);
+    --std::exchange(among, nullptr)->count;
   }
 
   Result<Delivery> delivery = fail(Errc::invalid_argument);
   Memory memory;
   bool is_heard = false;
   std::shared_ptr<Losses> among;
+  std::uint64_t number = 0;  ///< There.
 };
 
 class OwnedOutbox {
@@ -90,18 +104,16 @@ class OwnedOutbox {
     constexpr int kMostAtOnce = 1024;  // Then other threads get a turn.
     for (int left = kMostAtOnce; left > 0 && !unreaped_.empty(); --left) {
       if (!unreaped_.front()->is_done()) return false;
-      const std::shared_ptr<Sent> sent = std::move(unreaped_.front());
-      unreaped_.pop_front();
-      ++reaped_;
+      const std::shared_ptr<Sent> sent = unreaped_.front();
       const Status outcome = sent->is_heard || !sent->delivery ? Status() : sent->get().wait({});
       if (!outcome) {
-        losses_->newest = reaped_ - 1;
-        if (losses_->count++ == 0) {
-          losses_->first = outcome.error();
-          losses_->oldest = losses_->newest;
-        }
+        if (!losses_->is_orphaned) losses_->errors.emplace(reaped_, outcome.error());
+        ++losses_->count;
+        sent->number = losses_->newest = reaped_;
         sent->among = losses_;
       }
+      unreaped_.pop_front();
+      ++reaped_;
       sent->wait(0);
     }
     return !unreaped_.empty();
@@ -120,8 +132,8 @@ class OwnedOutbox {
     for (const Losses* losses : {&logged_, losses_.get()}) {
       for (const auto& each : flushes_) {
         const auto begun = each.lock();
-        if (begun && !begun->error && losses->count > 0 && losses->oldest < begun->count) {
-          begun->error = losses->first;
+        if (begun && !begun->error && losses->count > 0 && losses->oldest() < begun->count) {
+          begun->error = losses->first();
         }
       }
     }
@@ -136,7 +148,7 @@ class OwnedOutbox {
     if (losses.count == 0) return std::nullopt;
     if (logged_.count == 0) logged_ = losses;
     logged_.newest = losses.newest;
-    return Complaint{losses.count, name(losses.first.code()), to_text(losses.first.message())};
+    return Complaint{losses.count, name(losses.first().code()), to_text(losses.first().message())};
   }
 
   [[nodiscard]] bool has_orphaned_loss() const { return losses_->is_orphaned; }

@@ -144,6 +144,18 @@ def test_a_failure_that_nobody_waited_for_is_raised_by_a_flush_or_else_logged(
     eventually(lambda: "1 block(s)" in caplog.text and "too long" in caplog.text)
 
 
+def test_a_flush_raises_the_first_failure_that_no_wait_has(boxes: Boxes) -> None:
+    seen, unseen = (boxes.outbox.send(bytes(MIB + extra)) for extra in (1, 2))
+    boxes.outbox.send(b"fine").wait()
+    boxes.inbox.receive(0)
+    boxes.outbox.send(b"fine")
+    with pytest.raises(stile.InvalidArgument):
+        seen.wait()
+    with pytest.raises(stile.InvalidArgument, match=str(MIB + 2)):
+        boxes.outbox.flush(10)
+    assert unseen.done()
+
+
 def test_a_held_block_says_why_and_can_be_cancelled(boxes: Boxes) -> None:
     boxes.outbox.send(b"one").wait()
     held = boxes.outbox.send(b"two")

@@ -14,6 +14,7 @@ using Kind = InboxRequest::Kind;
 constexpr Duration kLongestSilenceAllowed = 32s;
 /// On a link that is full, a living sender may be paced to one piece in eight seconds.
 constexpr Duration kSilenceAllowedWhileSlow = 16s;
+constexpr std::size_t kCrowd = 16;
 constexpr Duration kReclaimEvery = 1ms;
 constexpr Duration kShortestRetry = 50us;
 constexpr Duration kLongestRetry = 20ms;
@@ -232,10 +233,9 @@ void SlotTable::reclaim_for(const Stream& needy, Instant now) {
     return now - holder.heard_at >= kSilenceAllowed / 2 &&
            now - advanced_at(holder) < kSilenceAllowed / 2;
   };
-  // A few may have slow paths of their own, which says nothing of our link.
+  // One may have a slow path of its own. But a crowd is paced, so that few of it move at a time.
   const auto trickling = static_cast<std::size_t>(std::ranges::count_if(holders_, trickles));
-  if (trickling >= std::max<std::size_t>(2, holders_.size() / 8))
-    slow_until_ = now + kSilenceAllowed;
+  if (trickling >= (holders_.size() < kCrowd ? 2U : 1U)) slow_until_ = now + kSilenceAllowed;
   for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
     Stream& holder = holders_.front();
     holders_.splice(holders_.end(), holders_, holders_.begin());
