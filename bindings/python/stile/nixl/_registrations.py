@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from .. import _core
+from .. import _core, _storages
 from .._errors import Error
 from .._mappings import mapping_under
 from ._descriptors import Descriptors
@@ -55,4 +55,5 @@ def _places(descs: Descriptors) -> Iterator[Place]:
 def _owners(tensor: Any, place: Place) -> list[object]:
     """A tensor does not borrow the mapping that it lies in, so that could be closed under it."""
     mapping = mapping_under(_core.Memory.at(*place, True)) if tensor.get_device() < 0 else None
-    return [tensor] if mapping is None else [tensor, _core.Memory.of_buffer(mapping)]
+    owners: list[object] = [tensor, _storages.lock(tensor)]
+    return owners if mapping is None else [*owners, _core.Memory.of_buffer(mapping)]

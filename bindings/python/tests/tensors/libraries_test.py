@@ -12,6 +12,7 @@ import pytest
 import stile
 import torch
 from buffers_test import array_over, assert_locked_while_in_use, every_use
+from stile import nixl
 from support import MIB, noise
 from torch.multiprocessing.reductions import StorageWeakRef
 
@@ -197,3 +198,12 @@ def test_a_tensor_in_use_can_be_sent_to_another_process_if_it_is_shared_already(
     with pair.target.register(tensor):
         ForkingPickler.dumps(tensor)
         assert tensor.data_ptr() == address and torch.equal(copy.deepcopy(tensor), tensor)
+
+
+def test_a_tensor_that_nixl_has_registered_cannot_move():
+    with nixl.nixl_agent("owner") as agent:
+        descs = agent.register_memory([tensor := torch.zeros(1024)])
+        with pytest.raises(BufferError):
+            tensor.share_memory_()
+        agent.deregister_memory(descs)
+        tensor.share_memory_()
