@@ -11,7 +11,7 @@ from . import _core, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow, borrow_from_host, lends_buffer
-from ._pages import chunks
+from ._pages import chunks, refuse_mask
 from ._parent import Parent
 from ._values import Address, RemoteAddress, expect
 from ._work import EndpointWork
@@ -287,6 +287,8 @@ def _integers(numbers: Any) -> _core.Integers:
     is_plain = getattr(dtype, "kind", None) in ("i", "u") and dtype.isnative
     if not (is_plain and lends_buffer(numbers)) and hasattr(numbers, "tolist"):
         numbers = [number for chunk in chunks(numbers) for number in chunk]
+    if isinstance(numbers, (list, tuple)):
+        refuse_mask(numbers)
     return _core.Integers(numbers, 1)
 
 

@@ -7,7 +7,7 @@ import copy
 import itertools
 import operator
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, SupportsIndex
 
 from . import _core
@@ -122,13 +122,18 @@ def _as_array(indices: Any) -> memoryview:
             return view
     numbers = array.array("q")
     for chunk in chunks(indices):
-        if "bool" in str(getattr(chunk[0], "dtype", type(chunk[0]))):
-            raise TypeError("indices must be integers, and not a mask")
+        refuse_mask(chunk)
         try:
             numbers.extend(chunk)
         except OverflowError:
             raise InvalidArgument("an index is not in the pool, nor within 63 bits") from None
     return memoryview(numbers)
+
+
+def refuse_mask(numbers: Sequence[object]) -> None:
+    """Its elements would pass for 0 and 1."""
+    if numbers and "bool" in str(getattr(numbers[0], "dtype", type(numbers[0]))):
+        raise TypeError("indices and offsets must be integers, and not a mask")
 
 
 def chunks(indices: Any) -> Iterator[list[int]]:

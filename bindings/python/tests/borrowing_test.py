@@ -94,3 +94,9 @@ main(mmap.mmap(-1, 4096))
 
 def test_a_mapping_is_found_that_was_frozen_before_the_import():
     subprocess.run([sys.executable, "-c", _FROZEN_FIRST], check=True, timeout=120)
+
+
+@pytest.mark.parametrize("container", [list, iter, np.array, lambda it: memoryview(np.array(it))])
+def test_a_mask_is_not_taken_for_offsets(pair, container):
+    with pytest.raises(TypeError, match="mask"):
+        pair.peer.put_pages(noise(64), pair.at(0), container([False, True]), [0, 8], 8)
