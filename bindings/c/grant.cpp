@@ -29,7 +29,7 @@ stile_handle stile_grant_handle(const stile_grant* grant) {
 }
 
 stile_status stile_grant_revoke(stile_grant* grant) {
-  return grant != nullptr ? report(grant->grant.revoke()) : STILE_OK;
+  return guard({grant}, [&] { return grant->grant.revoke(); });
 }
 
 void stile_grant_free(stile_grant* grant) {

@@ -52,7 +52,7 @@ stile_status stile_region_wait_until(const stile_region* region, uint64_t offset
 }
 
 stile_status stile_region_revoke(stile_region* region) {
-  return region != nullptr ? report(region->region.revoke()) : STILE_OK;
+  return guard({region}, [&] { return region->region.revoke(); });
 }
 
 void stile_region_free(stile_region* region) {

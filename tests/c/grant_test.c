@@ -39,6 +39,6 @@ TEST(a_grant_that_makes_no_sense_is_refused) {
   NEEDS(stile_region_grant, NULL, &beyond, 1, STILE_RIGHTS_ALL, &grant);
   NEEDS(stile_region_grant, p->region, &beyond, 1, STILE_RIGHTS_ALL, NULL);
   assert_int_equal(stile_grant_handle(NULL).key, 0);
-  stile_grant_revoke(NULL);
+  NEEDS(stile_grant_revoke, NULL);
   stile_grant_free(NULL);
 }

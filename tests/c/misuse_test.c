@@ -119,7 +119,7 @@ TEST(functions_without_a_status_do_nothing_with_null) {
   stile_text_free(NULL);
   stile_config_free(NULL);
   stile_node_free(NULL);
-  stile_region_revoke(NULL);
+  NEEDS(stile_region_revoke, NULL);
   stile_region_free(NULL);
   stile_fence(NULL);
   stile_endpoint_close(NULL);
