@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "stile/calls.hpp"
 #include "stile/endpoint.hpp"
@@ -24,6 +25,13 @@ class Ledger;
 class Tickets {
  public:
   [[nodiscard]] static Result<Tickets> serve(Node& node);
+  Tickets(Tickets&&) noexcept = default;
+  Tickets& operator=(Tickets&& other) noexcept {
+    serving_ = std::move(other.serving_);  // First, since the ledger is its handler.
+    ledger_ = std::move(other.ledger_);
+    return *this;
+  }
+  ~Tickets() = default;
 
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
   /// Tickets take up half of its key, so use it for memory that any admitted peer may write.

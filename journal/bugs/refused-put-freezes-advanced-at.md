@@ -10,4 +10,4 @@
 
 **Fix.** The range is checked first.
 
-**Test.** None in the repository yet.
+**Test.** `Grants.ARefusedPutIsNoProgressAndHidesNone` in tests/node.

@@ -10,4 +10,4 @@
 
 **Fix.** It counts copies by ticket, so the oldest is known at once.
 
-**Test.** None in the repository yet.
+**Test.** `LedgersTimed.ACopyTakesNoLongerForTheNumberUnderWay` in tests/node.

@@ -46,6 +46,15 @@ class Grants : public testing::Test {
   Endpoint endpoint_ = origin_.connect(target_.address());
 };
 
+TEST_F(Grants, ARefusedPutIsNoProgressAndHidesNone) {
+  const Grant pages = grant({{0, 2 * kPage}});
+  EXPECT_EQ(put(pages.handle(), 8 * kPage, kPage), Errc::out_of_bounds);
+  const auto refused_at = pages.advanced_at();
+  EXPECT_EQ(refused_at.time_since_epoch().count(), 0);
+  EXPECT_EQ(put(pages.handle(), 0, kPage), Errc::ok);
+  EXPECT_GT(pages.advanced_at(), refused_at);
+}
+
 TEST_F(Grants, AHandleIsItsRegionsButForTheKey) {
   const Grant pages = grant({{3 * kPage, kPage}});
   RegionHandle handle = must(RegionHandle::parse(pages.handle().to_string()));

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <ctime>
 #include <list>
 #include <random>
 
@@ -46,6 +48,21 @@ TEST_F(Ledgers, AnOlderTicketIsRefusedJustWhereAnotherWritersNewerOneHasWritten)
   EXPECT_TRUE(write(older, {200, 300}));
   ledger_.close(older);
   EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+}
+
+using LedgersTimed = Ledgers;
+
+// A device's landings keep a copy under way for each of their puts.
+TEST_F(LedgersTimed, ACopyTakesNoLongerForTheNumberUnderWay) {
+  const std::array tickets{open(kAlice), open(kBob)};
+  std::list<Ledger::Copy> copies(100'000);
+  const std::clock_t began = std::clock();
+  for (std::uint64_t at = 0; Ledger::Copy & copy : copies) {
+    EXPECT_TRUE(begin(copy, tickets.at(at % 2), {8 * at, 8 * at + 8}));
+    ++at;
+  }
+  for (Ledger::Copy& copy : copies) ledger_.end(copy);
+  EXPECT_LT(std::clock() - began, 5 * CLOCKS_PER_SEC);
 }
 
 TEST_F(Ledgers, ATicketThatIsClosedOrWasNeverGivenWritesNothing) {

@@ -2,6 +2,8 @@
 // whether two writers' copies ever meet.
 #include "stile/tickets.hpp"
 
+#include <gmock/gmock.h>
+
 #include <thread>
 
 #include "support/pair.hpp"
@@ -63,6 +65,24 @@ TEST_F(TicketedWrites, TheHandleAloneOnlyReadsAndATicketServesOnce) {
   EXPECT_TRUE(same(blocks_[1], blocks_[0]));
   region_.revoke();
   EXPECT_EQ(first_.write(first_.ticket(), {blocks_[1], start()}), Errc::bad_key);
+}
+
+// Only a sanitizer sees a call that is handled by a ledger which has been freed.
+TEST_F(TicketedWrites, TheyMayBeAssignedToWhilePeersAsk) {
+  Node busy = must(Node::start({}));
+  Node spare = must(Node::start({}));
+  Writer writer(busy);
+  for (int round = 0; round < 50; ++round) {
+    Tickets served = must(Tickets::serve(busy));
+    Tickets other = must(Tickets::serve(spare));
+    std::array<CallResult, 200> answers;
+    for (CallResult& answer : answers) must(Ticket::ask(writer.endpoint, {1}, answer, {}));
+    EXPECT_TRUE(next_completion(writer.node.completions()).ok());
+    served = std::move(other);
+    for (std::size_t left = answers.size() - 1; left > 0; --left)
+      EXPECT_TRUE(next_completion(writer.node.completions()).ok());
+    EXPECT_THAT(answers.back().status, testing::AnyOf(Errc::ok, Errc::not_found));
+  }
 }
 
 TEST_F(TicketedWrites, AMalformedCallAndASecondServerAreRefused) {

@@ -55,6 +55,7 @@ void* stile_region_memory(const stile_region* region);
 
 /// Sleeps until remote atomics have brought the 64-bit counter at `offset` to `value`
 /// or above, or STILE_TIMED_OUT. Revoking the region ends the wait with STILE_CLOSED.
+/// The offset is from the region's first byte, whatever peers call that.
 stile_status stile_region_wait_until(const stile_region* region, uint64_t offset, uint64_t value,
                                      int64_t timeout_ns);
 
