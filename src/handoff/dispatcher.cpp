@@ -160,6 +160,9 @@ void Dispatcher::close() {
     const std::lock_guard lock(mutex_);
     closed_ = true;
     events_.close(clock_now());
+    for (auto& [key, feeder] : feeders_) feeder.hang_up();
+    for (Completion each; !feeders_.empty() && completions_.poll({&each, 1}) > 0;)
+      Feeder::of(each).handle_last_completion(each);
     for (auto& [key, feeder] : feeders_) feeder.close();
     feeders_.clear();
   }

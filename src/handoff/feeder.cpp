@@ -281,9 +281,18 @@ void Feeder::end_pauses(Instant now) noexcept {
   }
 }
 
-void Feeder::handle_completion(const Completion& completion, Instant now) noexcept {
+Feeder::Issued Feeder::take_issued(const Completion& completion) noexcept {
   const Issued issued = issued_.front();
   issued_.pop_front();
+  if (completion.code == Errc::device_failed && issued.kind == Kind::pages) {
+    issued.job->device_failed = true;
+    issued.job->error = explain(Errc::device_failed);
+  }
+  return issued;
+}
+
+void Feeder::handle_completion(const Completion& completion, Instant now) noexcept {
+  const Issued issued = take_issued(completion);
   window_.give_back(issued.batch.weight);
   issued_pulls_ -= issued.pulls ? 1 : 0;
   if (issued.job != nullptr) --issued.job->in_flight;
@@ -389,8 +398,10 @@ void Feeder::handle_greeted() noexcept {
 // The first of the completions with which the endpoint gives back all that it had.
 void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
   state_ = State::draining;
-  setback_ = recovery_.assess(code, node::Aftermath::of(endpoint_));
   const std::optional<Error> stuck = endpoint_.error();
+  // A batch says so even if the endpoint has failed for another reason.
+  if (code == Errc::device_failed && stuck) code = stuck->code();
+  setback_ = recovery_.assess(code, node::Aftermath::of(endpoint_));
   std::string_view story = stuck ? stuck->message() : "";
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
   failure_ = explain(setback_.code, setback_.detail.empty() ? story : setback_.detail);
@@ -551,6 +562,8 @@ void Feeder::report_expiring() noexcept {
 
 void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
+  // Any other outcome would let the caller take the pages for free.
+  if (job.device_failed) job.error = explain(Errc::device_failed);
   job.MemberHook::unlink();
   job.feeder = nullptr;
   job.pages = {};
@@ -570,7 +583,6 @@ void Feeder::fail_all(const Error& error) noexcept {
 }
 
 void Feeder::close() noexcept {
-  endpoint_.close();
   if (!jobs_.empty()) fail_all(explain(Errc::cancelled, ": its sender has been closed"));
   report_expiring();
 }

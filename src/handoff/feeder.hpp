@@ -78,6 +78,9 @@ class Feeder {
   void lapse_if_idle() noexcept;
 
   /// Ends every transfer. The completions that this leaves must not be handled.
+  /// To close, it hangs up, is given the completions which that brings, and then ends its jobs.
+  void hang_up() noexcept { endpoint_.close(); }
+  void handle_last_completion(const Completion& completion) noexcept { take_issued(completion); }
   void close() noexcept;
 
  private:
@@ -100,6 +103,7 @@ class Feeder {
   template <typename Call>
   bool issue(const Issued& issued, const Call& call) noexcept;
   void issue_reset() noexcept;
+  Issued take_issued(const Completion& completion) noexcept;
   bool issue_next(Job& job, Instant now) noexcept;
   [[nodiscard]] Status send_pages(Job& job, Tag tag);
   [[nodiscard]] bool may_announce_with_pages(const Job& job) const;

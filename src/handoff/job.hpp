@@ -46,11 +46,12 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   std::optional<std::vector<std::byte>> notification;  ///< Until it has arrived.
   std::uint64_t serial = 0;                            ///< Not 0 while that may have arrived.
   std::uint64_t fed_bytes = 0;
-  std::size_t in_flight = 0;  ///< Batches and calls.
-  bool in_doubt = false;      ///< Some of it failed, and may land until the endpoint is reset.
-  bool is_expiring = false;   ///< It has failed, and only waits until none of it can land.
-  bool is_barrier = false;    ///< It has no pages, and a quiesce() waits for it.
-  bool is_gated = false;      ///< As in gate.hpp.
+  std::size_t in_flight = 0;   ///< Batches and calls.
+  bool in_doubt = false;       ///< Some of it failed, and may land until the endpoint is reset.
+  bool is_expiring = false;    ///< It has failed, and only waits until none of it can land.
+  bool is_barrier = false;     ///< It has no pages, and a quiesce() waits for it.
+  bool is_gated = false;       ///< As in gate.hpp.
+  bool device_failed = false;  ///< A copy of its pages may yet land.
   bool cancelled = false;
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.

@@ -242,7 +242,8 @@ Errc EndpointQueue::pass_over(const Request* request) {
   ++counters_.operations;
   ++counters_.errors;
   // It may be the rest of a batch whose start was queued, and has the first error.
-  const Errc outcome = request_error_ == Errc::ok || request_refused_ ? stuck_ : request_outcome();
+  const bool yields = request_refused_ && request_error_ != Errc::device_failed;
+  const Errc outcome = request_error_ == Errc::ok || yields ? stuck_ : request_outcome();
   if (!request->batch_continues) {
     request_error_ = Errc::ok;
     request_begun_ = false;
@@ -287,10 +288,14 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
                                             std::vector<Completion>& completions) {
   if (operation.outcome != Errc::ok) {
     // A soft refusal must not hide that the endpoint failed, with the rest of the batch in doubt.
+    const bool had_device_failed = request_error_ == Errc::device_failed;
     if (request_error_ == Errc::ok || (request_refused_ && !operation.refused)) {
       request_error_ = operation.outcome;
       request_refused_ = operation.refused;
     }
+    // Nor may anything hide this, which alone says that a copy may yet land.
+    if (had_device_failed || operation.outcome == Errc::device_failed)
+      request_error_ = Errc::device_failed;
   }
   request_begun_ |= operation.outcome == Errc::ok || operation.landing || operation.begun;
   if (!operation.last_piece) return;

@@ -53,6 +53,30 @@ TEST_F(HungCopy, FailsEveryResetOfAnEndpointThatWasNotToldOfIt) {
   EXPECT_TRUE(holds(pages, 1));
 }
 
+TEST_F(HungCopy, IsNotHiddenByAPushsOtherPageThatIsRefused) {
+  const Bytes from = block(2 * kPieceBytes, 1, Where::host);
+  Pages to(region.handle().at(kMiB), kPieceBytes);
+  to.append(region.handle().at(0), kPieceBytes);
+  Transfers transfers(origin);
+  set_health(stand_in::Health::stalled);
+  const Transfer push = must(transfers.push(target.address(), Pages(from), to));
+  EXPECT_EQ(code_of(push.wait(kPatience)), Errc::device_failed);
+}
+
+TEST_F(HungCopy, IsNotHiddenByAbandoningItsPullOrByClosing) {
+  const Pages from(start_of(block(kPieceBytes, 1, Where::host)), kPieceBytes);
+  for (const bool closes : {false, true}) {
+    Heap own;
+    Transfers transfers(origin);
+    std::optional<Transfer> pull;
+    const Pages to(own.allocate(kPieceBytes));
+    own.stall_with([&] { pull = must(transfers.pull(target.address(), from, to)); });
+    closes ? transfers.close() : pull->abandon();
+    EXPECT_EQ(code_of(pull->wait(kPatience)), Errc::device_failed);
+    own.set_health(stand_in::Health::sound);
+  }
+}
+
 TEST_F(HungCopy, IsSeenToEndAfterItsNodeHasClosed) {
   const DeviceWatch watch(gpu.device());
   hang_a_get();
