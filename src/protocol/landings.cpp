@@ -114,6 +114,12 @@ bool Landings::has_disowned() const {
   return std::ranges::any_of(all_, &Landing::disowned);
 }
 
+bool Landings::has_unstarted() const {
+  return std::ranges::any_of(all_, [](const Landing& each) {
+    return each.state == State::filling || each.state == State::ready;
+  });
+}
+
 bool Landings::has_work_of(const TargetChannel& channel) const {
   return std::ranges::any_of(
       all_, [&](const Landing& each) { return each.bearer == &channel || each.bearer == nullptr; });

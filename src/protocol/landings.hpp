@@ -19,7 +19,7 @@ namespace stile::protocol {
 struct TargetChannel;
 
 /// One buffer's worth. From Target::poll_landing() to Target::end_landing() its driver may use
-/// the first five fields, from any thread.
+/// the first five fields, from any thread, and may clear `pins` once the copy has ended.
 struct Landing {
   enum class Way : std::uint8_t { to_device, to_host };
   struct Piece {
@@ -91,6 +91,8 @@ class Landings {
 
   [[nodiscard]] bool empty() const { return all_.empty(); }
   [[nodiscard]] bool has_disowned() const;
+  /// One has pins, and has yet to be given to the driver.
+  [[nodiscard]] bool has_unstarted() const;
   /// Some of what this connection has brought may be among them.
   [[nodiscard]] bool has_work_of(const TargetChannel& channel) const;
 

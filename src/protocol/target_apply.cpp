@@ -25,7 +25,10 @@ bool Target::is_wanted(const Arrival& arrival) const {
 // Only one copy of a put is written at a time. Otherwise this one could finish,
 // and the slot be handed on, while its twin is still inside a read.
 // Nor is anything applied while the twin of a get that it is fenced behind is being copied.
+// And a handler may revoke a key, so none runs while a landing that has a pin needs us to go on.
 bool Target::twin_is_at_work(const Arrival& arrival) const {
+  if (arrival.descriptor.opcode == Opcode::call && landings_ && landings_->has_unstarted())
+    return true;
   STILE_RARE_IF(oldest_copy_ < arrival.barrier, "target: an operation waits for a get's twin");
   if (oldest_copy_ < arrival.barrier) return true;
   return arrival.is_bulk() && std::any_of(channels_.begin(), channels_.end(), [&](const auto& c) {

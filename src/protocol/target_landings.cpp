@@ -105,6 +105,10 @@ Landing* Target::next_landing() noexcept {
     }
     landing->state = State::under_way;
     if (landing->way == Way::to_device) landing->expires = lease_.deadline();
+    const Arrival* const due = next_due();
+    if (due != nullptr && due->descriptor.opcode == wire::Opcode::call) {
+      for (const auto& channel : channels_) wake(*channel);
+    }
     return landing;
   }
   return nullptr;

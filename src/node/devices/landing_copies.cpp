@@ -64,6 +64,10 @@ void begin_landing(protocol::Target& target, Landing& landing, CopyClient& sessi
   if (!submit(landing, session)) target.end_landing(landing, Errc::try_again);
 }
 
+void release_pins(const memory::EndedCopy& ended) noexcept {
+  std::bit_cast<Landing*>(ended.copy.id)->pins.clear();
+}
+
 // To a peer, memory that has been freed under its region is as good as a device that has failed.
 void end_landing(protocol::Target& target, memory::EndedCopy& ended) {
   Landing& landing = *std::bit_cast<Landing*>(ended.copy.id);

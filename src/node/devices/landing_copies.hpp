@@ -13,6 +13,8 @@ namespace stile::node {
 // With the session's lock held.
 void begin_landing(protocol::Target& target, protocol::Landing& landing,
                    CopyClient& session) noexcept;
+/// It needs no lock, which a handler may have while it waits for those pins.
+void release_pins(const memory::EndedCopy& ended) noexcept;
 void end_landing(protocol::Target& target, memory::EndedCopy& ended);
 
 }  // namespace stile::node

@@ -108,6 +108,7 @@ std::shared_ptr<CopyClient> Session::share() {
 }
 
 void Session::handle_copy(memory::EndedCopy& ended) {
+  release_pins(ended);
   const Access locked(*this);
   end_landing(target_, ended);
 }
