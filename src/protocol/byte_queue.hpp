@@ -17,6 +17,7 @@ class ByteQueue {
   [[nodiscard]] Bytes bytes() const { return {storage_.get() + begin_, size()}; }
   [[nodiscard]] std::size_t size() const { return end_ - begin_; }
   [[nodiscard]] bool empty() const { return begin_ == end_; }
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
   /// Space behind the bytes, to fill and then commit(). It may move them.
   [[nodiscard]] MutableBytes room(std::size_t count) {

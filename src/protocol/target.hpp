@@ -123,6 +123,8 @@ class Target {
   void set_spare_threads(std::int8_t count) { spare_threads_ = count; }
   void set_thread_load(std::uint8_t load) { thread_load_ = load; }
   void set_crowded(bool crowded) { crowded_ = crowded; }
+  /// Meanwhile a connection is given the reply to only one long get at a time.
+  void set_short_of_memory(bool is_short) { short_of_memory_ = is_short; }
   /// Its origin says that it leaves its other lanes unused, and has not lost them.
   [[nodiscard]] bool keeps_to_one_lane() const { return one_lane_; }
   [[nodiscard]] std::size_t extra_streams() const;
@@ -300,7 +302,8 @@ class Target {
   std::int8_t spare_threads_ = 0;  // As in wire::Ack.
   std::uint8_t thread_load_ = 0;   // Likewise.
   bool crowded_ = false;           // Likewise.
-  bool one_lane_ = false;          // As in the header of the latest bundle.
+  bool short_of_memory_ = false;
+  bool one_lane_ = false;  // As in the header of the latest bundle.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

@@ -43,8 +43,8 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
     return false;
   }
   // The gets ahead of it count as applied only once they are answered.
-  if (!is_ready(get) ||
-      channel.output.size() + channel.asked_bytes() >= tuning_.unsent_reply_bytes) {
+  const std::size_t most_bytes = tuning_.unsent_reply_bytes / (short_of_memory_ ? 32 : 1);
+  if (!is_ready(get) || channel.output.size() + channel.asked_bytes() >= most_bytes) {
     STILE_RARE("target: replies back up");
     channel.wait = Wait::output;
     return false;

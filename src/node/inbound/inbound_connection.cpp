@@ -20,6 +20,8 @@ constexpr std::chrono::seconds kHelloTimeout{3};
 constexpr float kSharedThreadLoad = 1.5F;
 /// It is read and checked in a fraction of the time that a wakeup takes.
 constexpr std::size_t kShortReadBytes = 64 << 10;
+/// So much output is counted among what any connection costs.
+constexpr std::size_t kUnchargedBytes = 16 << 10;
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
@@ -239,6 +241,7 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   Duration expires{};
   {
     const auto target = access();
+    target->set_short_of_memory(session_->budget().is_short_for_answers());
     slices = target->begin_read(*channel_, clock_now());
     expires = target->read_expires(*channel_);
     note_channel(target);
@@ -314,6 +317,7 @@ void InboundConnection::fill_replies(std::span<protocol::Copy> copies) {
 bool InboundConnection::write(Turn& turn) {
   if (channel_->asked_bytes() >= kLongCopyBytes) turn.bulk_bytes += channel_->asked_bytes();
   Bytes from;
+  std::size_t capacity = 0;
   for (std::span<protocol::Copy> copies;; fill_replies(copies)) {
     const auto target = access();
     if (std::exchange(untold_, Untold::nothing) == Untold::copy) target->end_copy(*channel_);
@@ -325,6 +329,7 @@ bool InboundConnection::write(Turn& turn) {
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
+    capacity = channel_->output.capacity();
     break;
   }
   blocked_ = false;
@@ -332,10 +337,31 @@ bool InboundConnection::write(Turn& turn) {
   const std::size_t count = link_->write({&from, 1});
   turn.bytes += count;
   blocked_ = count < from.size();
+  // A peer that reads is served however little room there is. One that does not loses this lane.
+  const bool is_charged = charge_for_output(capacity);
+  if (blocked_ && !is_charged) return false;
   untold_ = Untold::write;
   untold_bytes_ = static_cast<std::uint32_t>(count);
   resume();
+  if (blocked_ || capacity <= kUnchargedBytes) return true;
+  if (!is_charged || session_->budget().is_short_for_answers()) trim_channel();
   return true;
+}
+
+// False if the node, or this peer, has no room for that.
+bool InboundConnection::charge_for_output(std::size_t capacity) {
+  const std::size_t due = capacity <= kUnchargedBytes ? 0 : capacity;
+  if (due > charged_bytes_ && !session_->budget().borrow_for_answers(due - charged_bytes_))
+    return false;
+  if (due < charged_bytes_) session_->budget().repay_for_answers(charged_bytes_ - due);
+  charged_bytes_ = static_cast<std::uint32_t>(due);
+  return true;
+}
+
+void InboundConnection::trim_channel() {
+  const auto target = access();
+  target->trim(*channel_);
+  charge_for_output(channel_->output.capacity());
 }
 
 void InboundConnection::detach() {
@@ -376,13 +402,14 @@ void InboundConnection::detach() {
     if (admitted_ && !link_->was_hung_up_on()) target.note_unheard_hangup();
     target.count_if_departed();
   }
+  charge_for_output(0);
   session_.reset();
   context_.sweeper->handle_departure();
   context_.cap->closed();
 }
 
 void InboundConnection::trim() {
-  if (channel_ != nullptr) access()->trim(*channel_);
+  if (channel_ != nullptr) trim_channel();
 }
 
 }  // namespace stile::node

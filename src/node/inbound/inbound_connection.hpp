@@ -60,6 +60,8 @@ class InboundConnection final : public Connection {
   void note_channel(const Session::Access& target);
   void fill_replies(std::span<protocol::Copy> copies);
   [[nodiscard]] bool write(Turn& turn);
+  bool charge_for_output(std::size_t capacity);
+  void trim_channel();
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
   const Instant accepted_at_;
@@ -82,6 +84,7 @@ class InboundConnection final : public Connection {
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
   std::uint32_t untold_bytes_ = 0;
+  std::uint32_t charged_bytes_ = 0;  // To the session's budget, for the channel's output.
   Untold untold_ = Untold::nothing;
   bool end_counted_ = false;
   bool owes_ = false;  // The channel's, as it was when we last had the lock.

@@ -69,6 +69,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   /// Zero while it has a connection.
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }
+  /// Its room for answers needs no lock.
+  [[nodiscard]] StagingArea::Share& budget() { return staging_; }
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
   /// Without the lock: the answer to a hello, if a slow page has long kept that.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(

@@ -29,22 +29,25 @@ StagingArea::Share::~Share() {
   if (--of_host_->second.shares == 0) area_.hosts_.erase(of_host_);
 }
 
-bool StagingArea::Share::borrow(std::size_t bytes) {
-  const auto add_to = [&](std::atomic<std::size_t>& sum) {
-    return sum.fetch_add(bytes, std::memory_order_relaxed) + bytes;
-  };
-  const std::size_t by_peer = add_to(of_peer_->second.borrowed_bytes);
-  const std::size_t by_host = add_to(of_host_->second.borrowed_bytes);
-  const std::size_t by_all = add_to(area_.borrowed_bytes_);
-  if (by_all + std::max(by_peer, by_host / kTakenByHostPerLeft) <= kBytes) return true;
-  repay(bytes);
+bool StagingArea::Share::add(Sum sum, std::size_t bytes, std::size_t limit_bytes) {
+  for (Account* account : {&of_peer_->second, &of_host_->second, &area_.of_all_})
+    (account->*sum).fetch_add(bytes, std::memory_order_relaxed);
+  if (claimed(sum) <= limit_bytes) return true;
+  subtract(sum, bytes);
   return false;
 }
 
-void StagingArea::Share::repay(std::size_t bytes) {
-  of_peer_->second.borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
-  of_host_->second.borrowed_bytes.fetch_sub(bytes, std::memory_order_relaxed);
-  area_.borrowed_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+void StagingArea::Share::subtract(Sum sum, std::size_t bytes) {
+  for (Account* account : {&of_peer_->second, &of_host_->second, &area_.of_all_})
+    (account->*sum).fetch_sub(bytes, std::memory_order_relaxed);
+}
+
+std::size_t StagingArea::Share::claimed(Sum sum) const {
+  const auto by = [&](const Account& account) {
+    return (account.*sum).load(std::memory_order_relaxed);
+  };
+  return by(area_.of_all_) +
+         std::max(by(of_peer_->second), by(of_host_->second) / kTakenByHostPerLeft);
 }
 
 std::byte* StagingArea::take_slot() {
