@@ -6,6 +6,7 @@
 #include <new>
 #include <utility>
 
+#include "node/lane_news.hpp"
 #include "node/outbound/aftermath.hpp"
 
 namespace stile::handoff {
@@ -353,6 +354,10 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
     job.landed_bytes += issued.batch.bytes;
   } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
     job.error = explain(status);
+    const bool is_rejected =
+        status == Errc::bad_key || status == Errc::out_of_bounds || status == Errc::access_denied;
+    if (const auto news = shared_.news.lock(); news && is_rejected)
+      news->count_endpoint_error(status);
   } else if (!job.tickets->handle_refusal(now)) {
     job.error = explain(status, ": for 30 s it has been copying another writer's bytes there");
   }
@@ -420,7 +425,19 @@ void Feeder::handle_failure(Instant now) noexcept {
   } catch (const std::bad_alloc&) {
     return fail_all(explain(Errc::origin_failed));
   }
+  if (shared_.gives_up_on_absent_peers && node::Aftermath::of(endpoint_).is_absent)
+    shorten_deadlines();
   if (!recovery_.is_in_outage()) begin_outage(now);
+}
+
+void Feeder::shorten_deadlines() noexcept {
+  for (Job& job : jobs_) {
+    if (job.deadline == TransferOptions::kLeastDeadline) continue;
+    const bool was_sorted = job.ExpiryHook::is_linked();
+    job.ExpiryHook::unlink();
+    job.deadline = TransferOptions::kLeastDeadline;
+    if (was_sorted) by_expiry_.insert(job);
+  }
 }
 
 void Feeder::note_progress(std::uint64_t landed_bytes) noexcept {
