@@ -95,7 +95,9 @@ TEST_F(Succession, LearntLanesOutlastTheirEndpoint) {
   EXPECT_EQ(outcome(endpoint->ping(Tag{})), Errc::ok);
 }
 
-TEST_F(Succession, ASuccessorBehindEveryRelayGetsNotificationsAfterOneReset) {
+using SuccessionTimed = Succession;
+
+TEST_F(SuccessionTimed, ASuccessorBehindEveryRelayGetsNotificationsAfterOneReset) {
   std::list<Forwarder> relays;
   Address relayed = address;
   for (LaneAddress& lane : relayed.lanes) lane.socket = relays.emplace_back(lane.socket).front();

@@ -111,7 +111,7 @@ TEST_F(ARecoveringFeederTimed, DoesNotVisitTheTransfersThatWait) {
   EXPECT_LT(Clock::now() - added, added - began);
 }
 
-TEST_F(ARecoveringFeeder, GoesOnCountingASilenceInWhichATransferIsAbandoned) {
+TEST_F(ARecoveringFeederTimed, GoesOnCountingASilenceInWhichATransferIsAbandoned) {
   const Transfer other = add(2s, 8);
   must(sender.inject(kStallEverything));
   add(1h, 8);
