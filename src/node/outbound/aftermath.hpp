@@ -15,6 +15,8 @@ struct Aftermath {
   bool is_forgotten = false;
   /// Its `peer_failed` came from a peer that answered, while none of the work got any further.
   bool has_stalled = false;
+  /// Since the process last spoke, every lane has refused a connection, or led to another node.
+  bool is_absent = false;
   /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.
   std::uint64_t presumed = 0;
   /// How often payload has been acknowledged in order. It wraps.

@@ -40,6 +40,7 @@ Aftermath Outbound::aftermath() const {
                            origin_.presumes(origin_.last_met());
   return {.is_forgotten = failure.forgotten,
           .has_stalled = failure.stalled,
+          .is_absent = identity_.was_nowhere(),
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
           .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),
