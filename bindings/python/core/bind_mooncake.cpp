@@ -335,33 +335,7 @@ py::set devices_of(const Spans& spans) {
   return devices;
 }
 
-void bind_peers(py::module_& module) {
-  module.attr("TABLE_NAME") = kTableName;
-  module.attr("TABLE_BYTES") = kTableBytes;
-  module.attr("TIMES_NAME") = kTimesName;
-  module.attr("TIME_BYTES") = kTimeBytes;
-  module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
-  module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;
-  module.attr("EDITION_BYTES") = kEditionBytes;
-  module.attr("ROW_BYTES") = kRowBytes;
-
-  using Holder = LeasedNames::Holder;
-  py::class_<Holder>(module, "NameHolder")
-      .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
-      .def("standing",
-           [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
-
-  py::class_<PeerRecord, std::shared_ptr<PeerRecord>>(module, "PeerRecord")
-      .def_readonly("is_lost", &PeerRecord::is_lost)
-      .def("found_at",
-           [](PeerRecord& self, std::string_view peer) {
-             self.address.lanes = must(Address::parse(peer)).lanes;
-           })
-      .def("keep_copy", &PeerRecords::keep_copy)
-      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
-        return std::shared_ptr<Ranges>(self, &self->ever_registered);
-      });
-
+void bind_requests(py::module_& module) {
   py::class_<Spans, std::shared_ptr<Spans>>(module, "Spans")
       .def(py::init([](py::handle local, py::handle remote, py::handle sizes_bytes) {
         return std::make_shared<Spans>(Spans::of(local, remote, sizes_bytes));
@@ -395,6 +369,34 @@ void bind_peers(py::module_& module) {
       .def("wait", [](Request& self, double seconds) { return wait(self, from_seconds(seconds)); })
       .def("error", &error_of)
       .def("result", [](const Request& self) { return to_bytes(answer_or_throw(self)); });
+}
+
+void bind_peers(py::module_& module) {
+  module.attr("TABLE_NAME") = kTableName;
+  module.attr("TABLE_BYTES") = kTableBytes;
+  module.attr("TIMES_NAME") = kTimesName;
+  module.attr("TIME_BYTES") = kTimeBytes;
+  module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
+  module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;
+  module.attr("EDITION_BYTES") = kEditionBytes;
+  module.attr("ROW_BYTES") = kRowBytes;
+
+  using Holder = LeasedNames::Holder;
+  py::class_<Holder>(module, "NameHolder")
+      .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
+      .def("standing",
+           [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
+
+  py::class_<PeerRecord, std::shared_ptr<PeerRecord>>(module, "PeerRecord")
+      .def_readonly("is_lost", &PeerRecord::is_lost)
+      .def("found_at",
+           [](PeerRecord& self, std::string_view peer) {
+             self.address.lanes = must(Address::parse(peer)).lanes;
+           })
+      .def("keep_copy", &PeerRecords::keep_copy)
+      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
+        return std::shared_ptr<Ranges>(self, &self->ever_registered);
+      });
 
   py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
       .def(py::init(
@@ -426,6 +428,7 @@ void bind_peers(py::module_& module) {
 
 void bind_mooncake(py::module_& module) {
   bind_peers(module);
+  bind_requests(module);
 
   py::class_<ManagedMemory>(module, "ManagedMemory")
       .def(py::init<std::size_t, std::size_t>())
