@@ -10,4 +10,6 @@
 
 **Fix.** Before admission the dialler too only counts it in `damaged_connections`.
 
+**A test that changed.** `Damage.IsLoggedAsAWarningByTheEndThatFindsIt` wanted the warning for a flip in the verdict, which cannot be told from a stranger's junk. It now wants that one counted, and the warning for a flip just after admission.
+
 **Test.** `Alerts.JunkFromAStrangerThatWasDialledIsNotReportedAsDamage` in tests/transfers.

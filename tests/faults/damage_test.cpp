@@ -159,7 +159,16 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
   flip.arm(true, 3000, 0);
   ASSERT_TRUE(exchange(4 * kKiB));
   expect_line("from", origin.address().lanes[0].socket);
+  // Before its verdict the other end has not shown the key, and damage is only counted.
+  using lanes::Handshake;
+  constexpr std::size_t kAdmission =
+      sizeof(Handshake::Opening) + sizeof(Handshake::Share) + sizeof(Handshake::Verdict);
+  static_assert(kAdmission > 200);
   flip.arm(false, 200, 0);
+  ASSERT_TRUE(exchange(4 * kKiB));
+  await("it to be counted", [&] { return damaged(origin) > 0; });
+  EXPECT_EQ(origin.snapshot().lanes[0].changes[static_cast<std::size_t>(LaneEvent::damaged)], 0U);
+  flip.arm(false, kAdmission + 20, 0);
   ASSERT_TRUE(exchange(4 * kKiB));
   expect_line("to", relay.front());
 }
