@@ -86,9 +86,16 @@ std::string without_incarnation(std::string_view address) {
   return std::string(address.substr(0, address.find('@')));
 }
 
-std::string without_region_keys(std::string text) {
+std::string without_keys(std::string text) {
   constexpr std::size_t kKeyDigits = 16;
   constexpr std::string_view kHex = "0123456789abcdefABCDEF";
+  // Most of a cluster key's 64 is as good as all.
+  constexpr std::size_t kSecretDigits = 48;
+  for (std::size_t start = text.find_first_of(kHex); start != std::string::npos;) {
+    const std::size_t end = std::min(text.find_first_not_of(kHex, start), text.size());
+    if (end - start >= kSecretDigits) text.replace(start, end - start, end - start, '*');
+    start = text.find_first_of(kHex, end);
+  }
   // As in KEY:SIZE:RIGHTS. No address has so many digits before a colon.
   for (std::size_t colon = text.find(':', kKeyDigits); colon != std::string::npos;
        colon = text.find(':', colon + 1)) {

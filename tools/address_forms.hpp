@@ -21,7 +21,7 @@ namespace stile::tools {
 /// Those of --listen, --advertise, --host and --metrics.
 [[nodiscard]] Status check_addresses(const AgentFlags& flags);
 
-/// For errors, which are logged: a region's handle may have been given in place of anything.
-[[nodiscard]] std::string without_region_keys(std::string text);
+/// For errors, which are logged: a key or a handle may have been given in place of anything.
+[[nodiscard]] std::string without_keys(std::string text);
 
 }  // namespace stile::tools

@@ -322,7 +322,7 @@ int run_command_line(int argc, char** argv) {
   app.set_version_flag("--version", "stile " STILE_VERSION);
   app.require_subcommand(1);
   app.failure_message([](const CLI::App* parser, const CLI::Error& error) {
-    return without_region_keys(CLI::FailureMessage::simple(parser, error));
+    return without_keys(CLI::FailureMessage::simple(parser, error));
   });
   Flags flags;
   add_commands(app, flags);
@@ -343,7 +343,7 @@ int run_command_line(int argc, char** argv) {
   const Status done = usage ? run(command, flags) : usage;
   if (!done) {
     fmt::print(stderr, "stile {}: {}\n", command,
-               without_region_keys(std::string(done.error().message())));
+               without_keys(std::string(done.error().message())));
   }
   if (!usage) return 2;
   return done ? 0 : 1;

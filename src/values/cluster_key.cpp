@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "values/file.hpp"
+#include "values/text.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -40,13 +41,6 @@ std::string_view kind_of(char stray) {
   if (stray == '"' || stray == '\'') return "a quotation mark";
   return stray > ' ' && stray <= '~' ? "some other character"
                                      : "an invisible or non-ASCII character";
-}
-
-bool may_contain_a_key(std::string_view text) {
-  const auto is_among = [](char each, std::string_view digits) {
-    return digits.find(each) != std::string_view::npos;
-  };
-  return std::search_n(text.begin(), text.end(), kDigits, kHexadecimal, is_among) != text.end();
 }
 
 /// A key that was read from a file. The list only grows, and has no lock that a fork could strand.
@@ -111,12 +105,13 @@ Result<std::vector<ClusterKey>> values::parse_keys(std::string_view text) {
 Result<std::vector<ClusterKey>> values::load_keys(const std::filesystem::path& file) {
   const Uncancellable uncancellable;
   auto text = read_small_file(file, kMaxFileBytes);
-  // The usual message would print it.
-  if (!text && may_contain_a_key(file.native()))
-    return fail(Errc::invalid_argument,
-                "expected the name of a key file, and not the key itself; no file of that name can "
-                "be read");
-  if (!text) return tl::unexpected(text.error());
+  if (!text) {
+    const std::string why = without_keys(std::string(text.error().message()));
+    if (why == text.error().message()) return tl::unexpected(text.error());
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("{}; this must be the name of a key file, and not the key itself", why));
+  }
   auto keys = parse_keys(*text);
   ::sodium_memzero(text->data(), text->size());
   if (keys) {

@@ -142,7 +142,7 @@ Result<Config> Config::parse(std::string_view toml, const std::filesystem::path&
   try {
     table = toml::parse(toml);
   } catch (const toml::parse_error& error) {
-    return bad(error.source(), error.description());
+    return bad(error.source(), values::without_keys(std::string(error.description())));
   }
 
   Config config;

@@ -2,12 +2,19 @@
 
 #include <fmt/core.h>
 
-namespace stile::values {
-namespace {
+#include <algorithm>
 
-std::string without_region_keys(std::string text) {
+namespace stile::values {
+std::string without_keys(std::string text) {
   constexpr std::size_t kKeyDigits = 16;
   constexpr std::string_view kHex = "0123456789abcdefABCDEF";
+  // Most of a cluster key's 64 is as good as all.
+  constexpr std::size_t kSecretDigits = 48;
+  for (std::size_t start = text.find_first_of(kHex); start != std::string::npos;) {
+    const std::size_t end = std::min(text.find_first_not_of(kHex, start), text.size());
+    if (end - start >= kSecretDigits) text.replace(start, end - start, end - start, '*');
+    start = text.find_first_of(kHex, end);
+  }
   // As in KEY:SIZE:RIGHTS. No address has so many digits before a colon.
   for (std::size_t colon = text.find(':', kKeyDigits); colon != std::string::npos;
        colon = text.find(':', colon + 1)) {
@@ -20,12 +27,10 @@ std::string without_region_keys(std::string text) {
   return text;
 }
 
-}  // namespace
-
 std::string quote(std::string_view text) {
   constexpr std::size_t kMaxShownBytes = 80;
   // With enough beyond the cut to tell a handle that runs across it.
-  const std::string start = without_region_keys(std::string(text.substr(0, 2 * kMaxShownBytes)));
+  const std::string start = without_keys(std::string(text.substr(0, 2 * kMaxShownBytes)));
   std::string quoted = "\"";
   for (const char c : std::string_view(start).substr(0, kMaxShownBytes)) {
     const bool plain = c >= ' ' && c <= '~' && c != '"' && c != '\\';

@@ -9,8 +9,11 @@
 
 namespace stile::values {
 
+/// With stars for whatever could be a cluster key, or the key of a region's handle.
+[[nodiscard]] std::string without_keys(std::string text);
+
 /// `text` in quotes, cut short and escaped so that it is safe in a log or on a terminal.
-/// The key of any region's handle in it is hidden.
+/// It goes through without_keys().
 [[nodiscard]] std::string quote(std::string_view text);
 
 /// Digits and nothing else: no sign, space or prefix. Empty if they do not fit.

@@ -1,6 +1,8 @@
 // What the commands make of the lines that an agent prints.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -31,6 +33,29 @@ TEST(Errors, DoNotPrintTheKeyOfAHandleThatWasGivenAsSomethingElse) {
   }
   for (const std::string& text : {handle, std::string(64, '-') + handle}) {
     EXPECT_THAT(std::string(SocketAddress::parse(text).error().message()), Not(HasSubstr(key)));
+  }
+}
+
+TEST(Errors, DoNotPrintAClusterKeyNorMostOfOne) {
+  const ScratchDirectory directory;
+  for (const std::string& key : {std::string(64, 'a'), std::string(63, 'a')}) {
+    std::ofstream(directory / "once.toml") << key << " = 1\n";
+    std::ofstream(directory / "twice.toml") << key << " = 1\n" << key << " = 1\n";
+    for (const Arguments& arguments :
+         std::vector<Arguments>{{"agent", "--key", key},
+                                {"doctor", "--key-file", key},
+                                {"show", "127.0.0.1:1", "--key-file", key},
+                                {"doctor", "--config", directory / "once.toml"}}) {
+      const auto outcome = run_stile(arguments);
+      EXPECT_NE(outcome.exit_code, 0);
+      EXPECT_THAT(outcome.out + outcome.err, Not(HasSubstr("aaaaaaaa")));
+    }
+    for (const char* file : {"once.toml", "twice.toml"}) {
+      EXPECT_THAT(std::string(Config::load(directory / file).error().message()),
+                  Not(HasSubstr("aaaaaaaa")));
+    }
+    EXPECT_THAT(ClusterKey::load(directory / key / "key"),
+                FailsWith(Errc::invalid_argument, "No such file"));
   }
 }
 
