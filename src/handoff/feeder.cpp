@@ -414,7 +414,19 @@ void Feeder::handle_failure(Instant now) noexcept {
   } catch (const std::bad_alloc&) {
     return fail_all(explain(Errc::origin_failed));
   }
+  if (shared_.gives_up_on_absent_peers && node::Aftermath::of(endpoint_).is_absent)
+    shorten_deadlines();
   if (!recovery_.is_in_outage()) begin_outage(now);
+}
+
+void Feeder::shorten_deadlines() noexcept {
+  for (Job& job : jobs_) {
+    if (job.deadline == TransferOptions::kLeastDeadline) continue;
+    const bool was_sorted = job.ExpiryHook::is_linked();
+    job.ExpiryHook::unlink();
+    job.deadline = TransferOptions::kLeastDeadline;
+    if (was_sorted) by_expiry_.insert(job);
+  }
 }
 
 void Feeder::note_progress(std::uint64_t landed_bytes) noexcept {

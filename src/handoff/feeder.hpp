@@ -39,6 +39,7 @@ class Feeder {
     std::uint64_t next_writer = 0;
     std::weak_ptr<node::LaneNews> news{};  ///< Counts the transfers that are rejected.
     bool failures_are_final = false;
+    bool gives_up_on_absent_peers = false;
     std::vector<Put> puts{};
     std::vector<Get> gets{};
     std::vector<StridedCopy> strided{};
@@ -116,6 +117,7 @@ class Feeder {
   void handle_greeted() noexcept;
   void handle_error(const Issued& issued, Errc code) noexcept;
   void handle_failure(Instant now) noexcept;
+  void shorten_deadlines() noexcept;
 
   void note_progress(std::uint64_t landed_bytes) noexcept;
   void clear_silence() noexcept;

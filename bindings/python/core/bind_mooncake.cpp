@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <thread>
 
 #include "bindings.hpp"
 #include "interruptibly.hpp"
 #include "mooncake/buffers.hpp"
+#include "mooncake/managed_memory.hpp"
 #include "mooncake/request.hpp"
 #include "stile/leased_names.hpp"
 
@@ -19,12 +21,19 @@ using Kind = Request::Kind;
 
 /// How late Ctrl-C can be.
 constexpr auto kLongestSleep = 50ms;
+/// How often a waiter looks whether a deferred transfer has started.
+constexpr auto kDeferredPoll = 2ms;
 
 struct Engine {
-  Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life)
-      : node(its_node), buffers(*its_node), peers(copy_life), transfers(*its_node) {}
+  Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life,
+         std::chrono::nanoseconds its_deadline)
+      : node(its_node), deadline(its_deadline), buffers(*its_node), peers(copy_life), transfers(*its_node) {
+    transfers.make_failures_final();  // The peer has no grant to revoke.
+    transfers.give_up_on_absent_peers();
+  }
 
   std::weak_ptr<Node> node;
+  const std::chrono::nanoseconds deadline;  ///< Of its transfers, and of its questions.
   Buffers buffers;
   PeerRecords peers;
   std::vector<SharedRequest> submitted;  ///< All that are running, and some that are done.
@@ -43,12 +52,16 @@ std::shared_ptr<Engine> share_of(const Self& self) {
 }
 
 Status outcome_of(const Request& request) {
+  if (request.failure) return tl::unexpected(*request.failure);
   return request.transfer ? request.transfer->wait({}) : fail(Errc::try_again);
 }
 
 /// False if the time ran out first.
 bool wait(Request& request, std::chrono::nanoseconds timeout) {
-  if (request.transfer && request.is_running() && timeout > 0ns) {
+  if (request.is_deferred && timeout > 0ns) {
+    const Unlocked unlocked;
+    std::this_thread::sleep_for(std::min<std::chrono::nanoseconds>(timeout, kDeferredPoll));
+  } else if (request.transfer && request.is_running() && timeout > 0ns) {
     const Unlocked unlocked;
     std::ignore = request.transfer->wait(timeout);
   }
@@ -63,8 +76,14 @@ bool wait(Request& request, std::chrono::nanoseconds timeout) {
   return true;
 }
 
+/// Ends it, if it is deferred.
+void give_up(Request& request, Error error) {
+  if (std::exchange(request.is_deferred, false)) request.failure = std::move(error);
+}
+
 void cancel(std::span<const SharedRequest> requests) {
   for (const SharedRequest& request : requests) {
+    give_up(*request, Error(Errc::cancelled));
     if (request->transfer) request->transfer->abandon();
   }
   for (const SharedRequest& request : requests) {
@@ -91,15 +110,25 @@ std::vector<SharedRequest> unfinished(const Engine& engine) {
   return requests;
 }
 
-/// If it throws, nothing was sent.
-void start(Engine& engine, const SharedRequest& request, const TransferOptions& options) {
-  const std::shared_ptr<Node> node = engine.node.lock();
-  if (!node) throw Failure(Errc::closed, "the engine has stopped");
+void cancel_deferred(const Engine& engine) {
+  for (const SharedRequest& request : engine.submitted) give_up(*request, Error(Errc::cancelled));
+}
+
+void list(Engine& engine, const SharedRequest& request) {
   if (engine.submitted.size() >= engine.prune_at) {
     std::erase_if(engine.submitted, [](const auto& each) { return !each->is_running(); });
     engine.prune_at = 2 * engine.submitted.size();
   }
   engine.submitted.push_back(request);
+}
+
+/// It must be listed. If this throws, nothing was sent.
+void start(Engine& engine, const SharedRequest& request, TransferOptions options) {
+  const std::shared_ptr<Node> node = engine.node.lock();
+  if (!node) throw Failure(Errc::closed, "the engine has stopped");
+  options.deadline = engine.deadline;
+  if (request->opening) options.opening = &*request->opening;
+  if (request->notification) options.notify = std::as_bytes(std::span(*request->notification));
   Pages& local = request->local;
   Pages& remote = request->remote;
   const Address& peer = request->peer->address;
@@ -122,10 +151,19 @@ void submit(const Self& self, const SharedRequest& request, std::uint32_t serial
                   fmt::format("the buffer at {:#x} was registered after the call began", at));
   }
   request->local = own.local_pages(spans->local, spans->sizes_bytes);
-  TransferOptions options{.ticketed = request->kind == Kind::write};
-  if (request->opening) options.opening = &*request->opening;
-  if (request->notification) options.notify = std::as_bytes(std::span(*request->notification));
-  start(*self, request, options);
+  list(*self, request);
+  request->is_deferred = !request->peer;
+  if (request->peer) start(*self, request, {.ticketed = request->kind == Kind::write});
+}
+
+/// Starts it with the process and keys of `bound`, unless it has been cancelled.
+void resume(const Self& self, const SharedRequest& request, Request& bound) {
+  if (!request->is_deferred) return;
+  request->peer = bound.peer;
+  request->remote = std::move(bound.remote);
+  request->opening = bound.opening;
+  start(*self, request, {.ticketed = request->kind == Kind::write});
+  request->is_deferred = false;
 }
 
 void carry(const Self& self, const SharedRequest& request, std::uint32_t serial) {
@@ -177,9 +215,21 @@ LeasedNames::Holder find_holder(const Self& self, OwnedNode& owner, const std::s
   return until_interrupted(std::move(call), owner.closing());
 }
 
+void revoke(const std::vector<std::shared_ptr<Region>>& regions) {
+  if (regions.empty()) return;
+  const Unlocked unlocked;
+  for (const auto& region : regions) region->revoke();
+}
+
 void shut_down(Self& self) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = self.close();
+  cancel_deferred(*engine);
+  if (const auto on_devices = engine->buffers.on_devices(); !on_devices.empty()) {
+    revoke(on_devices);
+    const Unlocked unlocked;
+    engine->transfers.close();
+  }
   engine->transfers.close();
   engine->buffers.clear();
   const std::shared_ptr<LeasedNames> names = std::exchange(engine->names, nullptr);
@@ -192,6 +242,7 @@ void shut_down(Self& self) {
 std::optional<std::uint64_t> unregister(const Self& self, const Numbers& addresses) {
   const std::shared_ptr<Engine> engine = share_of(self);
   const std::set<std::uint64_t> starts(addresses.begin(), addresses.end());
+  revoke(engine->buffers.on_devices(&starts));
   std::vector<SharedRequest> users = unfinished(*engine);
   std::erase_if(users, [&](const SharedRequest& request) {
     return std::ranges::none_of(request->holders, [&](auto at) { return starts.contains(at); });
@@ -230,6 +281,7 @@ py::bytes to_bytes(std::span<const std::byte> bytes) {
 void end_doubts(const Self& self, double seconds) {
   if (self.closed()) return;
   const std::shared_ptr<Engine> engine = share_of(self);
+  cancel_deferred(*engine);
   const Unlocked unlocked;
   engine->transfers.quiesce(from_seconds(seconds));
 }
@@ -246,6 +298,7 @@ SharedRequest ask(const Self& self, const std::shared_ptr<PeerRecord>& peer,
   }
   question->answer.resize(question->remote.size_bytes());
   question->local.append(question->answer);
+  list(*self, question);
   start(*self, question, {.urgent = true, .ticketed = for_write});
   return question;
 }
@@ -316,6 +369,21 @@ void bind_peers(py::module_& module) {
 
   py::class_<Request, SharedRequest>(module, "Transfer")
       .def(py::init(&prepare))
+      .def_static("unbound",
+                  [](bool write, const std::shared_ptr<Spans>& spans) {
+                    return std::make_shared<Request>(Request{
+                        .peer = nullptr, .kind = write ? Kind::write : Kind::read, .spans = spans});
+                  })
+      .def_readonly("is_deferred", &Request::is_deferred)
+      .def("cancel",
+           [](Request& self) {
+             give_up(self, Error(Errc::cancelled));
+             if (self.transfer) self.transfer->cancel();
+           })
+      .def("give_up",
+           [](Request& self, const std::string& reason) {
+             give_up(self, {Errc::cancelled, "it could not begin: " + reason});
+           })
       .def("take_ticket",
            [](Request& self, const Request& question) { self.opening = question.transfer; })
       .def("set_notification",
@@ -355,9 +423,15 @@ void bind_peers(py::module_& module) {
 void bind_mooncake(py::module_& module) {
   bind_peers(module);
 
+  py::class_<ManagedMemory>(module, "ManagedMemory")
+      .def(py::init<std::size_t, std::size_t>())
+      .def("allocate", &ManagedMemory::allocate)
+      .def("has", &ManagedMemory::has)
+      .def("free", &ManagedMemory::free);
+
   py::class_<Self>(module, "Engine")
-      .def(py::init([](const OwnedNode& node, double copy_life_s) {
-        return Self("engine", node.node().share(), from_seconds(copy_life_s));
+      .def(py::init([](const OwnedNode& node, double copy_life_s, double deadline_s) {
+        return Self("engine", node.node().share(), from_seconds(copy_life_s), from_seconds(deadline_s));
       }))
       .def("claim", &claim)
       .def("outlast_predecessor", &outlast_predecessor)
@@ -383,6 +457,7 @@ void bind_mooncake(py::module_& module) {
       .def("kept_copy",
            [](const Self& self, PeerRecord& peer) { return self->peers.kept_copy(peer); })
       .def("submit", &submit)
+      .def("resume", &resume)
       .def("carry", &carry)
       .def("cancel",
            [](const Self& /*self*/, const SharedRequest& request) {

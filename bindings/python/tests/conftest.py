@@ -1,3 +1,4 @@
+import math
 import os
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 import stile
 from agents import Rank
 from engines import Far, Near
+from stile.mooncake import _batches
 from support import MIB, Remote, eventually, ip, private_host
 
 
@@ -16,6 +18,18 @@ def pytest_collection_modifyitems(items):
     """With STILE_TEST_SHARD=2/3, it runs the second of every three tests."""
     number, count = map(int, os.environ.get("STILE_TEST_SHARD", "1/1").split("/"))
     items[:] = items[number - 1 :: count]
+
+
+@pytest.fixture(autouse=True)
+def shortest_mooncake_timeout(monkeypatch):
+    """Many wait for a silent peer's verdict. mooncake_outage_timed_test.py has the default."""
+    monkeypatch.setenv("MC_TRANSFER_TIMEOUT", "2")
+
+
+@pytest.fixture(autouse=True)
+def mooncake_submits_in_the_caller(monkeypatch):
+    """As with a prompt peer, however busy the machine. mooncake_deferred_test.py has the rest."""
+    monkeypatch.setattr(_batches, "_PROMPT_S", math.inf)
 
 
 @pytest.fixture
