@@ -511,6 +511,17 @@ def test_nor_because_etcd_was_answering_it_slowly(spawn, etcd_server):
         assert near.write(far) == 0
 
 
+def test_nor_if_its_answers_are_slow_but_several_fit_in_the_lease(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    with Relay(etcd) as its_way:
+        far = Far(spawn, name, its_way.address).register()
+        far.name = name
+        assert near.write(far) == 0
+        its_way.delay(0.6)
+        time.sleep(Near.lease_s + 3)
+        assert near.write(far) == 0
+
+
 class Refused(Exception):
     """A transfer to a sound peer has failed."""
 
