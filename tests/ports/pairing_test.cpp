@@ -10,7 +10,10 @@ namespace {
 
 /// Ours are as in "10.0.0.1/24 +192.168.0.1/24", with "!" before one that is down, and "?" for
 /// one that has never had an address. Theirs are hosts. It gives our numbers, or "-" for none.
-std::string paired(const std::string& ours, const std::string& theirs) {
+/// "~" is before a fabric port that the rank does not prefer, and "*" before one that it does.
+/// Routes are as in "10.1.0.0/16=1", which is by our port 1.
+std::string paired(const std::string& ours, const std::string& theirs,
+                   const std::string& routing = "") {
   const auto take = [](std::string& word, char mark) {
     return word.starts_with(mark) && (word.erase(0, 1), true);
   };
@@ -18,6 +21,9 @@ std::string paired(const std::string& ours, const std::string& theirs) {
   std::istringstream our_words(ours);
   for (std::string word; our_words >> word;) {
     Port& port = ports.emplace_back(Port{.fallback = take(word, '+')});
+    port.interface = std::to_string(ports.size() - 1);
+    port.either_kind = take(word, '*');
+    if (take(word, '~')) port.either_kind = port.fallback = true;
     if (take(word, '!') || word == "?") port.fault = "down";
     if (word == "?") continue;
     const PortName name = PortName::parse({word + ":7000", "10.9.9.9:1"}).value();
@@ -30,8 +36,16 @@ std::string paired(const std::string& ours, const std::string& theirs) {
     const bool fallback = take(word, '+');
     peer.lanes.push_back({SocketAddress::parse(word + ":7000").value(), fallback});
   }
+  std::vector<Route> routes;
+  std::istringstream route_words(routing);
+  for (std::string word; route_words >> word;) {
+    const std::size_t slash = word.find('/');
+    routes.push_back({{SocketAddress::parse(word.substr(0, slash) + ":0").value(),
+                       static_cast<unsigned>(std::stoul(word.substr(slash + 1)))},
+                      word.substr(word.find('=') + 1)});
+  }
   std::string partners;
-  for (const Partner partner : pair_lanes(ports, peer)) {
+  for (const Partner partner : pair_lanes(ports, peer, routes)) {
     partners += partner ? std::to_string(*partner) : "-";
   }
   return partners;
@@ -112,6 +126,44 @@ TEST(Pairing, ASparePortStandsInForOneThatIsDownIfItIsAsWellPlaced) {
   EXPECT_EQ(paired("!10.0.0.1/24 10.0.0.2/24 10.0.0.3/24", "10.0.0.8 10.0.0.9"), "21");
   EXPECT_EQ(paired("!10.0.0.1/24 10.0.1.1/24", "10.1.0.2"), "1");
   EXPECT_EQ(paired("!10.0.0.1/24 10.0.1.1/24", "10.0.0.2"), "0");
+}
+
+constexpr auto kRouted = "10.0.1.1/24 10.1.1.1/24 +192.168.0.1/24";
+constexpr auto kRailRoutes = "10.0.0.0/16=0 10.1.0.0/16=1 0.0.0.0/0=2";
+
+TEST(Pairing, RoutesComeBeforeOrder) {
+  EXPECT_EQ(paired(kRouted, "10.1.2.1 +172.16.0.2", kRailRoutes), "12");
+  EXPECT_EQ(paired(kRouted, "10.1.2.1 10.0.2.1", kRailRoutes), "10");
+  EXPECT_EQ(paired(kRouted, "10.1.2.1 10.1.3.1 10.0.2.1 10.0.3.1", kRailRoutes), "1100");
+  EXPECT_EQ(paired(kRouted, "10.1.2.1 10.0.2.1", "10.0.2.0/24=0 10.1.2.0/24=1"), "10");
+  EXPECT_EQ(paired(kRouted, "10.1.2.1 10.0.2.1", "0.0.0.0/0=0 10.1.0.0/16=1"), "10");
+  EXPECT_EQ(
+      paired("[fd00:0:1::1]/64 [fd00:1:1::1]/64", "[fd00:1:2::1]", "[fd00::]/32=0 [fd00:1::]/32=1"),
+      "1");
+}
+
+TEST(Pairing, AndBeforeTheKindThatARankHasGivenItsCards) {
+  constexpr auto kRank = "~10.0.1.1/24 *10.1.1.1/24 +192.168.0.1/24";
+  EXPECT_EQ(paired(kRank, "10.0.2.1 +10.1.2.1 +172.16.0.2", kRailRoutes), "012");
+  EXPECT_EQ(paired(kRank, "10.0.2.1 +10.1.2.1", "0.0.0.0/0=0 10.1.0.0/16=1"), "01");
+  EXPECT_EQ(paired(kRouted, "10.0.2.1 +10.1.2.1 +172.16.0.2", kRailRoutes), "012");
+}
+
+TEST(Pairing, RoutesThatSendEveryLaneOneWayTellNothing) {
+  for (const char* routes :
+       {"0.0.0.0/0=1", "10.0.0.0/8=1", "0.0.0.0/0=2", "0.0.0.0/0=1 0.0.0.0/0=2",
+        "10.0.2.1/32=1 10.1.2.1/32=1", "0.0.0.0/0=1 0.0.0.0/0=0"})
+    EXPECT_EQ(paired(kRouted, "10.0.2.1 10.1.2.1 +172.16.0.2", routes), "012") << routes;
+}
+
+TEST(Pairing, APortOnAnotherRailIsNoSpare) {
+  EXPECT_EQ(paired("!10.0.1.1/24 10.1.1.1/24", "10.0.2.1", "10.0.0.0/16=0 10.1.0.0/16=1"), "0");
+}
+
+TEST(Pairing, CardsThatThePeerDoesNotPreferAreDialledFromTheirRails) {
+  EXPECT_EQ(paired(kThreeRails, "10.0.0.2 +10.0.1.2 +10.0.2.2 +192.168.0.2"), "0123");
+  EXPECT_EQ(paired(kThreeRails, "10.0.0.2 +10.0.1.2 +10.0.2.2 +172.16.0.2"), "0123");
+  EXPECT_EQ(paired(kTwoRails, "10.0.0.2 +10.0.0.3 +192.168.0.2"), "002");
 }
 
 TEST(Pairing, ALaneThatIsLearntLaterMovesNobodyOnARail) {

@@ -2,15 +2,74 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <tuple>
 
 namespace stile::ports {
 namespace {
 
+using PortSet = std::bitset<kMaxLanes>;
+
+/// The narrowest routes to an address.
+struct Way {
+  std::optional<Subnet> to;
+  PortSet ports;  ///< Those that have one, but for a fallback that is no rank's fabric.
+};
+
+bool may_be_fabric(const Port& port) {
+  return !port.fallback || port.either_kind;
+}
+
+Way way_to(const SocketAddress& address, std::span<const Port> ours,
+           std::span<const Route> routes) {
+  Way way;
+  for (const Route& route : routes) {
+    if (!route.to.holds(address) || (way.to && route.to.bits < way.to->bits)) continue;
+    if (!way.to || route.to.bits > way.to->bits) way = {route.to, {}};
+    for (std::size_t port = 0; port < ours.size(); ++port) {
+      if (ours[port].interface == route.interface && may_be_fabric(ours[port]) &&
+          can_reach(ours[port], address))
+        way.ports.set(port);
+    }
+  }
+  return way;
+}
+
+/// Of our addresses, it leads to those of its own ports and to no other.
+bool is_one_rail(const Way& way, std::span<const Port> ours) {
+  for (std::size_t port = 0; port < ours.size(); ++port) {
+    const bool is_inside = ours[port].address && way.to->holds(*ours[port].address);
+    if (is_inside != way.ports[port] && may_be_fabric(ours[port])) return false;
+  }
+  return way.to->bits > 0;
+}
+
+/// For each lane, the ports that the routes single out. Where they send more lanes one way than
+/// that has ports, they tell nothing: the other cards are then routed by source address, or share
+/// the route.
+std::vector<PortSet> routed_ports(std::span<const Port> ours, std::span<const LaneAddress> theirs,
+                                  std::span<const Route> routes) {
+  std::vector<Way> ways;
+  for (const LaneAddress& lane : theirs) ways.push_back(way_to(lane.socket, ours, routes));
+  std::vector<PortSet> routed;
+  for (const Way& way : ways) {
+    PortSet& ports = routed.emplace_back();
+    if (way.ports.none()) continue;
+    const std::size_t lanes = std::ranges::count_if(ways, [&](const Way& other) {
+      return other.ports == way.ports && other.to->bits >= way.to->bits;
+    });
+    if (lanes <= way.ports.count() || is_one_rail(way, ours)) ports = way.ports;
+  }
+  return routed;
+}
+
 class Pairing {
  public:
-  Pairing(std::span<const Port> ours, const Address& peer)
-      : ours_(ours), theirs_(peer.lanes), ports_(theirs_.size()) {}
+  Pairing(std::span<const Port> ours, const Address& peer, std::span<const Route> routes)
+      : ours_(ours),
+        theirs_(peer.lanes),
+        routed_(routed_ports(ours, theirs_, routes)),
+        ports_(theirs_.size()) {}
 
   std::vector<Partner> run() {
     // A port that is down is paired like any other, so that the rest keep their partners.
@@ -19,13 +78,23 @@ class Pairing {
     for (Index lane = 0; lane < theirs_.size(); ++lane) {
       subnets_decide[kind(lane)] |= ports_[lane].has_value();
     }
+    pair_all([&](Index port, Index lane) {
+      return routed_[lane][port] && (is_akin(port, lane) || ours_[port].either_kind);
+    });
+    // A peer that prefers some of its cards lists the others as fallbacks.
+    const auto is_on_its_rail = [&](Index port, Index lane) {
+      return !ours_[port].fallback && is_placed(port, lane);
+    };
+    if (has_paired_fabric())
+      pair_all(
+          [&](Index port, Index lane) { return is_on_its_rail(port, lane) && uses_[port] == 0; });
     pair_all([&](Index port, Index lane) { return is_akin(port, lane) && uses_[port] == 0; });
     // Where all is routed, any port may reach any lane.
     pair_all([&](Index port, Index lane) {
       return is_akin(port, lane) && (!subnets_decide[kind(lane)] || is_unplaced(port, lane));
     });
+    pair_all(is_on_its_rail);
     if (std::ranges::none_of(ours_, &Port::fallback)) {
-      pair_all([&](Index port, Index lane) { return holds(port, lane); });
       for (Index lane = 0; lane < theirs_.size(); ++lane) {
         if (theirs_[lane].fallback && !ports_[lane]) ports_[lane] = ours_.size();
       }
@@ -46,6 +115,15 @@ class Pairing {
   }
   [[nodiscard]] bool holds(Index port, Index lane) const {
     return ours_[port].subnet && ours_[port].subnet->holds(theirs_[lane].socket);
+  }
+  [[nodiscard]] bool is_placed(Index port, Index lane) const {
+    return holds(port, lane) || routed_[lane][port];
+  }
+  [[nodiscard]] bool has_paired_fabric() const {
+    for (Index lane = 0; lane < theirs_.size(); ++lane) {
+      if (ports_[lane] && !theirs_[lane].fallback) return true;
+    }
+    return false;
   }
   /// A lane that is given alone, as in "host:port", may be of either kind.
   [[nodiscard]] bool is_near(Index port, Index lane) const {
@@ -84,9 +162,10 @@ class Pairing {
 
   void turn_to_a_spare(Index lane, Index down) {
     const bool near = holds(down, lane);
+    const bool routed = routed_[lane][down];
     const auto spare = best(lane, [&](Index port, Index /*lane*/) {
       return is_akin(port, lane) && uses_[port] == 0 && ours_[port].is_up() &&
-             holds(port, lane) == near;
+             holds(port, lane) == near && (near || !routed || routed_[lane][port]);
     });
     if (!spare) return;
     ports_[lane] = spare;
@@ -95,14 +174,16 @@ class Pairing {
 
   const std::span<const Port> ours_;
   const std::span<const LaneAddress> theirs_;
+  const std::vector<PortSet> routed_;       // By the peer's lane.
   std::vector<Partner> ports_;              // By the peer's lane.
   std::array<unsigned, kMaxLanes> uses_{};  // By port: for how many lanes it has been chosen.
 };
 
 }  // namespace
 
-std::vector<Partner> pair_lanes(std::span<const Port> ours, const Address& peer) {
-  return Pairing(ours, peer).run();
+std::vector<Partner> pair_lanes(std::span<const Port> ours, const Address& peer,
+                                std::span<const Route> routes) {
+  return Pairing(ours, peer, routes).run();
 }
 
 }  // namespace stile::ports

@@ -1,5 +1,5 @@
 // Which of our ports dials each of a peer's lanes. Fabric goes with fabric and fallback
-// with fallback. Within a kind the subnets decide, and where they do not, the order does.
+// with fallback. Within a kind the subnets decide, then the routes, and then the order.
 #pragma once
 
 #include <optional>
@@ -16,6 +16,7 @@ namespace stile::ports {
 using Partner = std::optional<unsigned>;
 
 /// One for each of the peer's lanes. Several may have the same port, and a port may have none.
-[[nodiscard]] std::vector<Partner> pair_lanes(std::span<const Port> ours, const Address& peer);
+[[nodiscard]] std::vector<Partner> pair_lanes(std::span<const Port> ours, const Address& peer,
+                                              std::span<const Route> routes = {});
 
 }  // namespace stile::ports

@@ -18,7 +18,7 @@ const Address& address_of(const PeerLanes& lanes) {
 
 // By LaneId. The order that counts is the peer's own.
 std::vector<ports::Partner> Outbound::pairing(const PortStates& own) const {
-  auto partners = ports::pair_lanes(own.ports, lanes_.address());
+  auto partners = ports::pair_lanes(own.ports, lanes_.address(), own.host.routes);
   if (!partners.empty()) std::swap(partners.front(), partners[lanes_.number(protocol::LaneId{0})]);
   return partners;
 }
