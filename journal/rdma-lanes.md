@@ -81,4 +81,4 @@ The guest now dials once while it is otherwise idle. That crash was seen only on
 - The first test of held packets delayed one rail, and waited for a put to be reissued. In a minute of handoffs none was, presumably because the origin kept off that rail. It now holds all three, and checks that packets are still queued once the slot has been reused.
 - The suite hung over TCP. It had offered a link fewer bytes than that had just refused, which the sealer's contract forbids.
 - `AnEndThatHasNoQueuePairToSpareUsesTcpAndSaysWhy` allowed one queue pair a lane, and first waited for RDMA on every rail. Under TSan it timed out in both runs. The likely cause is that a replacement overlaps the connection that it replaces, gets TCP, and keeps it.
-  The test now adds endpoints until payload has gone by TCP. Nothing moves such a connection back to RDMA.
+  The test now adds endpoints until payload has gone by TCP. Nothing moved such a connection back to RDMA, [until later](bugs/x35-replacement-keeps-tcp.md).

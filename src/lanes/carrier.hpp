@@ -39,13 +39,17 @@ class Carrier {
   virtual void join(const LinkParameters& peer) = 0;
   /// Why it was declined or has failed, or a transfer has given kFailed.
   [[nodiscard]] virtual std::string failure() const = 0;
+  /// It was declined for want of something that may come free.
+  [[nodiscard]] virtual bool met_a_shortage() const = 0;
   static constexpr int kFailed = ENOLINK;
 
   // As the Socket's, once it has joined. Bytes are always copied.
   [[nodiscard]] virtual Transfer read(std::span<const MutableBytes> into, std::size_t limit) = 0;
   [[nodiscard]] virtual Transfer write(std::span<const Bytes> from, std::size_t limit) = 0;
-  /// From any thread. A failure counts as a byte, since nothing else would make its user read.
+  /// From any thread. If it comes upon a failure, its user is woken.
   [[nodiscard]] virtual std::size_t unread_bytes() = 0;
+  /// As far as is known. What arrived before that can still be read.
+  [[nodiscard]] virtual bool has_failed() const = 0;
   [[nodiscard]] virtual std::chrono::milliseconds quiet_for() = 0;
 
   /// Its user is woken once either is so, which may be at once.
@@ -71,6 +75,9 @@ class CarrierPort {
   [[nodiscard]] virtual std::unique_ptr<Carrier> open(const SocketAddress& local,
                                                       const std::optional<LinkParameters>& peer,
                                                       Wake wake) = 0;
+  /// For a connection that was declined for a shortage. True if that is over, so that it should end
+  /// and be dialled again. Only as many are told so as there is room for.
+  [[nodiscard]] virtual bool grant_another_try() = 0;
 };
 
 }  // namespace stile::lanes

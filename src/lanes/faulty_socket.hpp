@@ -36,6 +36,7 @@ class FaultySocket {
   void carry_by(std::unique_ptr<Carrier> carrier) { carrier_ = std::move(carrier); }
   [[nodiscard]] bool holds_bytes() const { return !held().empty(); }
   [[nodiscard]] bool has_carrier() const { return carrier_ != nullptr; }
+  [[nodiscard]] bool carrier_has_failed() const { return carrier_ && carrier_->has_failed(); }
   [[nodiscard]] std::string carrier_failure() const { return carrier_->failure(); }
 
   /// For when the handshake has told more than was known.

@@ -26,6 +26,8 @@ void Link::offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wak
 
 void Link::service() {
   checked({.error = stream_.service()});
+  // Its user need not be reading.
+  if (stream_.carrier_has_failed() && unread_bytes() == 0) checked({.error = Carrier::kFailed});
   if (!handshake_) return;
   shake_hands();
   if (admitted() && handshake_->output().empty() && !keeps_dialler_key_) handshake_.reset();
@@ -99,6 +101,7 @@ void Link::set_up_carrier() {
     return;
   }
   if (setup.awaits_link()) {
+    met_a_shortage_ = setup.carrier->met_a_shortage();
     setup.set_link(stage == Carrier::Stage::declined ? LinkParameters()
                                                      : setup.carrier->parameters());
     note_progress({});

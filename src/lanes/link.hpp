@@ -61,7 +61,7 @@ class Link {
   /// yet.
   [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }
   /// From any thread, once the link is admitted. It counts seals too, and is zero only if a read
-  /// would find nothing.
+  /// would find no bytes.
   [[nodiscard]] std::size_t unread_bytes() const {
     // To ask the socket would be to wait for that read.
     if (reading_ahead_.load(std::memory_order_relaxed) && unsealer_.has_unread_bytes()) return 1;
@@ -86,6 +86,8 @@ class Link {
   [[nodiscard]] bool was_hung_up_on() const { return was_hung_up_on_; }
   /// The failure is that nothing listens there, or a node that does not answer to the address.
   [[nodiscard]] bool was_refused() const { return was_refused_; }
+  /// It has no carrier only since this end had none to spare.
+  [[nodiscard]] bool met_a_shortage() const { return met_a_shortage_; }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {
     return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
@@ -131,6 +133,7 @@ class Link {
   Handshake::Role role_;
   bool was_hung_up_on_ : 1 = false;
   bool was_refused_ : 1 = false;
+  bool met_a_shortage_ : 1 = false;
   bool gathers_ : 1 = false;
   bool holds_a_message_ : 1 = false;
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;

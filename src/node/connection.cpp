@@ -27,7 +27,7 @@ Task::Next Connection::run(std::uint32_t events) {
   if (link_) link_->push();
   if (!turn.over && !link_) return {};
 
-  if (!turn.over && !link_->failure()) {
+  if (!turn.over && !link_->failure() && !(turn.moved_bytes && may_return_to_rdma())) {
     Next next{.again = turn.again,
               .move = turn.move,
               .extra = turn.extra,
@@ -76,6 +76,13 @@ void Connection::offer_rdma() {
   if (port == nullptr) return;
   const lanes::Identity& self = context_.editions.current().identity;
   link_->offer(*port, self.listening.at(self.place_of(lane)), [this] { wake(); });
+}
+
+// Only a handshake gives it RDMA. An origin that has work dials again at once.
+bool Connection::may_return_to_rdma() {
+  if (!link_->met_a_shortage()) return false;
+  lanes::CarrierPort* const port = context_.rdma.of(link_->stream().path().lane);
+  return port != nullptr && port->grant_another_try();
 }
 
 void Connection::report_damage(LaneChange where) const {

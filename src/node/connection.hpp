@@ -74,6 +74,7 @@ class Connection : public Task {
 
  private:
   [[nodiscard]] bool await(const lanes::Interest& interest);
+  [[nodiscard]] bool may_return_to_rdma();
   Next hang_up();
   Next linger(std::uint32_t events);
 

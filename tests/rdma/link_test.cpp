@@ -49,7 +49,8 @@ class RdmaStream : public testing::Test, private rdma::CompletionListener {
 
   void expect_to_fail(const char* why = "RDMA: bad response error") {
     await("the stream to fail", [&] {
-      return stream.unread_bytes() > 0 && testing::Value(stream.failure(), HasSubstr(why));
+      std::ignore = stream.unread_bytes();
+      return stream.failed() && testing::Value(stream.failure(), HasSubstr(why));
     });
   }
 
@@ -83,6 +84,8 @@ TEST_F(RdmaStream, SaysThatItsCardWasDeniedAccessToMemoryAndAsksToBeRead) {
   ibv_send_wr request{.sg_list = &unregistered, .num_sge = 1, .opcode = IBV_WR_SEND};
   ASSERT_EQ(stream.pair().post(request), 0);
   expect_to_fail("denied access to our memory");
+  EXPECT_TRUE(stream.watch(/*readable=*/true, /*writable=*/false));
+  EXPECT_EQ(stream.unread_bytes(), 0U);
 }
 
 TEST_F(RdmaStream, CannotWriteToItsPeersMemoryAndSaysThatItWasRefused) {

@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <cstdlib>
-#include <filesystem>
+#include <future>
 
+#include "change.hpp"
 #include "lanes/rdma/port.hpp"
+#include "lanes/rdma/verbs.hpp"
 #include "stile/stile.hpp"
 #include "support/blocks.hpp"
 #include "support/checks.hpp"
@@ -33,24 +35,6 @@ Config config_of(int side, const char* rdma = "auto") {
 RdmaSnapshot rdma_of(const Node& node, unsigned rail) {
   return node.snapshot().ports.at(rail).rdma.value();
 }
-
-void run(const std::string& command) {
-  ASSERT_TRUE(std::filesystem::exists("/run/stile-guest")) << "run this by ./dev rdma";
-  // NOLINTNEXTLINE(concurrency-mt-unsafe,cert-env33-c): one thread runs fixed commands.
-  ASSERT_EQ(std::system(command.c_str()), 0) << command;
-}
-
-/// A change to the guest's network, for as long as this lives.
-class Change {
- public:
-  Change(const std::string& make, std::string undo) : undo_(std::move(undo)) { run(make); }
-  Change(const Change&) = delete;
-  Change& operator=(const Change&) = delete;
-  ~Change() { run(undo_); }
-
- private:
-  const std::string undo_;
-};
 
 Change pull_cable(unsigned rail) {
   return {fmt::format("ip link set to_a{} down", rail), fmt::format("ip link set to_a{} up", rail)};
@@ -288,8 +272,9 @@ TEST(RdmaLanes, AnEndThatHasNoQueuePairToSpareUsesTcpAndSaysWhy) {
     configs.at(at_origin ? 0 : 1).max_queue_pairs = kRails;
     Nodes nodes(configs[0], configs[1]);
     const Node& limited = at_origin ? nodes.origin : nodes.target;
-    // Which connection has the one queue pair is left to chance: a replacement overlaps the old
-    // one.
+    nodes.hand_off_until_rdma_carries_payload();
+    // Which connection has the one queue pair is then left to chance: a replacement overlaps the
+    // old one.
     std::vector<Endpoint> earlier;
     await("payload by TCP on the first rail", [&] {
       earlier.push_back(
@@ -300,7 +285,42 @@ TEST(RdmaLanes, AnEndThatHasNoQueuePairToSpareUsesTcpAndSaysWhy) {
                  rdma_of(nodes.target, 0).received_bytes &&
              testing::Value(rdma_of(limited, 0).fault, HasSubstr("max_queue_pairs"));
     });
+    for (Endpoint& endpoint : earlier) endpoint.close();
+    nodes.hand_off_until_rdma_carries_payload();
   }
+}
+
+TEST(RdmaLanes, AConnectionThatFoundNoMemoryGetsRdmaOnceThereIsSome) {
+  static std::atomic<bool> is_short{false};
+  Nodes nodes;
+  auto& calls = const_cast<lanes::rdma::Verbs&>(lanes::rdma::verbs());
+  static const auto real = calls.create_cq;
+  calls.create_cq = [](ibv_context* context, int depth, void* listener, ibv_comp_channel* channel,
+                       int vector) -> ibv_cq* {
+    errno = ENOMEM;
+    return is_short ? nullptr : real(context, depth, listener, channel, vector);
+  };
+  is_short = true;
+  nodes.endpoint = nodes.origin.connect(nodes.target.address());
+  nodes.hand_off_until("payload by TCP on every rail", [&] {
+    const Snapshot snapshot = nodes.target.snapshot();
+    return std::ranges::all_of(std::span(snapshot.lanes).first(kRails),
+                               [](const auto& lane) { return lane.received_bytes > kBytes; });
+  });
+  is_short = false;
+  nodes.hand_off_until_rdma_carries_payload();
+}
+
+TEST(RdmaLanes, ADeviceCanBeRemovedAndAddedUnderLoad) {
+  Nodes nodes;
+  nodes.hand_off_until_rdma_carries_payload();
+  auto removal = std::async(std::launch::async, [] {
+    const Change removed("rdma link delete rxe_b1",
+                         "rdma link add rxe_b1 type rxe netdev b1 && chmod a+rw /dev/infiniband/*");
+  });
+  nodes.hand_off_until("its removal",
+                       [&] { return removal.wait_for(0s) == std::future_status::ready; });
+  nodes.hand_off_until_rdma_carries_payload();
 }
 
 TEST(RdmaLanes, AWrongDeviceIsRefusedWithTheNamesOfThoseThatThereAre) {

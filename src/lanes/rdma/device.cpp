@@ -5,18 +5,28 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <tuple>
 #include <vector>
 
 #include "lanes/socket.hpp"
 #include "values/errno_text.hpp"
 #include "values/text.hpp"
 #include "values/thread.hpp"
+#include "values/time.hpp"
 
 namespace stile::lanes::rdma {
 namespace {
+
+constexpr std::chrono::milliseconds kBetweenLooks{500};
+
+/// A device that is added again may get the same name, but not the same inode.
+std::optional<ino_t> entry_of(const ibv_context& context) {
+  struct stat entry {};
+  if (::stat(context.device->dev_path, &entry) != 0) return std::nullopt;
+  return entry.st_ino;
+}
 
 Result<DeviceName> parse_port(std::string_view text) {
   if (text == "auto") return DeviceName();
@@ -63,7 +73,8 @@ Result<DeviceName> DeviceName::parse(std::string_view text) {
   return name;
 }
 
-Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const SocketAddress& local) {
+Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const SocketAddress& local,
+                                             std::function<void()> on_loss) {
   int count = 0;
   const Owned<ibv_device*> list(verbs().get_device_list(&count));
   if (!list || count == 0)
@@ -78,7 +89,8 @@ Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const Socke
       continue;
     }
     auto device = std::make_shared<Device>(std::move(context));
-    if (device->find(name, local)) return device->start().map([&] { return device; });
+    if (device->find(name, local))
+      return device->start(std::move(on_loss)).map([&] { return device; });
   }
   const std::string address = local.to_string();
   return fail(
@@ -127,15 +139,20 @@ void Device::give_back(std::unique_ptr<LockedPages> pages) noexcept {
   if (place != spares_.end()) *place = std::move(pages);
 }
 
-Status Device::start() {
+Status Device::start(std::function<void()> on_loss) {
   const std::string attempt = fmt::format("use {}", name());
   domain_.reset(verbs().alloc_pd(context()));
   if (domain_) channel_.reset(verbs().create_comp_channel(context()));
   if (channel_) stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
   if (!stop_signal_) return system_failure(attempt);
   for (const int fd : {channel_->fd, context_->async_fd}) ::fcntl(fd, F_SETFL, O_NONBLOCK);
+  entry_ = entry_of(*context());
   try {
-    thread_ = values::start_thread([this] { pass_on_events(); });
+    thread_ = values::start_thread([this, on_loss = std::move(on_loss)] {
+      if (pass_on_events()) return;
+      lost_ = true;
+      on_loss();
+    });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot {}: {}", attempt, error.what()));
   }
@@ -144,8 +161,14 @@ Status Device::start() {
 
 Owned<ibv_cq> Device::make_queue(int depth, CompletionListener& listener) {
   Owned<ibv_cq> queue(verbs().create_cq(context(), depth, &listener, channel_.get(), 0));
-  queues_made_.fetch_add(1, std::memory_order_release);
+  // This publishes both to the thread, which gets them by way of the kernel.
+  const std::lock_guard lock(listeners_mutex_);
   return queue;
+}
+
+void Device::silence(ibv_cq& queue) {
+  const std::lock_guard lock(listeners_mutex_);
+  queue.cq_context = nullptr;
 }
 
 Device::~Device() {
@@ -154,27 +177,45 @@ Device::~Device() {
   thread_.join();
 }
 
-void Device::pass_on_events() const {
+// A driver that cannot take its device away from us, as Soft-RoCE cannot, tells us nothing. It only
+// removes the entry, and waits.
+bool Device::pass_on_events() {
   std::array<pollfd, 3> waits = {{{.fd = stop_signal_.get(), .events = POLLIN},
                                   {.fd = channel_->fd, .events = POLLIN},
                                   {.fd = context_->async_fd, .events = POLLIN}}};
+  Instant look_at{};
   while (waits[0].revents == 0) {
-    ::poll(waits.data(), waits.size(), -1);
-    ibv_cq* queue = nullptr;
-    for (void* listener = nullptr; verbs().get_cq_event(channel_.get(), &queue, &listener) == 0;) {
-      std::ignore = queues_made_.load(std::memory_order_acquire);
-      static_cast<CompletionListener*>(listener)->handle_completion();
-      verbs().ack_cq_events(queue, 1);
-    }
-    // A device that has been removed stays readable. Its lanes fall silent, and are replaced.
-    if (errno != EAGAIN) return;
-    if (waits[2].revents == 0) continue;
-    // They would pile up in the kernel. Whatever matters also fails a work request, or silences a
-    // lane.
-    for (ibv_async_event event; verbs().get_async_event(context(), &event) == 0;)
-      verbs().ack_async_event(&event);
-    if (errno != EAGAIN) return;
+    ::poll(waits.data(), waits.size(), entry_ ? static_cast<int>(kBetweenLooks.count()) : -1);
+    if (!pass_on_completions() || (waits[2].revents != 0 && !take_async_events())) return false;
+    const Instant now = std::chrono::steady_clock::now();
+    if (!entry_ || now < look_at) continue;
+    look_at = now + kBetweenLooks;
+    const std::optional<ino_t> entry = entry_of(*context());
+    if (entry ? entry != entry_ : errno == ENOENT) return false;
   }
+  return true;
+}
+
+bool Device::pass_on_completions() {
+  for (;;) {
+    const std::lock_guard lock(listeners_mutex_);
+    ibv_cq* queue = nullptr;
+    void* listener = nullptr;
+    if (verbs().get_cq_event(channel_.get(), &queue, &listener) != 0) return errno == EAGAIN;
+    if (listener != nullptr) static_cast<CompletionListener*>(listener)->handle_completion();
+    verbs().ack_cq_events(queue, 1);
+  }
+}
+
+// They would pile up in the kernel. Any other that matters also fails a work request, or silences a
+// lane.
+bool Device::take_async_events() const {
+  for (ibv_async_event event; verbs().get_async_event(context(), &event) == 0;) {
+    const bool fatal = event.event_type == IBV_EVENT_DEVICE_FATAL;
+    verbs().ack_async_event(&event);
+    if (fatal) return false;
+  }
+  return errno == EAGAIN;
 }
 
 }  // namespace stile::lanes::rdma

@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
@@ -41,7 +43,7 @@ struct Attachment {
 /// A completion queue's context.
 class CompletionListener {
  public:
-  /// On the device's thread. The queue cannot be destroyed meanwhile.
+  /// On the device's thread.
   virtual void handle_completion() noexcept = 0;
 
  protected:
@@ -58,9 +60,9 @@ struct LockedPages {
 
 class Device {
  public:
-  /// `local` is the lane's address.
-  [[nodiscard]] static Result<std::shared_ptr<Device>> open(const DeviceName& name,
-                                                            const SocketAddress& local);
+  /// `local` is the lane's address. `on_loss` is called once, on the device's thread, if is_lost().
+  [[nodiscard]] static Result<std::shared_ptr<Device>> open(
+      const DeviceName& name, const SocketAddress& local, std::function<void()> on_loss = [] {});
 
   explicit Device(Owned<ibv_context> context) : context_(std::move(context)) {}
   Device(const Device&) = delete;
@@ -72,9 +74,15 @@ class Device {
                                                const SocketAddress& local) const;
 
   [[nodiscard]] std::string_view name() const { return context_->device->name; }
+  /// It has been reset, or is being removed, which may wait until it has been closed. It tells of
+  /// no more completions.
+  [[nodiscard]] bool is_lost() const { return lost_; }
   [[nodiscard]] ibv_pd* domain() const { return domain_.get(); }
   /// Null, with errno set, if it cannot.
   [[nodiscard]] Owned<ibv_cq> make_queue(int depth, CompletionListener& listener);
+  /// Its listener is not called once this has returned. Destroying the queue may fail to see to
+  /// that.
+  void silence(ibv_cq& queue);
 
   // For one thread. Locking is most of what a connection costs, so a few lots are kept for reuse.
   [[nodiscard]] Result<std::unique_ptr<LockedPages>> lock_pages(std::size_t bytes);
@@ -82,15 +90,19 @@ class Device {
 
  private:
   [[nodiscard]] ibv_context* context() const { return context_.get(); }
-  [[nodiscard]] Status start();
-  void pass_on_events() const;
+  [[nodiscard]] Status start(std::function<void()> on_loss);
+  // On its thread. Each is false if the device is lost.
+  [[nodiscard]] bool pass_on_events();
+  [[nodiscard]] bool pass_on_completions();
+  [[nodiscard]] bool take_async_events() const;
 
   Owned<ibv_context> context_;
   Owned<ibv_pd> domain_;
   Owned<ibv_comp_channel> channel_;
   std::array<std::unique_ptr<LockedPages>, 16> spares_;
-  /// It publishes each queue and its listener to the thread, which gets them by way of the kernel.
-  std::atomic<std::uint64_t> queues_made_{0};
+  std::mutex listeners_mutex_;  // For the queues' contexts. It is held while one is called.
+  std::atomic<bool> lost_{false};
+  std::optional<ino_t> entry_;  // In sysfs, if that is mounted.
   values::File stop_signal_;
   std::thread thread_;
 };

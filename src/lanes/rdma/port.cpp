@@ -20,6 +20,10 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kLongestDrain{1};
 constexpr std::chrono::milliseconds kBetweenLooks{2};
+/// Declined connections are told to try again in rounds, and not so soon after the last was
+/// declined.
+constexpr std::chrono::seconds kBetweenRounds{1};
+constexpr std::size_t kMostTriesInARound = 64;
 
 bool aborts_on_close(const Socket& socket) {
   linger how{};
@@ -37,6 +41,7 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
 
   std::unique_ptr<Carrier> open(const SocketAddress& local,
                                 const std::optional<LinkParameters>& peer, Wake wake) override;
+  bool grant_another_try() override;
   Status try_out(const SocketAddress& local) override;
   void stop_waking() override;
   RdmaSnapshot snapshot() const override;
@@ -44,11 +49,12 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
  private:
   class Handle;
 
-  /// It is the port's thread's while it is busy and once it is closing, and otherwise its Handle's.
+  /// It is the port's threads' while it is busy and once it is closing, and otherwise its Handle's.
   /// It moves between lists, so that closing needs no memory.
-  struct Connection final : CompletionListener {
+  struct Connection final : CompletionListener, Joiners::Job {
     explicit Connection(VerbsPort& owner) : port(owner) {}
     void handle_completion() noexcept override;
+    bool join() noexcept override;
 
     VerbsPort& port;
     Wake wake;                              // Changed under the port's mutex.
@@ -58,6 +64,8 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
     std::atomic<Stage> stage{Stage::busy};
     Status outcome;  // Of setting it up.
     Stage upon_failure = Stage::failed;
+    bool may_be_declined = false;  // Its other end has yet to be told of its queue pair.
+    bool met_a_shortage = false;
     Instant drain_until{};
     Socket socket;
     std::optional<Stream> stream;  // Last: until it has gone, the device may call us.
@@ -67,10 +75,15 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   /// With the mutex held.
   void move(Connections::iterator connection, Connections& to);
 
-  // On the port's thread, without the mutex.
+  /// On any of the port's threads. `step` gives the outcome, or nothing if another is to follow.
+  template <typename Step>
+  void advance(Connection& connection, const Step& step) noexcept;
+
+  // On the port's own thread, without the mutex.
   void work();
-  void advance(Connection& connection);
-  [[nodiscard]] Status set_up(Connection& connection);
+  [[nodiscard]] Status make_pair(Connection& connection);
+  void see_if_memory_is_free();
+  void let_go_of_lost_devices();
   [[nodiscard]] Result<Attachment> attach(const SocketAddress& local);
   void destroy_drained(Connections& draining);
 
@@ -78,6 +91,8 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   const PortSettings settings_;
   // The thread's. The one that was last attached to is first. Only a wildcard keeps several in use.
   std::list<std::shared_ptr<Device>> devices_;
+  SocketAddress starved_at_;
+  std::atomic<bool> starved_{false};  // The last queue pair could not be made, at that address.
   std::atomic<std::uint64_t> connections_{0};
   std::atomic<std::uint64_t> sent_bytes_{0};
   std::atomic<std::uint64_t> received_bytes_{0};
@@ -85,14 +100,20 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   mutable std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   Connections waiting_;
-  Connections joining_;  // Those whose other end has made its queue pair.
+  Connections answering_;  // Those whose other end has made its queue pair.
   Connections in_use_;
   Connections closing_;
   std::string device_text_;
   Status last_outcome_;
   std::uint64_t failures_ = 0;
+  bool has_lost_a_device_ = false;
+  bool must_try_memory_ = false;
+  Instant next_round_{};
+  std::size_t tries_left_ = 0;  // In this round.
+  std::size_t round_size_ = 1;  // How much memory has come free is not known.
   bool waking_ = true;
   bool stopping_ = false;
+  Joiners joiners_;
   std::thread thread_;
 };
 
@@ -112,11 +133,12 @@ class VerbsPort::Handle final : public Carrier {
   [[nodiscard]] const Status& outcome() const { return connection_->outcome; }
 
   void join(const LinkParameters& peer) override {
-    const std::lock_guard lock(port_->mutex_);
     connection_->peer = peer;
     connection_->stage = Stage::busy;
-    port_->move(connection_, port_->joining_);
+    port_->joiners_.add(*connection_, QueuePair::gid_in(peer));
   }
+
+  bool met_a_shortage() const override { return connection_->met_a_shortage; }
 
   std::string failure() const override {
     return outcome() ? stream().failure() : std::string(outcome().error().message());
@@ -128,7 +150,13 @@ class VerbsPort::Handle final : public Carrier {
   Transfer write(std::span<const Bytes> from, std::size_t limit) override {
     return counted(stream().write(from, limit), port_->sent_bytes_);
   }
-  std::size_t unread_bytes() override { return stream().unread_bytes(); }
+  std::size_t unread_bytes() override {
+    const std::size_t bytes = stream().unread_bytes();
+    // The card may raise no event for it.
+    if (has_failed() && !told_of_failure_.exchange(true)) connection_->wake();
+    return bytes;
+  }
+  bool has_failed() const override { return stream().failed(); }
   std::chrono::milliseconds quiet_for() override { return stream().quiet_for(); }
 
   void watch(bool readable, bool writable) override {
@@ -150,6 +178,7 @@ class VerbsPort::Handle final : public Carrier {
 
   const std::shared_ptr<VerbsPort> port_;
   const Connections::iterator connection_;
+  std::atomic<bool> told_of_failure_{false};
 };
 
 VerbsPort::~VerbsPort() {
@@ -181,8 +210,24 @@ std::unique_ptr<Carrier> VerbsPort::open(const SocketAddress& local,
   connection.peer = peer;
   auto handle = std::make_unique<Handle>(shared_from_this(), fresh.begin());
   const std::lock_guard lock(mutex_);
-  move(fresh.begin(), peer ? joining_ : waiting_);
+  move(fresh.begin(), peer ? answering_ : waiting_);
   return handle;
+}
+
+bool VerbsPort::grant_another_try() {
+  const std::size_t room = settings_.most_connections - connections_;
+  if (room == 0) return false;
+  const std::lock_guard lock(mutex_);
+  if (const Instant now = Clock::now(); now >= next_round_) {
+    next_round_ = now + kBetweenRounds;
+    must_try_memory_ = starved_;
+    if (must_try_memory_) changed_.notify_one();
+    tries_left_ = must_try_memory_ ? 0 : std::min(room, round_size_);
+    if (tries_left_ > 0) round_size_ = std::min(2 * round_size_, kMostTriesInARound);
+  }
+  if (tries_left_ == 0) return false;
+  --tries_left_;
+  return true;
 }
 
 Status VerbsPort::try_out(const SocketAddress& local) {
@@ -214,7 +259,10 @@ RdmaSnapshot VerbsPort::snapshot() const {
 void VerbsPort::work() {
   Connections draining;
   std::unique_lock lock(mutex_);
-  const auto has_work = [&] { return !closing_.empty() || !joining_.empty() || !waiting_.empty(); };
+  const auto has_work = [&] {
+    return !closing_.empty() || !answering_.empty() || !waiting_.empty() || has_lost_a_device_ ||
+           must_try_memory_;
+  };
   while (!stopping_ || has_work() || !draining.empty()) {
     if (draining.empty()) {
       changed_.wait(lock, [&] { return stopping_ || has_work(); });
@@ -222,19 +270,45 @@ void VerbsPort::work() {
       changed_.wait_for(lock, kBetweenLooks, has_work);
     }
     draining.splice(draining.end(), closing_);
-    Connections& line = joining_.empty() ? waiting_ : joining_;
+    Connections& line = answering_.empty() ? waiting_ : answering_;
     Connection* const next = line.empty() ? nullptr : &line.front();
     if (next != nullptr) move(line.begin(), in_use_);
+    const bool has_lost_a_device = std::exchange(has_lost_a_device_, false);
+    const bool must_try_memory = std::exchange(must_try_memory_, false);
     lock.unlock();
+    if (has_lost_a_device) let_go_of_lost_devices();
     destroy_drained(draining);
-    if (next != nullptr) advance(*next);
+    if (must_try_memory) see_if_memory_is_free();
+    if (next != nullptr) {
+      advance(*next, [&]() -> std::optional<Status> {
+        Status made = make_pair(*next);
+        if (!made || !next->peer) return made;
+        next->may_be_declined = true;
+        joiners_.add(*next, QueuePair::gid_in(*next->peer));
+        return std::nullopt;
+      });
+    }
     lock.lock();
+  }
+  lock.unlock();
+  devices_.clear();  // Their threads use the mutex.
+}
+
+// Each is closed with the last of its connections.
+void VerbsPort::let_go_of_lost_devices() {
+  devices_.remove_if([](const auto& device) { return device->is_lost(); });
+  const std::lock_guard lock(mutex_);
+  for (Connection& connection : in_use_) {
+    if (!connection.stream || !connection.stream->pair().device().is_lost()) continue;
+    connection.stream->lose_device();
+    if (waking_ && connection.wake) connection.wake();
   }
 }
 
 void VerbsPort::destroy_drained(Connections& draining) {
   draining.remove_if([&](Connection& connection) {
     if (!connection.stream) return true;
+    if (!joiners_.withdraw(connection)) return false;
     if (Clock::now() < connection.drain_until && !connection.socket.has_ended() &&
         !connection.stream->has_drained())
       return false;
@@ -244,15 +318,23 @@ void VerbsPort::destroy_drained(Connections& draining) {
   });
 }
 
-void VerbsPort::advance(Connection& connection) {
+template <typename Step>
+void VerbsPort::advance(Connection& connection, const Step& step) noexcept {
   try {
-    connection.outcome = set_up(connection);
+    std::optional<Status> outcome = step();
+    if (!outcome) return;
+    connection.outcome = std::move(*outcome);
     const std::lock_guard lock(mutex_);
     if (waking_ && !connection.outcome &&
         (last_outcome_ || last_outcome_.error().message() != connection.outcome.error().message()))
       settings_.report(connection.outcome.error().message());
     failures_ += connection.outcome ? 0 : 1;
     last_outcome_ = connection.outcome;
+    if (connection.met_a_shortage) {
+      tries_left_ = 0;
+      round_size_ = 1;
+      next_round_ = Clock::now() + kBetweenRounds;
+    }
   } catch (const std::bad_alloc&) {
     connection.outcome = fail(Errc::system, "out of memory");  // Short enough to need none.
   }
@@ -261,46 +343,73 @@ void VerbsPort::advance(Connection& connection) {
   connection.handle_completion();
 }
 
-// A connection that goes on by TCP stays so. That suits a shortage, which failing would turn into
-// an outage. But a port that is down comes back, so its lane must fail and be dialled again.
-Status VerbsPort::set_up(Connection& connection) {
+bool VerbsPort::Connection::join() noexcept {
+  port.advance(*this, [&] {
+    Status joined = stream->pair().connect(*peer);
+    if (!joined && may_be_declined && joined.error().code() == Errc::invalid_argument)
+      upon_failure = Stage::declined;
+    return joined;
+  });
+  return outcome.has_value();
+}
+
+// A shortage is declined, since failing would turn it into an outage. But a port that is down comes
+// back, so its lane must fail and be dialled again.
+Status VerbsPort::make_pair(Connection& connection) {
   const auto decline = [&](const Error& error) {
     connection.upon_failure = Stage::declined;
     return tl::unexpected(error);
   };
-  if (connection.stream) return connection.stream->pair().connect(*connection.peer);
-
   const auto at = attach(connection.local);
   if (!at && at.error().code() == Errc::not_found && settings_.on_wildcard)
     return decline(at.error());
   if (!at) return tl::unexpected(at.error());
   if (connections_ >= settings_.most_connections) {
+    connection.met_a_shortage = true;
     return decline(
         {Errc::try_again,
          fmt::format("the lane has {} queue pairs, which is all that it may; raise max_queue_pairs",
                      settings_.most_connections)});
   }
   auto pair = QueuePair::make(devices_.front(), *at, connection);
-  if (!pair) return decline(pair.error());
+  starved_ = !pair;
+  if (!pair) {
+    starved_at_ = connection.local;
+    connection.met_a_shortage = true;
+    return decline(pair.error());
+  }
   connection.stream.emplace(std::move(*pair));
   ++connections_;
-  if (!connection.peer) return {};
-  const Status joined = connection.stream->pair().connect(*connection.peer);
-  return joined || joined.error().code() != Errc::invalid_argument ? joined
-                                                                   : decline(joined.error());
+  return {};
+}
+
+// Other lanes and programs draw on it too, so only trying tells.
+void VerbsPort::see_if_memory_is_free() {
+  try {
+    Connection trial(*this);
+    trial.local = starved_at_;
+    if (make_pair(trial)) --connections_;
+  } catch (const std::bad_alloc&) {
+    return;  // Then it is not.
+  }
 }
 
 Result<Attachment> VerbsPort::attach(const SocketAddress& local) {
   std::optional<Attachment> at;
   const auto has_it = [&](const auto& device) {
-    return (at = device->find(name_, local)).has_value();
+    return !device->is_lost() && (at = device->find(name_, local)).has_value();
   };
   auto found = devices_.end();
   while ((found = std::ranges::find_if(devices_, has_it)) == devices_.end()) {
-    // A driver may be waiting to remove one.
     devices_.remove_if([](const auto& device) { return device.use_count() == 1; });
-    auto device = Device::open(name_, local);
+    auto device = Device::open(name_, local, [this] {
+      const std::lock_guard lock(mutex_);
+      has_lost_a_device_ = true;
+      changed_.notify_one();
+    });
     if (!device) return tl::unexpected(device.error());
+    if ((*device)->is_lost())
+      return fail(Errc::try_again, fmt::format("{} has failed", (*device)->name()));
     devices_.push_front(std::move(*device));
   }
   devices_.splice(devices_.begin(), devices_, found);

@@ -1,4 +1,4 @@
-// A lane's RDMA connections, and the thread that makes and destroys them. Each lane has its own, so
+// A lane's RDMA connections, and the threads that make and destroy them. Each lane has its own, so
 // a call that blocks on a dead port holds up no other.
 #pragma once
 
@@ -15,7 +15,7 @@ struct PortSettings {
   std::size_t most_connections = 0;  ///< Further carriers are declined.
   /// So are those from an address that has no device, if the lane listens on every address.
   bool on_wildcard = false;
-  /// On the port's thread: a setup has failed, and not as the last one did.
+  /// On one of the port's threads: a setup has failed, and not as the last one did.
   std::function<void(std::string_view why)> report = [](std::string_view /*why*/) {};
 };
 

@@ -18,7 +18,7 @@ constexpr std::uint8_t kTimeout = 16;
 constexpr std::uint8_t kRetries = 6;  // Soft-RoCE takes 7 to mean for ever.
 
 struct Parameters {
-  std::array<std::uint8_t, 16> gid{};
+  Gid gid{};
   std::uint32_t queue_pair = 0;
   std::uint32_t first_packet = 0;
   std::uint16_t lid = 0;
@@ -40,6 +40,7 @@ QueuePair::QueuePair(std::shared_ptr<Device> device, const Attachment& at)
     : device_(std::move(device)), at_(at), first_packet_(randombytes_uniform(1U << 24U)) {}
 
 QueuePair::~QueuePair() {
+  if (queue_) device_->silence(*queue_);
   // Only then has the card let go of the buffers.
   if (pair_ && verbs().destroy_qp(pair_.release()) == 0) device_->give_back(std::move(buffers_));
 }
@@ -74,6 +75,10 @@ Status QueuePair::create(CompletionListener& listener) {
   for (unsigned slot = 0; slot < kSlots && error == 0; ++slot) error = post_receive(slot);
   errno = error;
   return error == 0 ? Status() : system_failure(attempt);
+}
+
+Gid QueuePair::gid_in(const LinkParameters& parameters) {
+  return std::bit_cast<Parameters>(parameters).gid;
 }
 
 LinkParameters QueuePair::parameters() const {
@@ -120,6 +125,14 @@ Status QueuePair::connect(const LinkParameters& parameters) {
   }
   if (errno == 0) return {};
   return system_failure(fmt::format("reach the peer from {}", device_->name()));
+}
+
+int QueuePair::request_notice(bool any) {
+  if (!any && !tells_of_all_) {
+    if (ibv_req_notify_cq(queue_.get(), /*solicited_only=*/1) == 0) return 0;
+    tells_of_all_ = true;
+  }
+  return ibv_req_notify_cq(queue_.get(), /*solicited_only=*/0);
 }
 
 ibv_sge QueuePair::element(Bytes bytes) const {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "lanes/rdma/device.hpp"
+#include "lanes/rdma/joiners.hpp"
 #include "lanes/terms.hpp"
 
 namespace stile::lanes::rdma {
@@ -33,6 +34,9 @@ class QueuePair {
   QueuePair& operator=(const QueuePair&) = delete;
   ~QueuePair();
 
+  [[nodiscard]] static Gid gid_in(const LinkParameters& parameters);
+
+  [[nodiscard]] const Device& device() const { return *device_; }
   [[nodiscard]] LinkParameters parameters() const;
   [[nodiscard]] Status connect(const LinkParameters& parameters);
 
@@ -42,10 +46,9 @@ class QueuePair {
   [[nodiscard]] int post_send(std::size_t slot, std::size_t bytes, std::uint32_t immediate);
   [[nodiscard]] int post(ibv_send_wr& request);
   [[nodiscard]] int post_receive(std::size_t slot);
-  /// The listener is told of the next arrival or error, or of `any` completion.
-  [[nodiscard]] int request_notice(bool any) {
-    return ibv_req_notify_cq(queue_.get(), any ? 0 : 1);
-  }
+  /// The listener is told of the next arrival or error, or of `any` completion. Some cards
+  /// tell of every completion, and Soft-RoCE tells of a failed send only if asked for any.
+  [[nodiscard]] int request_notice(bool any);
   /// How many there were. Negative if the queue is broken.
   [[nodiscard]] int poll(std::span<ibv_wc> into) {
     return ibv_poll_cq(queue_.get(), static_cast<int>(into.size()), into.data());
@@ -61,6 +64,7 @@ class QueuePair {
   const std::shared_ptr<Device> device_;
   const Attachment at_;
   const std::uint32_t first_packet_;
+  bool tells_of_all_ = false;
   std::unique_ptr<LockedPages> buffers_;
   Owned<ibv_cq> queue_;
   Owned<ibv_qp> pair_;

@@ -149,7 +149,13 @@ bool Stream::watch(bool readable, bool writable) {
 std::size_t Stream::unread_bytes() {
   const std::lock_guard lock(mutex_);
   reap();
-  return std::max<std::size_t>(unread_bytes_, failed() ? 1 : 0);
+  return unread_bytes_;
+}
+
+void Stream::lose_device() {
+  const std::lock_guard lock(mutex_);
+  lost_device_ = !failed();
+  check(ENODEV);
 }
 
 bool Stream::has_drained() {
@@ -166,6 +172,7 @@ std::chrono::milliseconds Stream::quiet_for() {
 
 std::string Stream::failure() {
   const std::lock_guard lock(mutex_);
+  if (lost_device_) return "RDMA: the device has been removed or reset";
   return fmt::format("RDMA: {}{}", verbs().wc_status_str(status_), meaning_of(status_));
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <string>
 
@@ -26,6 +27,9 @@ class Stream {
   [[nodiscard]] std::size_t unread_bytes();
   [[nodiscard]] std::chrono::milliseconds quiet_for();
   [[nodiscard]] std::string failure();
+  [[nodiscard]] bool failed() const { return status_ != IBV_WC_SUCCESS; }
+  /// From any thread. It fails.
+  void lose_device();
 
   /// True if either is so now. Otherwise the queue pair's listener will be told when it may be.
   [[nodiscard]] bool watch(bool readable, bool writable);
@@ -48,12 +52,12 @@ class Stream {
   [[nodiscard]] bool may_send_data() const {
     return !failed() && has_free_slot() && sent_ - read_by_peer_ < kWindow;
   }
-  [[nodiscard]] bool failed() const { return status_ != IBV_WC_SUCCESS; }
 
   const std::unique_ptr<QueuePair> pair_;
   // Only unread_bytes() contends for it. It is not held while copying, which may meet a slow page.
   std::mutex mutex_;
-  ibv_wc_status status_ = IBV_WC_SUCCESS;  // The first failure.
+  std::atomic<ibv_wc_status> status_{IBV_WC_SUCCESS};  // The first failure.
+  bool lost_device_ = false;
 
   std::uint64_t posted_ = 0;  // Sends, empty ones included.
   std::uint64_t completed_ = 0;

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <infiniband/verbs.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <memory>
 
 #include "stile/error.hpp"
@@ -36,7 +38,10 @@ struct Destroy {
   void operator()(ibv_device** list) const { verbs().free_device_list(list); }
   void operator()(ibv_context* context) const { verbs().close_device(context); }
   void operator()(ibv_pd* domain) const { verbs().dealloc_pd(domain); }
-  void operator()(ibv_comp_channel* channel) const { verbs().destroy_comp_channel(channel); }
+  // Once a card has gone its queues cannot be destroyed, and they keep their channel.
+  void operator()(ibv_comp_channel* channel) const {
+    if (verbs().destroy_comp_channel(channel) == EBUSY) ::close(channel->fd);
+  }
   void operator()(ibv_mr* memory) const { verbs().dereg_mr(memory); }
   void operator()(ibv_cq* queue) const { verbs().destroy_cq(queue); }
   void operator()(ibv_qp* pair) const { verbs().destroy_qp(pair); }
