@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/agent.hpp"
 #include "values/thread.hpp"
 #include "values/uncancellable.hpp"
 
@@ -19,6 +20,12 @@ Instant clock_now() {
 }  // namespace
 
 // Incarnations are random, and a process's dispatchers each have a stretch of numbers from there.
+std::weak_ptr<node::LaneNews> Dispatcher::news_of(const Node& node) {
+  if (node::Agent::birth_of(node).inherited()) return {};
+  const auto& context = node::Agent::of(node).context;
+  return std::shared_ptr<node::LaneNews>(context, &context->news);
+}
+
 std::uint64_t Dispatcher::first_writer(const Node& node) {
   static std::atomic<std::uint64_t> dispatchers{0};
   return node.incarnation() + (dispatchers++ << 32U);
@@ -74,7 +81,15 @@ void Dispatcher::abandon(Job& job) {
   const std::lock_guard lock(mutex_);
   events_.cancel(job);
   if (Feeder* const feeder = job.feeder) {
-    feeder->abandon(job);
+    feeder->abandon(job, clock_now());
+    feed_from_caller(*feeder, clock_now());
+  }
+}
+
+void Dispatcher::open_gate(Job& job) {
+  const std::lock_guard lock(mutex_);
+  if (Feeder* const feeder = job.feeder) {
+    feeder->open_gate(job);
     feed_from_caller(*feeder, clock_now());
   }
 }
@@ -127,6 +142,11 @@ void Dispatcher::quiesce(Duration grace) {
 void Dispatcher::make_failures_final() {
   const std::lock_guard lock(mutex_);
   shared_.failures_are_final = true;
+}
+
+void Dispatcher::give_up_on_absent_peers() {
+  const std::lock_guard lock(mutex_);
+  shared_.gives_up_on_absent_peers = true;
 }
 
 void Dispatcher::redirect(const Address& peer) {

@@ -26,16 +26,19 @@ struct Extras {
 class Dispatcher {
  public:
   Dispatcher(Node& node, Doorbell* doorbell)
-      : node_(node), shared_{.doorbell = doorbell, .next_writer = first_writer(node)} {}
+      : node_(node),
+        shared_{.doorbell = doorbell, .next_writer = first_writer(node), .news = news_of(node)} {}
 
   [[nodiscard]] Status submit(const Address& peer, const std::shared_ptr<Job>& job,
                               const Extras& extras = {});
   void cancel(Job& job);
   void abandon(Job& job);
+  void open_gate(Job& job);
   /// Waits for the job as Transfer::wait() does. False, at once, if another caller does so.
   [[nodiscard]] bool drive(Job& job, Duration timeout);
   void quiesce(Duration grace);
   void make_failures_final();
+  void give_up_on_absent_peers();
   void redirect(const Address& peer);
   void let_go(std::uint64_t process);
   void close();
@@ -46,6 +49,7 @@ class Dispatcher {
   using Feeders = std::multimap<std::pair<std::uint64_t, bool>, Feeder>;
 
   [[nodiscard]] static std::uint64_t first_writer(const Node& node);
+  [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();

@@ -20,7 +20,7 @@ struct Rank {
     EXPECT_TRUE(agent.register_memory({&range, 1}));
   }
 
-  void meet(const Rank& other) { ASSERT_TRUE(agent.add_peer(other.agent.metadata().value())); }
+  void meet(Rank& other) { ASSERT_TRUE(agent.add_peer(other.agent.metadata().value())); }
 
   /// Of one page, to the same place.
   std::shared_ptr<const Plan> write_to(const Rank& other, std::uint64_t page) {
@@ -71,6 +71,14 @@ TEST_F(NixlAgent, RefusesAPeerThatListensOnAnotherHostsLoopback) {
   const auto added = sender.agent.add_peer(metadata.encode());
   ASSERT_FALSE(added);
   EXPECT_THAT(std::string(added.error().message()), testing::HasSubstr("STILE_HOST"));
+}
+
+// As the plugin does it, which has no Agent to leave them out.
+TEST_F(NixlAgent, RegistersAndDescribesMemoryOfNoBytes) {
+  Metadata metadata = backend.metadata().value();
+  metadata.registrations = {backend.register_memory(sender.range.offset, 0).value()};
+  EXPECT_EQ(Metadata::decode(metadata.encode()).value().registrations, metadata.registrations);
+  EXPECT_TRUE(backend.deregister_memory(metadata.registrations.front().key));
 }
 
 TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {
@@ -130,7 +138,7 @@ TEST_F(NixlAgent, LandsTransfersIntoOnePageInTheirOrderWhicheverAreCancelled) {
   }
   for (std::size_t at = 0; at < postings.size(); at += 3) postings[at].cancel();
   for (std::size_t at = postings.size(); at-- > 0;) {
-    EXPECT_TRUE(postings[at].transfer->wait() || at % 3 == 0);
+    EXPECT_TRUE(postings[at].transfer.wait() || at % 3 == 0);
   }
   receiver.agent.backend().close();
   EXPECT_EQ(std::ranges::count(receiver.pool, 'd'), kPageBytes);
@@ -144,7 +152,7 @@ TEST_F(NixlAgent, CountsADeadPeersSilenceOnceForAllThatWaitAndTellsOfALostMessag
   Sequencer sequencer(transfers, doorbell, sender.node.incarnation(), 2s);
   Messenger messenger("sender", transfers, doorbell, 2s, 2s);
   EXPECT_TRUE(messenger.send(plan->peer, "lost"));
-  std::shared_ptr<SequencedTransfer> last;
+  std::optional<Transfer> last;
   for (int count = 0; count < 100; ++count) last = sequencer.add(plan, {}).value();
   EXPECT_EQ(last->wait(1min).error().code(), Errc::peer_failed);
 
