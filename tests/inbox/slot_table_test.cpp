@@ -63,11 +63,12 @@ TEST_F(Slots, AreNotAllClaimedByOneSenderThatThenSticks) {
 }
 
 struct TricklingSenders : Slots {
-  /// Each holds a slot, and has made no call for two seconds. Some have just landed a byte.
+  /// As many as there are slots have asked, and then made no call for two seconds. Some have just
+  /// landed a byte.
   bool is_a_slot_taken_back(std::size_t holders, std::size_t trickling) {
     std::vector<std::byte> bytes(holders);
     const Region slots = must(node.register_region(bytes));
-    SlotTable fresh{slots, holders, 1, kStreams};
+    SlotTable fresh{slots, holders, 1};
     const auto open_stream = [&](std::uint64_t stream, Instant at) {
       const InboxRequest request{stream, 1, Kind::open, 0, 1, 1, stream};
       const auto result = fresh.handle(node.address(), std::as_bytes(std::span(&request, 1)), at);
@@ -93,8 +94,8 @@ TEST_F(TricklingSenders, LetASilentOneKeepItsSlotOnlyIfThereAreSeveral) {
 }
 
 TEST_F(TricklingSenders, KnownIssueOneIsEnoughInACrowd) {
-  EXPECT_TRUE(is_a_slot_taken_back(16, 0));
-  EXPECT_FALSE(is_a_slot_taken_back(16, 1));
+  EXPECT_TRUE(is_a_slot_taken_back(64, 0));
+  EXPECT_FALSE(is_a_slot_taken_back(64, 1));
 }
 
 TEST_F(Slots, GoToWaitingSendersInTurnHoweverOftenOneAsks) {
