@@ -45,7 +45,9 @@ struct TransferOptions {
   const Transfer* opening = nullptr;
   /// A CUevent or cudaEvent_t, for a transfer with pages on a GPU. It starts once that has fired,
   /// and so does its deadline. The event must have been recorded, outside any graph's capture, and
-  /// must last until the transfer is done. To record it again puts the start off.
+  /// must last until the transfer is done. To record it again, on any stream, can only put the
+  /// start off. The call waits for a thread to see to that, for up to two seconds if the driver is
+  /// stuck.
   void* after = nullptr;
 };
 

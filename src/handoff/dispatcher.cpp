@@ -33,7 +33,7 @@ std::uint64_t Dispatcher::first_writer(const Node& node) {
 
 Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
                           const Extras& extras) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (closed_) return fail(Errc::closed, "these transfers, or their node, have been closed");
   if (!thread_.joinable()) {
     completions_.also_ring(doorbell_);
@@ -57,10 +57,14 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
   const Instant now = clock_now();
   if (extras.after != nullptr) {
-    return events_.add(job, feeder, extras.after).map([&] {
-      job->state.count_in(tally_->transfers);
-      doorbell_.ring();
-    });
+    const auto receipt = events_.add(job, feeder, extras.after, extras.is_own_event, now);
+    if (!receipt) return tl::unexpected(receipt.error());
+    job->state.count_in(tally_->transfers);
+    lock.unlock();
+    doorbell_.ring();
+    const values::Uncancellable uncancellable;
+    receipt->await();
+    return {};
   }
   job->state.count_in(tally_->transfers);
   feeder.add(job, now);

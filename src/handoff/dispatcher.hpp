@@ -18,6 +18,7 @@ struct Extras {
   bool ticketed = false;
   Job* opening = nullptr;
   void* after = nullptr;
+  bool is_own_event = false;  ///< As in gate.hpp.
 };
 
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the

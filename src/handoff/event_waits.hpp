@@ -12,7 +12,8 @@
 namespace stile::handoff {
 
 /// Under the dispatcher's lock. A copier's thread watches each event, by a copy of nothing, and a
-/// transfer is not done before that thread has let go of it.
+/// transfer is not done before that thread has let go of it. A long kernel is no failure, so a
+/// hung device is found by another such copy, which waits for no event, once a second.
 class EventWaits {
  public:
   static constexpr std::size_t kMostForADevice = 1 << 16;
@@ -20,7 +21,10 @@ class EventWaits {
   /// It rings when there is something to release.
   explicit EventWaits(Doorbell& doorbell) : doorbell_(doorbell) {}
 
-  [[nodiscard]] Status add(const std::shared_ptr<Job>& job, Feeder& feeder, void* event);
+  /// The caller awaits the result without the lock. It need not if the event is its own, and will
+  /// not be recorded again.
+  [[nodiscard]] Result<memory::Copier::Receipt> add(const std::shared_ptr<Job>& job, Feeder& feeder,
+                                                    void* event, bool is_own, Instant now);
   /// If it is here.
   void cancel(Job& job);
   void cancel_all();
@@ -32,17 +36,24 @@ class EventWaits {
   void close(Instant now) noexcept;
 
  private:
+  struct Watcher {
+    std::unique_ptr<memory::Copier> copier;
+    std::size_t waiting = 0;
+    bool is_probing = false;
+    Instant probe_at{};
+  };
   struct Waiting {
     std::shared_ptr<Job> job;
     Feeder* feeder = nullptr;
-    memory::Copier* watcher = nullptr;
+    Watcher* watcher = nullptr;
   };
 
-  [[nodiscard]] Result<memory::Copier*> watcher_for(int device);
+  [[nodiscard]] Result<Watcher*> watcher_for(int device);
+  static void probe_if_due(Watcher& watcher, Instant now) noexcept;
   static void hand_over(Waiting& waiting, Errc outcome, Instant now) noexcept;
 
   Doorbell& doorbell_;
-  std::map<int, std::unique_ptr<memory::Copier>> watchers_;
+  std::map<int, Watcher> watchers_;
   std::unordered_map<memory::CopyId, Waiting> waiting_;
 };
 

@@ -14,6 +14,12 @@ struct Gate {
   [[nodiscard]] static Result<Transfer> pull(Transfers& transfers, const Address& peer, Pages from,
                                              Pages to, const TransferOptions& options);
   static void open(const Transfer& transfer);
+
+  /// One whose only gate is `options.after`, which the layer has made and never records again. That
+  /// spares the call a wait for the copier's thread, and the device a stream that waits.
+  [[nodiscard]] static Result<Transfer> after_own_event(Transfers& transfers, const Address& peer,
+                                                        bool pulls, Pages from, Pages to,
+                                                        const TransferOptions& options);
 };
 
 }  // namespace stile::handoff

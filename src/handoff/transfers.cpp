@@ -12,9 +12,11 @@ namespace {
 using handoff::Direction;
 using handoff::PageMap;
 
+enum class Manner : std::uint8_t { plain, gated, after_own_event };
+
 Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatcher,
                        const Address& peer, Result<PageMap> pages, const TransferOptions& options,
-                       handoff::Job* opening, bool is_gated = false) {
+                       handoff::Job* opening, Manner manner = Manner::plain) {
   if (dispatcher.inherited()) return Birth::refusal();
   if (!pages) return tl::unexpected(pages.error());
   if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
@@ -33,9 +35,12 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   job->dispatcher = dispatcher.share();
   job->pages = std::move(*pages);
   job->deadline = options.deadline;
-  job->is_gated = is_gated;
+  job->is_gated = manner == Manner::gated;
   if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
-  return dispatcher->submit(peer, job, {options.urgent, options.ticketed, opening, options.after})
+  return dispatcher
+      ->submit(peer, job,
+               {options.urgent, options.ticketed, opening, options.after,
+                manner == Manner::after_own_event})
       .map([&] { return Transfer(std::move(job)); });
 }
 
@@ -108,14 +113,23 @@ Result<Transfer> handoff::Gate::push(Transfers& transfers, const Address& peer, 
                                      Pages to, const TransferOptions& options) {
   return start(transfers.dispatcher_, peer,
                PageMap::make(Direction::push, std::move(from), std::move(to)), options, nullptr,
-               true);
+               Manner::gated);
 }
 
 Result<Transfer> handoff::Gate::pull(Transfers& transfers, const Address& peer, Pages from,
                                      Pages to, const TransferOptions& options) {
   return start(transfers.dispatcher_, peer,
                PageMap::make(Direction::pull, std::move(from), std::move(to)), options, nullptr,
-               true);
+               Manner::gated);
+}
+
+Result<Transfer> handoff::Gate::after_own_event(Transfers& transfers, const Address& peer,
+                                                bool pulls, Pages from, Pages to,
+                                                const TransferOptions& options) {
+  const Direction direction = pulls ? Direction::pull : Direction::push;
+  return start(transfers.dispatcher_, peer,
+               PageMap::make(direction, std::move(from), std::move(to)), options, nullptr,
+               Manner::after_own_event);
 }
 
 void handoff::Gate::open(const Transfer& transfer) {

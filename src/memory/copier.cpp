@@ -44,9 +44,8 @@ Result<std::unique_ptr<Copier>> Copier::start(const Driver& driver, int device, 
   auto queue = std::make_shared<CopyQueue>(device, wake, options);
   std::unique_ptr<Copier> copier(new Copier(queue, options.timeout));
   try {
-    copier->thread_ =
-        values::start_thread([work = std::make_shared<CopyThread>(
-                                  driver, device, queue, options.buffers)] { work->run(); });
+    copier->thread_ = values::start_thread(
+        [work = std::make_shared<CopyThread>(driver, device, queue, options)] { work->run(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system,
                 fmt::format("cannot start a thread for device {}: {}", device, error.what()));
@@ -83,6 +82,14 @@ Status Copier::submit(Copy&& copy) {
   }
   if (auto checked = check_pages(copy); !checked) return checked;
   return queue_->push(copy) ? Status() : health();
+}
+
+Copier::Receipt Copier::receipt() const {
+  return {queue_, queue_->recordings_asked()};
+}
+
+void Copier::Receipt::await() const {
+  if (queue_) queue_->await_recordings(count_);
 }
 
 void Copier::cancel(CopyId id) {

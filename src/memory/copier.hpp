@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -23,11 +24,29 @@ struct CopierOptions {
   std::size_t buffer_bytes = 256 << 10;
   /// A device has hung if a copy that could begin has not ended in this time, or an eighth more.
   Duration timeout = std::chrono::seconds(2);
+  /// Its copies have no pages, so it pins nothing, which might wait for the application's kernels.
+  bool only_watches = false;
 };
 
 /// Any thread may use it, and only its destructor waits. A forked child must leave it alone.
 class Copier {
  public:
+  /// For the copies that have been submitted so far. It may outlive the copier.
+  class Receipt {
+   public:
+    Receipt() = default;
+    Receipt(std::shared_ptr<CopyQueue> queue, std::uint64_t count)
+        : queue_(std::move(queue)), count_(count) {}
+
+    /// Returns once their events may be recorded again, or they can no longer begin. The owner must
+    /// go on polling meanwhile, which bounds this by the timeout.
+    void await() const;
+
+   private:
+    std::shared_ptr<CopyQueue> queue_;
+    std::uint64_t count_ = 0;
+  };
+
   /// `wake` is called when there is something to poll, or a buffer to take after a refusal.
   /// A device that cannot be opened is reported later, like one that fails.
   [[nodiscard]] static Result<std::unique_ptr<Copier>> start(const Driver& driver, int device,
@@ -48,6 +67,7 @@ class Copier {
 
   /// Copies run and end in any order. If it is refused, `copy` is left as it was.
   [[nodiscard]] Status submit(Copy&& copy);
+  [[nodiscard]] Receipt receipt() const;
   /// It ends as `cancelled` unless the device already has it: such a copy cannot be recalled.
   void cancel(CopyId id);
 

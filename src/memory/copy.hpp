@@ -34,8 +34,10 @@ struct Copy {
 
   /// If set, the copy begins once this event of the application's has fired. That wait has no
   /// deadline, and holds up no other copy. The event must already be recorded, outside any graph's
-  /// capture, and be neither recorded again nor destroyed until the copy has ended.
+  /// capture, and not be destroyed until the copy has ended.
   cuda::Event after = nullptr;
+  /// If so, that must wait for Copier::Receipt::await(), and can only put the copy off.
+  bool may_be_recorded_again = false;
   /// By CLOCK_BOOTTIME. The device is not given the copy after this.
   Duration expires = Duration::max();
 };

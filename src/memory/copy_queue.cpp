@@ -26,6 +26,7 @@ bool CopyQueue::push(Copy& copy) {
     const std::lock_guard lock(mutex_);
     if (failure_) return false;
     new_.push_back(unfinished_.emplace(unfinished_.end(), copy));
+    recordings_asked_ += new_.back()->is_unheld ? 1 : 0;
     has_news_ = true;
   }
   changed_.notify_all();
@@ -95,6 +96,24 @@ bool CopyQueue::has_left() const {
 bool CopyQueue::has_drained() const {
   const std::lock_guard lock(mutex_);
   return drained_;
+}
+
+std::uint64_t CopyQueue::recordings_asked() const {
+  const std::lock_guard lock(mutex_);
+  return recordings_asked_;
+}
+
+void CopyQueue::await_recordings(std::uint64_t count) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return recordings_held_ >= count || !open_; });
+}
+
+void CopyQueue::set_held(Job job) {
+  const std::lock_guard lock(mutex_);
+  job->is_unheld = false;
+  job->age_ticks = 0;
+  ++recordings_held_;
+  changed_.notify_all();
 }
 
 bool CopyQueue::close(Duration timeout) {

@@ -16,13 +16,16 @@ class CopyQueue {
  public:
   struct Entry {
     explicit Entry(Copy& accepted) : copy(std::move(accepted)) {}
-    [[nodiscard]] bool waits_for_event() const { return awaits_event && !cancelled; }
+    [[nodiscard]] bool waits_for_event() const { return awaits_event && !is_unheld && !cancelled; }
 
     // The thread's, until it has ended the copy.
     Copy copy;
     Errc code = Errc::ok;
+    cuda::Event held = nullptr;  // From Recordings, until it has fired.
 
     std::atomic<bool> awaits_event{copy.after != nullptr};
+    /// The thread has yet to take hold of its event's recording.
+    std::atomic<bool> is_unheld{awaits_event && copy.may_be_recorded_again};
     std::atomic<bool> cancelled{false};
     int age_ticks = 0;  // Under the lock.
   };
@@ -48,6 +51,8 @@ class CopyQueue {
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool has_drained() const;
   [[nodiscard]] bool has_left() const;
+  [[nodiscard]] std::uint64_t recordings_asked() const;
+  void await_recordings(std::uint64_t count);
   /// Nobody is woken after it. False if the thread has not left in time.
   [[nodiscard]] bool close(Duration timeout);
 
@@ -57,6 +62,8 @@ class CopyQueue {
   [[nodiscard]] bool is_abandoned() const { return abandoned_; }
   /// Waits for news from the owner, or for that long, and appends the new jobs.
   void await(std::optional<Duration> limit, std::vector<Job>& jobs);
+  /// In the order of their submission.
+  void set_held(Job job);
   void end(std::span<const Job> jobs);
   void fail(Failure failure);
   void set_drained();
@@ -80,6 +87,8 @@ class CopyQueue {
   Job next_to_report_;
   std::list<Entry> ended_;
   std::vector<Job> new_;
+  std::uint64_t recordings_asked_ = 0;
+  std::uint64_t recordings_held_ = 0;
   Instant next_tick_{};
   std::optional<Failure> failure_;
   Doubt doubt_{device_};

@@ -35,14 +35,23 @@ bool is_callers_fault(Code code) {
          code == Code::captured_event;
 }
 
+// The event may be another device's, so its error says nothing about ours.
+Errc blame_for(Code of_an_event) {
+  return is_callers_fault(of_an_event) ? Errc::invalid_argument : Errc::device_failed;
+}
+
 }  // namespace
 
 CopyThread::CopyThread(const Driver& driver, int ordinal, std::shared_ptr<CopyQueue> queue,
-                       std::size_t most_copies)
-    : driver_(driver), ordinal_(ordinal), queue_(std::move(queue)) {
-  pending_.reserve(most_copies);
+                       const CopierOptions& options)
+    : driver_(driver),
+      ordinal_(ordinal),
+      queue_(std::move(queue)),
+      pins_(!options.only_watches),
+      recordings_(driver_, options.buffers) {
+  pending_.reserve(options.buffers);
   for (Stream& stream : streams_) {
-    for (Batch& batch : stream.batches) batch.jobs.reserve(most_copies);
+    for (Batch& batch : stream.batches) batch.jobs.reserve(options.buffers);
   }
 }
 
@@ -84,6 +93,7 @@ bool CopyThread::open() {
       if (!opens(driver_.create_event(&batch.end, cuda::kUntimedEvent))) return false;
     }
   }
+  if (!pins_) return true;
   const MutableBytes pool = queue_->pool().bytes();
   pinned_ = succeeds(driver_.pin(pool.data(), pool.size(), 0), "pinning buffers");
   return pinned_;
@@ -91,7 +101,9 @@ bool CopyThread::open() {
 
 void CopyThread::serve() {
   for (std::optional<Duration> nap; queue_->is_open();) {
+    const std::size_t known = pending_.size();
     queue_->await(nap, pending_);
+    hold_recordings(std::span(pending_).subspan(known));
     bool changed = false;
     for (Stream& stream : streams_) changed |= end_batches(stream);
     changed |= review_pending();
@@ -118,22 +130,41 @@ bool CopyThread::end_batches(Stream& stream) {
   return stream.ended != before;
 }
 
-// We ask about an event rather than make a stream wait for it. Such a wait could not be cancelled,
-// would hold up the copies behind it, and would look like a hung device.
+// An event that has fired needs no holding, and one that is unfit is found out by the next query.
+void CopyThread::hold_recordings(std::span<const Job> jobs) {
+  for (const Job& job : jobs) {
+    if (!job->is_unheld || !queue_->is_open()) continue;
+    if (driver_.query_event(job->copy.after) == Code::not_ready && queue_->is_open()) {
+      const Code code = recordings_.hold(job->copy.after, job->held);
+      if (code != Code::ok) job->code = blame_for(code);
+    }
+    queue_->set_held(job);
+  }
+}
+
+// We ask about an event rather than make the copies' stream wait for it. Such a wait could not be
+// cancelled, would hold up the copies behind it, and would look like a hung device.
 bool CopyThread::review_pending() {
   cuda::Event asked = nullptr;  // The copies of one transfer come together, and share its event.
   Code answer = Code::ok;
+  const auto ask = [&](cuda::Event event) {
+    if (event != asked) answer = driver_.query_event(asked = event);
+    return answer;
+  };
   const auto ends = [&](const Job& job) {
     if (job->cancelled) {
       job->code = Errc::cancelled;
-    } else {
+    } else if (job->code == Errc::ok) {
       // Once a copy has been reported as failed, its event may have been destroyed.
       if (!job->awaits_event || !queue_->is_open()) return false;
-      if (job->copy.after != asked) answer = driver_.query_event(asked = job->copy.after);
-      if (answer == Code::ok) job->awaits_event = false;
-      if (answer == Code::ok || answer == Code::not_ready) return false;
-      // The event may be another device's, so this says nothing about ours.
-      job->code = is_callers_fault(answer) ? Errc::invalid_argument : Errc::device_failed;
+      if (ask(job->copy.after) == Code::ok && job->held != nullptr) ask(job->held);
+      if (answer == Code::not_ready) return false;
+      if (answer != Code::ok) job->code = blame_for(answer);
+    }
+    recordings_.let_go(job->held);
+    if (job->code == Errc::ok) {
+      job->awaits_event = false;
+      return false;
     }
     queue_->end({&job, 1});
     return true;
@@ -209,6 +240,8 @@ bool CopyThread::drain() {
 }
 
 void CopyThread::release() {
+  for (const Job& job : pending_) recordings_.let_go(job->held);
+  recordings_.release();
   if (pinned_) pinned_ = driver_.unpin(queue_->pool().bytes().data()) != Code::ok;
   for (const Stream& stream : streams_) {
     for (const Batch& batch : stream.batches) {

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "memory/copy_queue.hpp"
+#include "memory/recordings.hpp"
 
 namespace stile::memory {
 
 class CopyThread {
  public:
   CopyThread(const Driver& driver, int ordinal, std::shared_ptr<CopyQueue> queue,
-             std::size_t most_copies);
+             const CopierOptions& options);
 
   void run();
 
@@ -42,6 +43,7 @@ class CopyThread {
   [[nodiscard]] bool drain();
   void release();
 
+  void hold_recordings(std::span<const Job> jobs);
   // Each says whether anything changed.
   bool end_batches(Stream& stream);
   bool review_pending();
@@ -54,6 +56,8 @@ class CopyThread {
   const Driver driver_;
   const int ordinal_;
   const std::shared_ptr<CopyQueue> queue_;
+  const bool pins_;
+  Recordings recordings_;
   int device_ = 0;
   cuda::Context context_ = nullptr;
   bool pinned_ = false;

@@ -62,6 +62,7 @@ struct Calls {
   Code (*stream_priorities)(int* least, int* greatest);
   Code (*create_stream)(Stream*, unsigned flags, int priority);
   Code (*query_stream)(Stream);
+  Code (*wait_for_event)(Stream, Event, unsigned flags);
   Code (*destroy_stream)(Stream);
 
   Code (*create_event)(Event*, unsigned flags);

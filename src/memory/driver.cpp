@@ -61,6 +61,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
   need("cuStreamCreateWithPriority", driver.create_stream);
   need("cuStreamQuery", driver.query_stream);
+  need("cuStreamWaitEvent", driver.wait_for_event);
   need("cuStreamDestroy_v2", driver.destroy_stream);
   need("cuEventCreate", driver.create_event);
   need("cuEventRecord", driver.record_event);

@@ -109,6 +109,15 @@ int cuEventRecord(Event* event, Stream* stream) {
   return kOk;
 }
 
+int cuStreamWaitEvent(Stream* stream, Event* event, unsigned) {
+  const Call call(Needs::context, stream);
+  if (call.error) return call.error;
+  if (event->destroyed) return kInvalidHandle;
+  if (event->captured_in != nullptr) call.machine.misuses.emplace_back("a wait joins a capture");
+  call.machine.enqueue(*stream, [fired = event->fired] { return *fired; });
+  return kOk;
+}
+
 int cuEventQuery(Event* event) {
   const Call call(Needs::no_capture, event);
   if (call.error) return call.error;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "bindings.hpp"
+#include "handoff/gate.hpp"
 #include "memory.hpp"
 #include "stile/transfers.hpp"
 
@@ -155,7 +156,8 @@ struct NodeTransfers {
 
 void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& transfer,
            std::string_view peer, PagePairs& pairs, py::object held, bool pull,
-           const std::optional<std::string_view>& notify, double deadline_s, std::uintptr_t event) {
+           const std::optional<std::string_view>& notify, double deadline_s, std::uintptr_t event,
+           bool is_own_event) {
   constexpr double kCenturyS = 3.2e9;
   const Address address = must(Address::parse(peer));
   TransferOptions options{.after = std::bit_cast<void*>(event)};
@@ -163,8 +165,14 @@ void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& tra
   if (notify) options.notify = std::as_bytes(std::span(*notify));
   Transfers& transfers = self->transfers;
   Result<Transfer> started = node.unlocked([&](Node& /*kept*/) {
-    return pull ? transfers.pull(address, std::move(pairs.remote), std::move(pairs.local), options)
-                : transfers.push(address, std::move(pairs.local), std::move(pairs.remote), options);
+    Pages& from = pull ? pairs.remote : pairs.local;
+    Pages& to = pull ? pairs.local : pairs.remote;
+    if (is_own_event) {
+      return handoff::Gate::after_own_event(transfers, address, pull, std::move(from),
+                                            std::move(to), options);
+    }
+    return pull ? transfers.pull(address, std::move(from), std::move(to), options)
+                : transfers.push(address, std::move(from), std::move(to), options);
   });
   transfer.begin(must(std::move(started)), std::move(held));
 }

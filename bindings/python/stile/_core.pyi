@@ -247,6 +247,7 @@ class Transfers(metaclass=_Bound):
         notify: bytes | None,
         deadline_s: float,
         event: int,
+        is_own_event: bool,
         /,
     ) -> None: ...
     def close(self) -> None: ...

@@ -190,11 +190,11 @@ def start(
                     arrays[id(local)] = local, device
                 elif local.size_bytes > 0:
                     arrays[id(local._array)] = local._array, device
-        if after is None and arrays:
+        if is_own := after is None and bool(arrays):
             after = _event_after_kernels(list(arrays.values()))
         work.held.append(after)
-        event = _cuda.handle_of(after)
-        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, event)
+        event = _cuda.handle_of(after), is_own
+        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *event)
     except BaseException:
         memory = None
         if work.core.wait(0):
