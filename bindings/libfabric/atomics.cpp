@@ -106,8 +106,8 @@ void add_parts(Operation& operation, const Atomic& atomic, const fi_msg_atomic& 
   if (operation.parts.size() < 2) return;
   const Atomic add_nothing{.op = AtomicOp::add, .width = atomic.width, .fetch = atomic.fetch};
   for (const fi_rma_ioc& remote : remotes) {
-    if (remote.count > 0) operation.checks.push_back(word(remote, 0, add_nothing));
-    if (remote.count > 1) operation.checks.push_back(word(remote, remote.count - 1, add_nothing));
+    for (std::size_t i = 0; i < remote.count; ++i)
+      operation.checks.push_back(word(remote, i, add_nothing));
   }
 }
 

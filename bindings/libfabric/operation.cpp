@@ -38,6 +38,9 @@ void Part::store_result(std::uint64_t value) const {
 }
 
 Status Part::issue(Endpoint& endpoint, Tag tag) {
+  if (checked_bytes > 0)
+    return endpoint.check(kind == Kind::put ? Rights::write : Rights::read, remote, checked_bytes,
+                          tag);
   switch (kind) {
     case Kind::put:
       return endpoint.put(local, remote, tag);

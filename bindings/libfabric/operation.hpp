@@ -22,7 +22,8 @@ struct Part {
   Kind kind = Kind::ping;
   RemoteAddress remote{};
   std::span<std::byte> local{};
-  std::vector<std::byte> copy{};  ///< What `local` refers to, if it is not the caller's.
+  std::vector<std::byte> copy{};    ///< What `local` refers to, if it is not the caller's.
+  std::uint64_t checked_bytes = 0;  ///< If not zero, it only checks a put or a get of so many.
 
   Atomic atomic{};                  ///< But for its address.
   const void* operand = nullptr;    ///< Where atomic.operand has yet to be read from.
@@ -42,7 +43,7 @@ struct Operation {
 
   /// The target judges each part by itself, but a rejection must mean that nothing was applied.
   /// So several parts go behind a fence, and ahead of it go checks: parts that change nothing,
-  /// at both ends of each remote segment.
+  /// over all of each remote segment, since a grant may have gaps.
   std::vector<Part> checks{};
   std::vector<Part> parts{};
 

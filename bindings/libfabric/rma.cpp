@@ -57,8 +57,9 @@ void add_parts(Operation& operation, Part::Kind kind, const fi_msg_rma& message,
   }
   for (const fi_rma_iov& remote : std::span(message.rma_iov, message.rma_iov_count)) {
     if (remote.len == 0) continue;
-    operation.checks.push_back({kind, remote_address(remote.key, remote.addr, 0)});
-    operation.checks.push_back({kind, remote_address(remote.key, remote.addr, remote.len)});
+    operation.checks.push_back({.kind = kind,
+                                .remote = remote_address(remote.key, remote.addr, 0),
+                                .checked_bytes = remote.len});
   }
 }
 

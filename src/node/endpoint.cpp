@@ -242,6 +242,16 @@ Status Endpoint::flush(Tag tag) {
   return submit(outbound_, Kind::flush, {}, tag);
 }
 
+// The target checks all of a request at each piece, and this is a last piece with no bytes.
+Status Endpoint::check(Rights right, RemoteAddress at, std::uint64_t size_bytes, OptionalTag tag) {
+  if (right != Rights::read && right != Rights::write)
+    return fail(Errc::invalid_argument, "only the right to read or to write can be checked");
+  at.offset += size_bytes;
+  const Opcode opcode = right == Rights::read ? Opcode::get : Opcode::put;
+  return submit(outbound_, Kind::request, {.opcode = opcode, .at = at, .expected = size_bytes},
+                tag);
+}
+
 Status Endpoint::ping(Tag tag) {
   return get({}, {node::Directory::kKey}, tag);
 }

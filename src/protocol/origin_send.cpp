@@ -169,8 +169,8 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool get = operation.opcode == Opcode::get;
   // A get's first piece in a bundle speaks for those behind it.
-  const bool has_parts =
-      get ? opens_bundle || operation.expected == 0 : operation.opcode == Opcode::put;
+  const bool has_parts = get ? opens_bundle || operation.expected == 0 || operation.length == 0
+                             : operation.opcode == Opcode::put;
   const bool part =
       has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0);
   const Opcode as_part = get ? Opcode::get_part : Opcode::put_part;

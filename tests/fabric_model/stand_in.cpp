@@ -49,6 +49,11 @@ Status Endpoint::get(std::span<std::byte> /*into*/, RemoteAddress /*from*/, Opti
   return not_played();
 }
 
+Status Endpoint::check(Rights /*right*/, RemoteAddress /*at*/, std::uint64_t /*size_bytes*/,
+                       OptionalTag /*tag*/) {
+  return not_played();
+}
+
 Status Endpoint::atomic(const Atomic& /*atomic*/, OptionalTag /*tag*/) {
   return not_played();
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "libfabric/support/target.hpp"
+#include "stile/grant.hpp"
 #include "stile/node.hpp"
 
 namespace stile::test {
@@ -183,6 +184,24 @@ TEST_F(Errors, ACallOfManyPartsWhoseRegionIsClosedHalfWayIsNotSaidToBeRejected) 
   node.clear_faults();
   // The stall may have outlasted the deadline. That says "outcome unknown" too.
   EXPECT_THAT(port.next().error, testing::AnyOf(FI_ECANCELED, FI_EHOSTUNREACH));
+}
+
+TEST_F(Errors, ACallOfManyPartsAcrossAGrantsGapIsRejectedWhole) {
+  std::vector<std::uint64_t> memory(3);
+  Node node = must(Node::start({}));
+  const Region region = must(node.register_region(std::as_writable_bytes(std::span(memory))));
+  const Grant grant = must(region.grant(std::array{ByteRange{0, 8}, ByteRange{16, 8}}));
+  const auto key = static_cast<std::uint64_t>(grant.handle().key);
+  const std::string address = node.address().to_string();
+  ASSERT_EQ(fi_av_insertsvc(port.addresses.get(), address.c_str(), nullptr, &peer, 0, nullptr), 1);
+  std::array<std::uint64_t, 3> ones{1, 1, 1};
+  const std::array<iovec, 3> local = {{{ones.data(), 8}, {&ones[1], 8}, {&ones[2], 8}}};
+  ok(fi_writev(port.ep(), local.data(), nullptr, 3, peer, 0, key, nullptr));
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  ok(fi_atomic(port.ep(), ones.data(), 3, nullptr, peer, 0, key, FI_UINT64, FI_SUM, nullptr));
+  EXPECT_EQ(port.next().error, FI_EACCES);
+  node = must(Node::start({}));
+  EXPECT_THAT(memory, testing::Each(0U));
 }
 
 TEST_F(Errors, APlainWriteWhoseRegionIsClosedUnderItNamesTheRejection) {

@@ -55,6 +55,23 @@ TEST_F(Grants, ARefusedPutIsNoProgressAndHidesNone) {
   EXPECT_GT(pages.advanced_at(), refused_at);
 }
 
+TEST_F(Grants, ACheckCoversAllOfItsRangeAndMovesNothing) {
+  const Grant pages = grant({{0, kPage}, {2 * kPage, kPage}});
+  for (const Rights right : {Rights::read, Rights::write}) {
+    const auto check = [&](std::uint64_t offset, std::uint64_t size_bytes) {
+      must(endpoint_.check(right, pages.handle().at(0), kPage));  // So that it opens no bundle.
+      return outcome(endpoint_.check(right, pages.handle().at(offset), size_bytes, Tag{}));
+    };
+    EXPECT_EQ(check(2 * kPage, kPage), Errc::ok);
+    EXPECT_EQ(check(0, 3 * kPage), Errc::out_of_bounds);
+    EXPECT_EQ(check(kPage, UINT64_MAX), Errc::out_of_bounds);
+  }
+  const Grant read_only = grant({{0, kPage}}, Rights::read);
+  EXPECT_EQ(outcome(endpoint_.check(Rights::write, read_only.handle().at(0), 8, Tag{})),
+            Errc::access_denied);
+  EXPECT_EQ(target_.snapshot().counters.applied_bytes, 0U);
+}
+
 TEST_F(Grants, AHandleIsItsRegionsButForTheKey) {
   const Grant pages = grant({{3 * kPage, kPage}});
   RegionHandle handle = must(RegionHandle::parse(pages.handle().to_string()));
