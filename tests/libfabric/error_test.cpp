@@ -198,6 +198,7 @@ TEST_F(Errors, ACallOfManyPartsAcrossAGrantsGapIsRejectedWhole) {
   const std::array<iovec, 3> local = {{{ones.data(), 8}, {&ones[1], 8}, {&ones[2], 8}}};
   ok(fi_writev(port.ep(), local.data(), nullptr, 3, peer, 0, key, nullptr));
   EXPECT_EQ(port.next().error, FI_EACCES);
+  ok(fi_enable(port.ep()));
   ok(fi_atomic(port.ep(), ones.data(), 3, nullptr, peer, 0, key, FI_UINT64, FI_SUM, nullptr));
   EXPECT_EQ(port.next().error, FI_EACCES);
   node = must(Node::start({}));
