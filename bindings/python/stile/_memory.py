@@ -137,9 +137,11 @@ def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
             with contextlib.suppress(InvalidArgument):  # It may be a link that lends nothing.
                 memory = memory.keeping(_core.Memory.of_buffer(buffer, True))
     last = seen[-1]
-    if _is_of_numpy(last) and last.flags.owndata or type(last) in (bytes, bytearray, mmap.mmap):
+    if _is_of_numpy(last) and last.flags.owndata:
+        with contextlib.suppress(InvalidArgument):  # Its type may be one that is never lent.
+            memory = memory.keeping(_core.Memory.of_buffer(last, True))
         return memory
-    return _with_its_mapping(memory)
+    return memory if type(last) in (bytes, bytearray, mmap.mmap) else _with_its_mapping(memory)
 
 
 def _with_its_mapping(memory: _core.Memory) -> _core.Memory:

@@ -1,10 +1,13 @@
 """A buffer is borrowed before more of its owner's code runs, and stays where it is."""
 
 import array
+import ctypes
 import gc
 import mmap
+import pickle
 import subprocess
 import sys
+import types
 
 import numpy as np
 import pytest
@@ -12,7 +15,22 @@ import stile
 from support import noise
 
 
-@pytest.mark.parametrize("view", [lambda it: it, lambda it: it[8:], memoryview, np.asmatrix])
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda it: it,
+        lambda it: it[8:],
+        memoryview,
+        np.asmatrix,
+        np.ctypeslib.as_ctypes,
+        (ctypes.c_uint8 * 64).from_buffer,
+        lambda it: types.SimpleNamespace(
+            __dlpack__=it.__dlpack__, __dlpack_device__=it.__dlpack_device__
+        ),
+        lambda it: np.lib.stride_tricks.as_strided(it, (8, 8), (8, 1)),
+        pickle.PickleBuffer,
+    ],
+)
 @pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
 def test_an_array_cannot_be_resized_under_its_region(pair, view):
     values = np.zeros(4096, np.uint8)

@@ -207,3 +207,9 @@ def test_a_tensor_that_nixl_has_registered_cannot_move():
             tensor.share_memory_()
         agent.deregister_memory(descs)
         tensor.share_memory_()
+
+
+def test_an_array_cannot_be_resized_under_one_that_was_made_by_dlpack(pair):
+    values = np.zeros(4096, np.uint8)
+    with pair.target.register(np.from_dlpack(values)), pytest.raises(ValueError, match="resize"):
+        values.resize(MIB, refcheck=False)
