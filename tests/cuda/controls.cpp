@@ -62,6 +62,15 @@ extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
   return start;
 }
 
+// From now on a copy into that allocation first notes, for each piece that it writes, the steady
+// clock's nanoseconds at which the driver was given it.
+extern "C" void stand_in_stamp(Address start, std::int64_t* stamps, std::size_t piece_bytes) {
+  const Call call;
+  Mapping& mapping = call.machine.mappings.at(start);
+  mapping.stamps = stamps;
+  mapping.stamped_bytes = piece_bytes;
+}
+
 // A copy that still needs it never ends.
 extern "C" void stand_in_unmap(Address start) {
   const Call call;

@@ -69,6 +69,9 @@ struct Mapping {
   std::size_t allocation_size = 0;
   std::vector<std::byte> contents;  // A device's,
   std::byte* lent = nullptr;        // unless a test keeps them itself.
+  // For each piece of those, when the copy that last wrote there was given to the driver.
+  std::int64_t* stamps = nullptr;
+  std::size_t stamped_bytes = 0;
 
   [[nodiscard]] bool is_host() const { return contents.empty() && lent == nullptr; }
   [[nodiscard]] std::byte* bytes_at(Address address);

@@ -26,7 +26,17 @@ bool is_mapped(Address start, std::size_t size) {
   return for_each_part(start, size, [](auto...) {});
 }
 
-int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::size_t size) {
+void stamp(Address start, std::size_t size, Clock::time_point given_at) {
+  const Mapping* const mapping = Machine::get().mapping_at(start);
+  if (mapping == nullptr || mapping->stamps == nullptr) return;
+  const std::size_t offset = start - mapping->start;
+  std::fill(mapping->stamps + offset / mapping->stamped_bytes,
+            mapping->stamps + (offset + size - 1) / mapping->stamped_bytes + 1,
+            std::chrono::nanoseconds(given_at.time_since_epoch()).count());
+}
+
+int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::size_t size,
+               Clock::time_point given_at) {
   if (!is_mapped(to, size) || !is_mapped(from, size)) return kInvalidValue;
   const bool to_host = machine.mapping_at(to)->is_host();
   const Address host = to_host ? to : from;
@@ -38,6 +48,7 @@ int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::
   std::byte* const buffer = machine.mapping_at(host)->bytes_at(host);
   const auto run = [=, &stream] {
     if (to_host && stream.device->health == Health::stalled_to_host) return false;
+    if (!to_host) stamp(device, size, given_at);
     return for_each_part(device, size, [&](std::byte* part, std::size_t at, std::size_t bytes) {
       std::memcpy(to_host ? buffer + at : part, to_host ? part : buffer + at, bytes);
     });
@@ -57,6 +68,7 @@ void answer(void* place, T value) {
 // It refuses pageable memory, which a real driver would copy slowly, on the calling thread.
 int issue_copies(const Address* to, const Address* from, const std::size_t* sizes,
                  std::size_t count, Stream* stream) {
+  const Clock::time_point given_at = Clock::now();  // Before it can wait for the lock.
   const Call call(Needs::context, stream);
   if (call.error) return call.error;
   ++stream->device->usage.copy_calls;
@@ -64,7 +76,7 @@ int issue_copies(const Address* to, const Address* from, const std::size_t* size
   std::iota(order.begin(), order.end(), 0);
   std::shuffle(order.begin(), order.end(), call.machine.random);
   for (const std::size_t at : order) {
-    if (const int error = issue_copy(call.machine, *stream, to[at], from[at], sizes[at]))
+    if (const int error = issue_copy(call.machine, *stream, to[at], from[at], sizes[at], given_at))
       return error;
   }
   return count == 0 ? kInvalidValue : kOk;

@@ -42,7 +42,8 @@ class Client:
         self._owner = Owner(self)
         self._arrivals = blocks.Arrivals(self)
         self._rings = files.rings(self.scratch, self.life)
-        handle = self.node.register(lend(self._rings)).handle
+        stamps = files.stamps(self.scratch, self.life)
+        handle = self.node.register(lend(self._rings, stamps)).handle
         self.record("ready", address=str(self.node.address), handle=str(handle))
 
     def _meet(self, life: int, address: str, handle: str) -> None:

@@ -51,6 +51,11 @@ def rings(scratch: Path, life: int) -> np.ndarray:
     return _mapped(scratch / f"rings-{life}", MOST_LIVES, RING_SLOTS, SLOT_WORDS)
 
 
+def stamps(scratch: Path, life: int) -> np.ndarray:
+    """For each slot of those on a device: when the driver was given its last copy, in ns."""
+    return _mapped(scratch / f"stamps-{life}", MOST_LIVES, RING_SLOTS)
+
+
 def append(path: Path, kind: str, **fields: object) -> None:
     """One write, so that writers do not mix and a kill loses nothing that was recorded."""
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)

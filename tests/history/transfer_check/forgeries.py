@@ -98,17 +98,22 @@ def _late_puts(look: SimpleNamespace) -> Iterator[list[SimpleNamespace]]:
     """Each lacks one of the things that excuse a copy which a device's driver had."""
     put = {"life": look.life, "target": look.target, "number": -1}
     excused = {
-        "put": put | {"kind": "notify", "at": -9},
-        "stop": {"kind": "replaced_asleep", "life": look.target, "since": -8, "at": -4},
-        "end": put | {"kind": "notified", "code": "peer_failed", "at": -6},
-        "look": vars(look) | {"since": -5, "late": [-1], "on_device": True},
+        "put": put | {"kind": "notify", "at": 1},
+        "stop": {"kind": "replaced_asleep", "life": look.target, "since": 3, "at": 6},
+        "end": put | {"kind": "notified", "code": "peer_failed", "at": 4},
+        "look": vars(look) | {"since": 5, "late": [(-1, 2)]},
     }
+    control = History([SimpleNamespace(**each) for each in excused.values()])
+    if any(rules.nothing_lands_after_a_reset(control)):
+        raise AssertionError("the case that the lies start from is not excused")
     lies: list[tuple[str, dict[str, object]]] = [
-        ("look", {"on_device": False}),
-        ("look", {"late": [-1, -2]}),
-        ("look", {"since": -3}),
-        ("look", {"since": -8.5}),
-        ("put", {"at": -7}),
+        ("look", {"late": [(-1, 0)]}),  # It is in host memory.
+        ("look", {"late": [(-1, 5.5)]}),  # The driver was given it after the reset,
+        ("look", {"late": [(-1, 7)]}),  # or on waking.
+        ("look", {"late": [(-1, 2), (-2, 2)]}),
+        ("look", {"since": 7}),
+        ("look", {"since": 2.5}),
+        ("put", {"at": 2.5}),
         ("end", {"code": "ok"}),
         ("stop", {"kind": "silence", "how": "stop"}),
         ("stop", {"life": look.life}),

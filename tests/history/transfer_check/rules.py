@@ -122,22 +122,23 @@ def work_reaches_only_its_own_process(history: History):
             yield begin, end
 
 
-def _driver_can_have_had(history: History, look: SimpleNamespace, number: int) -> bool:
-    """A device's copy cannot be recalled, and the stand-in's stop along with their process."""
+def _driver_had(history: History, look: SimpleNamespace, number: int, given_at: float) -> bool:
+    """A copy that it has been given cannot be recalled. The stand-in's stop with their process.
+
+    `given_at` is the driver's own record, and zero in host memory.
+    """
     name = look.life, look.target, number
-    if not look.on_device or name not in history.sent:
+    if name not in history.sent or not history.sent[name].at < given_at < look.since:
         return False
     if any((e.life, e.target, e.number) == name and e.code == "ok" for e in history.of["notified"]):
         return False
-    return any(
-        stop.life == look.target and history.sent[name].at < stop.since < look.since < stop.at
-        for stop in history.of["replaced_asleep"]
-    )
+    stops = history.of["replaced_asleep"]
+    return any(stop.life == look.target and stop.since < look.since < stop.at for stop in stops)
 
 
 def nothing_lands_after_a_reset(history: History):
     for look in history.of["after_reset"]:
-        if not all(_driver_can_have_had(history, look, number) for number in look.late):
+        if not all(_driver_had(history, look, *put) for put in look.late):
             yield look
 
 

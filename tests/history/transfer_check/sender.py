@@ -10,7 +10,7 @@ import numpy as np
 import stile
 
 from . import files
-from .device import is_in_use, lend
+from .device import lend
 from .files import BLANK, PAGE_BYTES, RING_SLOTS, SCRIBBLE, SLOT_WORDS
 
 MOST_RUNNING, MOST_ATTEMPTS, MEAN_REST_S = 20, 3, 0.1
@@ -138,6 +138,7 @@ class Stream:
     def __init__(self, client, target: int, address: str, handle: str):
         self._client, self._target = client, target
         self._ring = files.rings(client.scratch, target)[client.life]
+        self._stamps = files.stamps(client.scratch, target)[client.life]
         self._start = stile.RegionHandle.parse(handle).at(client.life * self._ring.nbytes)
         self._endpoint = client.node.connect(address)
         self._number, self._must_reset = 0, False
@@ -168,17 +169,16 @@ class Stream:
         self._flood_to = self._number + FLOOD
 
     def look(self) -> None:
-        """Says which puts have landed in the ring since the last reset."""
+        """Says which puts have landed since the last reset, and when a driver was given each."""
         if self._still is not None:
-            ring = self._ring.copy()
-            late = np.unique(ring[ring != self._still]).tolist()
-            self._client.record(
-                "after_reset",
-                target=self._target,
-                since=self._still_since,
-                late=late,
-                on_device=is_in_use(),
-            )
+            ring = self._ring.copy()  # First, since a stamp is written ahead of its bytes.
+            late = [
+                (number, int(self._stamps[slot]) / 1e9)
+                for slot in np.flatnonzero((ring != self._still).any(axis=1))
+                for number in np.unique(ring[slot][ring[slot] != self._still[slot]]).tolist()
+            ]
+            since = self._still_since
+            self._client.record("after_reset", target=self._target, since=since, late=late)
             self._still = None
 
     def _await_reset(self) -> None:
