@@ -53,7 +53,7 @@ class CopyThread {
   /// An error fails the device.
   bool succeeds(cuda::Code code, const char* step);
 
-  const Driver driver_;
+  Driver driver_;
   const int ordinal_;
   const std::shared_ptr<CopyQueue> queue_;
   const bool pins_;

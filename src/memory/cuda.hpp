@@ -38,11 +38,15 @@ inline constexpr unsigned kNonBlockingStream = 1;
 inline constexpr unsigned kUntimedEvent = 2;
 inline constexpr int kRelaxedCapture = 2;
 inline constexpr int kReadInStreamOrder = 1;
+/// Without it a batch may be copied by a kernel, and so wait for the application's.
+inline constexpr unsigned kOverlapWithCompute = 1;
+/// A device's attribute: it reaches pinned memory by the host's addresses. Under WSL it does not.
+inline constexpr int kUsesHostAddresses = 91;
 
 struct BatchAttributes {
   int source_order = kReadInStreamOrder;
   std::array<int, 4> location_hints{};
-  unsigned flags = 0;
+  unsigned flags = kOverlapWithCompute;
 };
 
 struct Calls {
@@ -51,6 +55,7 @@ struct Calls {
   Code (*pointer_attributes)(unsigned count, const Attribute*, void** values, Address);
 
   Code (*get_device)(int* device, int ordinal);
+  Code (*device_attribute)(int* value, int attribute, int device);
   Code (*retain_context)(Context*, int device);
   Code (*release_context)(int device);
   Code (*set_context)(Context);

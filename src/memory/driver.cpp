@@ -52,6 +52,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuThreadExchangeStreamCaptureMode", driver.exchange_capture_mode);
   need("cuPointerGetAttributes", driver.pointer_attributes);
   need("cuDeviceGet", driver.get_device);
+  need("cuDeviceGetAttribute", driver.device_attribute);
   need("cuDevicePrimaryCtxRetain", driver.retain_context);
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
   need("cuCtxSetCurrent", driver.set_context);

@@ -3,9 +3,10 @@
 namespace stile::test::stand_in {
 namespace {
 
-// One set of attributes, for every copy, whose first field asks for the stream's order.
+// One set of attributes, for every copy, whose first field asks for the stream's order. Its last
+// must ask for overlap, or a real driver may put the copies behind the application's kernels.
 bool are_valid(const int* attributes, const std::size_t* starts, std::size_t count) {
-  return count == 1 && starts[0] == 0 && attributes[0] == 1;
+  return count == 1 && starts[0] == 0 && attributes[0] == 1 && attributes[5] == 1;
 }
 
 }  // namespace

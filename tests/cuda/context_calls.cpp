@@ -27,6 +27,13 @@ int cuDeviceGet(int* device, int ordinal) {
   return static_cast<std::size_t>(ordinal) < call.machine.devices.size() ? kOk : kInvalidDevice;
 }
 
+int cuDeviceGetAttribute(int* value, int attribute, int device) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  *value = call.machine.devices.at(device).uses_host_addresses ? 1 : 0;
+  return attribute == 91 ? kOk : kInvalidValue;
+}
+
 int cuDevicePrimaryCtxRetain(Device** context, int device) {
   const Call call(Needs::init);
   if (call.error) return call.error;

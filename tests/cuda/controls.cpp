@@ -18,6 +18,10 @@ void set_health(int device, Health health) {
   Call().machine.devices.at(device).health = health;
 }
 
+void translate_host_addresses(int device) {
+  Call().machine.devices.at(device).uses_host_addresses = false;
+}
+
 void refuse_to_pin(int device) {
   Call().machine.devices.at(device).pins = false;
 }

@@ -35,6 +35,7 @@ struct Device {
   int ordinal = 0;
   Health health = Health::sound;
   bool pins = true;
+  bool uses_host_addresses = true;
   Usage usage;
 };
 

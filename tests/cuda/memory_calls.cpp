@@ -71,6 +71,7 @@ int issue_copies(const Address* to, const Address* from, const std::size_t* size
   const Clock::time_point given_at = Clock::now();  // Before it can wait for the lock.
   const Call call(Needs::context, stream);
   if (call.error) return call.error;
+  if (count > 1 && !stream->device->uses_host_addresses) stream->device->health = Health::failed;
   ++stream->device->usage.copy_calls;
   std::vector<std::size_t> order(count);
   std::iota(order.begin(), order.end(), 0);

@@ -27,6 +27,8 @@ enum class Health : std::uint8_t {
 };
 void set_health(int device, Health health);
 void refuse_to_pin(int device);
+/// As under WSL: pinned memory has other addresses on the device, so a batch of copies fails it.
+void translate_host_addresses(int device);
 
 /// One allocation made of mappings, as by cuMemMap: one for each `#`, and a hole for each space.
 [[nodiscard]] std::uint64_t map_in_pieces(int device, std::string_view layout,

@@ -106,6 +106,12 @@ TEST_P(Batches, CopiesThatWaitTogetherShareACallIfTheDriverHasOne) {
   for (std::size_t at = 1; at <= 10; ++at) EXPECT_EQ(rig.read_page(at), random_contents(kPage, at));
 }
 
+TEST_P(Batches, NoneGoesToADeviceThatHasOtherAddressesForPinnedMemory) {
+  stand_in::translate_host_addresses(rig.app.device());
+  rig.start(rig.app.device());
+  EXPECT_EQ(rig.run(rig.gather(0, {rig.page(0), rig.page(2)})).code, Errc::ok);
+}
+
 TEST_P(Batches, ABadPageFailsOnlyItsOwnCopy) {
   ASSERT_TRUE(rig.can_fill_page(0));
   rig.block_on(rig.fill_page(0));

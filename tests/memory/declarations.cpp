@@ -30,8 +30,11 @@ static_assert(same(kDeviceMemory, CU_MEMORYTYPE_DEVICE));
 static_assert(same(kNonBlockingStream, CU_STREAM_NON_BLOCKING));
 static_assert(same(kUntimedEvent, CU_EVENT_DISABLE_TIMING));
 static_assert(same(kRelaxedCapture, CU_STREAM_CAPTURE_MODE_RELAXED));
+static_assert(same(kUsesHostAddresses,
+                   CU_DEVICE_ATTRIBUTE_CAN_USE_HOST_POINTER_FOR_REGISTERED_MEM));
 
 #if CUDA_VERSION >= 12080
+static_assert(same(kOverlapWithCompute, CU_MEMCPY_FLAG_PREFER_OVERLAP_WITH_COMPUTE));
 static_assert(same(Code::stub_library, CUDA_ERROR_STUB_LIBRARY));
 static_assert(same(Attribute::mapping_size, CU_POINTER_ATTRIBUTE_MAPPING_SIZE));
 static_assert(same(Attribute::mapping_start, CU_POINTER_ATTRIBUTE_MAPPING_BASE_ADDR));

@@ -139,7 +139,10 @@ def handle_of(event: Any) -> int:
     """That of an event of torch or of CuPy, or the number itself. Zero stands for none."""
     if event is None:
         return 0
-    handle = operator.index(getattr(event, "cuda_event", getattr(event, "ptr", event)))
+    names = ["cuda_event", "ptr"]
+    if getattr(getattr(event, "device", None), "type", None) == "cuda":
+        names.append("event_id")  # A `torch.Event`, which may be another kind of device's.
+    handle = operator.index(next((getattr(event, it) for it in names if hasattr(event, it)), event))
     if not 0 < handle <= sys.maxsize:
         raise InvalidArgument("that is no CUDA event, or it has never been recorded")
     return handle

@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -122,3 +123,13 @@ def test_a_later_refusal_does_not_hide_a_hung_copy(pair):
     finally:
         gpu.set_health(SOUND)
     eventually(lambda: array.read() == b"\7" * SIZE)
+
+
+def test_an_event_of_torchs_for_any_kind_of_device_is_taken_only_if_it_is_cudas(pair):
+    array = array_on(gpu := Gpu())
+    device = types.SimpleNamespace(type="cuda")
+    event = types.SimpleNamespace(device=device, event_id=gpu.record_event().cuda_event)
+    assert pushed(pair, array, after=event) == bytes(SIZE)
+    device.type = "xpu"
+    with pytest.raises(TypeError):
+        pushed(pair, array, after=event)
