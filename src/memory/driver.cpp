@@ -52,6 +52,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuThreadExchangeStreamCaptureMode", driver.exchange_capture_mode);
   need("cuPointerGetAttributes", driver.pointer_attributes);
   need("cuDeviceGet", driver.get_device);
+  need("cuDeviceGetAttribute", driver.device_attribute);
   need("cuDevicePrimaryCtxRetain", driver.retain_context);
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
   need("cuCtxSetCurrent", driver.set_context);
@@ -61,6 +62,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
   need("cuStreamCreateWithPriority", driver.create_stream);
   need("cuStreamQuery", driver.query_stream);
+  need("cuStreamWaitEvent", driver.wait_for_event);
   need("cuStreamDestroy_v2", driver.destroy_stream);
   need("cuEventCreate", driver.create_event);
   need("cuEventRecord", driver.record_event);

@@ -18,6 +18,10 @@ void set_health(int device, Health health) {
   Call().machine.devices.at(device).health = health;
 }
 
+void translate_host_addresses(int device) {
+  Call().machine.devices.at(device).uses_host_addresses = false;
+}
+
 void refuse_to_pin(int device) {
   Call().machine.devices.at(device).pins = false;
 }
@@ -60,6 +64,15 @@ extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
   const Address start = call.machine.allocate(device, " ", size);
   call.machine.mappings[start] = {&device, start, size, start, size, {}, contents};
   return start;
+}
+
+// From now on a copy into that allocation first notes, for each piece that it writes, the steady
+// clock's nanoseconds at which the driver was given it.
+extern "C" void stand_in_stamp(Address start, std::int64_t* stamps, std::size_t piece_bytes) {
+  const Call call;
+  Mapping& mapping = call.machine.mappings.at(start);
+  mapping.stamps = stamps;
+  mapping.stamped_bytes = piece_bytes;
 }
 
 // A copy that still needs it never ends.

@@ -35,6 +35,7 @@ struct Device {
   int ordinal = 0;
   Health health = Health::sound;
   bool pins = true;
+  bool uses_host_addresses = true;
   Usage usage;
 };
 
@@ -69,6 +70,9 @@ struct Mapping {
   std::size_t allocation_size = 0;
   std::vector<std::byte> contents;  // A device's,
   std::byte* lent = nullptr;        // unless a test keeps them itself.
+  // For each piece of those, when the copy that last wrote there was given to the driver.
+  std::int64_t* stamps = nullptr;
+  std::size_t stamped_bytes = 0;
 
   [[nodiscard]] bool is_host() const { return contents.empty() && lent == nullptr; }
   [[nodiscard]] std::byte* bytes_at(Address address);
