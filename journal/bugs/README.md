@@ -1,7 +1,7 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 11 are open, 32 fixed in part and 381 fixed.
-[Known issues](../../docs/known-issues.md) has what is left. Earlier bugs are in [one list](../bugs-found.md).
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 20 are open, 43 fixed in part and 560 fixed.
+[Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
@@ -10,17 +10,28 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
-- [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
-- [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
+- [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
+- [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
+- [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
+- [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
+- [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
+- [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
+- [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
+- [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
+- [On a lagging thread, an endpoint that cannot get through fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
 
 ## Fixed in part
 
 The title is of the whole bug. The entry's first lines say what is left.
 
+- [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
+- [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
 - [With 1,024 descriptors a node served about 340 busy peers, and failed the rest](busy-peers-lock-out-the-rest.md)
@@ -53,6 +64,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
+- [A write to a dead process's buffer landed in its successor, with no probe](dead-peers-later-buffer-is-not-refused.md)
+- [A host name meant its IPv4 address, even where that had no route](host-name-gets-only-one-address.md)
+- [Deregistering a view broke transfers to the pool around it](nixl-inner-deregistration-breaks-pool.md)
+- [One slow sender let dead senders keep an inbox's slots](one-slow-sender-keeps-dead-senders-slots.md)
+- [A standby ousted the living holder when etcd returned empty](standby-ousts-living-holder-in-emptied-etcd.md)
+- [A write for an abandoned request overwrites the next request's buffer](x03-late-write-lands-in-the-next-registration.md)
+- [Puts, adds and notifications landed after a reset](x07-adds-and-notifications-land-after-a-reset.md)
+- [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
+- [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
 
 ## Fixed
 
@@ -79,6 +99,20 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Small departed endpoints could take a third more than their bound](small-sessions-pass-their-bound.md)
 - [A put of which nothing was written gave `cancelled` in place of its rejection](unread-put-passes-for-begun.md)
 - [After the origin had been stopped, one endpoint's failure failed another whose work had hardly waited](verdict-counts-the-origins-own-stop.md)
+- [Assigning to `Tickets` freed the ledger under its calls](assigning-tickets-frees-their-handler.md)
+- [A long batch's call was handled though an entry was refused](call-runs-after-refused-batch.md)
+- [Each waiting task took a descriptor](each-waiting-task-takes-a-descriptor.md)
+- [A handler that revoked a region just after an add deadlocked](handler-that-revokes-deadlocks.md)
+- [`initialize` took two seconds for each silent member of etcd](initialize-waits-for-each-silent-member.md)
+- [After a renumbered peer is added again, its notifications still go to the old address](notifications-go-to-old-address-after-re-add.md)
+- [A refused put froze a grant's `advanced_at`](refused-put-freezes-advanced-at.md)
+- [A replaced process finished a copy on each thread](replaced-process-finishes-several-copies.md)
+- [`reset()` was refused for ever behind a held notification](reset-refused-for-ever-behind-notifications.md)
+- [`Node::resolve` ended the process if memory ran out at its last allocation](resolve-aborts-when-memory-runs-out.md)
+- [Revoking NULL gave `STILE_OK`](revoking-null-succeeds.md)
+- [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
+- [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
+- [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 
 ### Deadlines and failover
 
@@ -111,6 +145,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Old answers that a dead target's kernel retransmitted started the two seconds again](stale-answer-delays-peer-failed.md)
 - [A lane that trickled kept its share of a block for seconds, while its siblings were idle](trickling-lane-keeps-its-share.md)
 - [After the origin had been stopped, one endpoint's failure failed another up to 80 ms early](verdict-fails-work-early-after-a-stop.md)
+- [A sender that is paused for a minute loses its notifications to a live peer, and is told that the peer was replaced](paused-sender-loses-live-peer.md)
+- [A reset failed with `peer_restarted` after an outage of 1.5 s](reset-spends-its-deadline-on-a-silent-lane.md)
+- [After a peer behind forwarded ports restarts, notifications and calls fail for good](restart-behind-relays-bars-notifications.md)
 
 ### One peer holding up another
 
@@ -148,6 +185,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A busy node grew by a buffer for every thread that had stood in for a blocked one](stand-ins-leak-scratch-buffers.md)
 - [Strangers with no key made a node close its members' connections](strangers-close-established-connections.md)
 - [On lanes bound to their cards, strangers got all of a node's descriptors](strangers-take-every-descriptor-on-two-cards.md)
+- [An error printed the cluster key, if its text had a comment or quotes](error-prints-key-beside-a-comment.md)
+- [Errors printed the key of a region's handle that was given as an address](errors-print-a-regions-key.md)
+- [A key file that hung kept its node from stopping](hung-key-file-keeps-node-from-stopping.md)
+- [A node started from settings read before a rotation admitted the expelled node](old-config-readmits-expelled-node.md)
+- [The manual's rotation broke a key file with no final line end](rotation-breaks-key-without-newline.md)
+- [Another user could keep an agent from starting](squatter-keeps-the-agent-from-starting.md)
+- [A stranger that was dialled fired the alert for damage](stranger-that-is-dialled-fires-damage-alert.md)
+- [Another local user could read and overwrite the region of a default agent](x40-local-user-writes-default-agent.md)
+- [One paused member made an agent keep over 2 GiB](x41-one-member-takes-gigabytes.md)
 
 ### Cards and addresses
 
@@ -171,6 +217,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [When an address moved from one lane's card to another's, both lanes stayed down](swapped-addresses-take-both-lanes-down.md)
 - [Nodes in two VRFs of one network namespace could pass for each other's restart](vrfs-pass-for-one-namespace.md)
 - [A node on wildcards disowned the addresses that its machine got after it had started](wildcard-disowns-later-addresses.md)
+- [On routed rails, ranks that preferred different cards needed both rails](different-cards-cross-routed-rails.md)
+- [An endpoint forgets the lanes that it was given, and then cannot reach a live peer](endpoint-forgets-the-lanes-it-was-given.md)
+- [After a quiet minute, a Mooncake sender forgets its peer's late lanes, and one card's failure cuts it off](late-lanes-are-forgotten-after-a-quiet-minute.md)
+- [After a card was reset, its thread could call a connection that had been freed](lost-card-calls-a-freed-connection.md)
+- [On routed rails, a node without its first card's address could not be reached by its second](missing-card-crosses-routed-rails.md)
+- [A sender that preferred no card never dialled a rank's other cards](sender-without-cards-ignores-spare-lanes.md)
 
 ### Names, etcd and who answers
 
@@ -262,6 +314,18 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A node that listened on every address passed for any peer one of whose addresses had moved to its machine](wildcard-neighbour-passes-for-living-peer.md)
 - [A write landed after a reset, at a peer on a wildcard of which one card had moved](wildcard-peer-taken-for-dead.md)
 - [A node that listened on `0.0.0.0` took the name of a living node on its machine's IPv6 address](wildcard-takes-living-ipv6-nodes-name.md)
+- [A call on an endpoint from `connect_to_process` is handled by another process](call-for-one-process-goes-to-its-successor.md)
+- [A holder tried its dead idle connections one by one, until its name expired](dead-idle-connections-expire-a-living-name.md)
+- [A reset while the peer is down leaves the endpoint with a neighbour for good](early-reset-leaves-endpoint-at-neighbour.md)
+- [A holder whose record was deleted revoked its own lease](holder-revokes-its-own-lease.md)
+- [After a restore a name led to a replaced node whose successor had a longer lease](longer-lease-loses-name-after-restore.md)
+- [A holder whose address changed in a full etcd could not be reached by name](new-address-under-nospace-bars-the-name.md)
+- [A transfer for a dead process succeeds, and notifies its successor](notification-goes-to-the-successor.md)
+- [After a rolling restart, notifications go to a neighbour and report `ok`](notifications-go-to-restarted-neighbour.md)
+- [A released claim in a backup ousted the node that had the name](released-claim-in-a-backup-ousts-the-holder.md)
+- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
+- [A reset threw away a restarted peer's working lanes](reset-forgets-the-successors-lanes.md)
+- [Short outages of etcd in a row failed transfers to a sound peer](x25-flapping-etcd-fails-transfers.md)
 
 ### The agent and its region
 
@@ -282,6 +346,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A put that was under way when the agent got SIGTERM was "rejected", and had overwritten megabytes](stopping-agent-rejects-half-applied-put.md)
 - [When the cards of two agents on one machine exchanged addresses, both lanes stayed down](two-agents-swap-addresses-stay-down.md)
 - [A killed agent's announce file kept out a successor that could not read it](unreadable-announcement-locks-successor-out.md)
+- [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 
 ### Alerts, metrics and commands
 
@@ -316,6 +381,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Asked through a tunnel, `resolve`, `stile show` and `stile ping` answered for a local node](tunnel-shows-the-local-node.md)
 - [Two releases that differ on the wire both called themselves 0.2.0](two-releases-share-a-version.md)
 - [The ABI changed, and the library's name did not](upgrade-changes-abi-silently.md)
+- [`stile doctor` passed settings with which no node starts](doctor-passes-settings-that-cannot-start.md)
+- [`stile ping --config` answered itself for a dead rank](ping-answers-for-a-dead-rank.md)
+- [`stile ping` refused the printed address of a node with one lane](ping-refuses-a-one-lane-address.md)
 
 ### Python
 
@@ -349,6 +417,23 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
 - [A process that a thread forked, inside a child of multiprocessing, never ended once it had a node](python-threads-grandchild-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
+- [A child's exit handler lost its work](childs-exit-handler-loses-its-work.md)
+- [Memory was never declared safe if its node closed while the GPU was stalled](closed-node-keeps-tensors-for-ever.md)
+- [The exit cuts a WRITE off while its bytes are landing, if the link is slow](exit-cuts-off-slow-write.md)
+- [In a forked child, `flush()` succeeded for blocks that never arrived](forked-childs-flush-succeeds.md)
+- [A get into a tensor over a read-only mapping crashed the process](get-into-a-read-only-mapping-crashes.md)
+- [Built with pybind11 3, the package crashed at import](import-crashes-with-current-pybind11.md)
+- [An interrupt in a child's exit lost work silently](interrupted-child-exit-loses-work-silently.md)
+- [An interrupted `get_notifies` lost notifications](interrupted-get-notifies-loses-them.md)
+- [An interrupted receive lost what it took](interrupted-receive-loses-what-it-took.md)
+- [Ctrl-C in the drop of a scatter ticket let its read go on](interrupted-ticket-drop-keeps-writing.md)
+- [A boolean mask was taken for offsets](mask-is-taken-for-offsets.md)
+- [A put of a slice of a DTensor crashed the process](slice-of-a-wrapper-tensor-crashes.md)
+- [With several threads, a `SharedMemory` was unmapped under a put of its tensor](threads-make-the-mapping-guard-miss.md)
+- [Offsets that had wrapped were accepted, unless they were NumPy's or torch's](wrapped-offsets-pass-the-guard.md)
+- [A tensor's storage moved, and Stile used the freed memory](x01-tensor-moves-under-its-borrower.md)
+- [After `gc.freeze()`, a mapping could be closed under a put of its tensor](x02-frozen-mapping-is-closed-under-a-put.md)
 
 ### Mooncake
 
@@ -412,6 +497,19 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Each idle Mooncake sender had etcd list every released name once a second](mooncake-watch-lists-released-names.md)
 - [A Mooncake peer of wire version 5 that gained a lane was taken to have been replaced](mooncake-watch-takes-a-new-lane-for-a-successor.md)
 - [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
+- [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
+- [A scatter read goes on filling its buffer after its ticket has been dropped](dropped-scatter-ticket-keeps-writing.md)
+- [Freeing scattered managed buffers left the process unable to transfer or start a thread](freed-managed-buffers-use-up-mappings.md)
+- [Asynchronous Mooncake calls blocked on a lost peer, so loads from all others stalled](mooncake-async-submit-stalls-other-peers.md)
+- [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
+- [A `TransferNotify` of bytes raised `AttributeError`](mooncake-notify-refuses-bytes.md)
+- [A scatter ticket's status printed as a number](mooncake-ticket-status-prints-a-number.md)
+- [An engine that was given 0.0.0.0 and several cards was unreachable by all but the first](mooncake-wildcard-host-gives-wrong-cards-port.md)
+- [After a restore on one of three machines, writes landed in replaced engines](restore-on-one-member-revives-replaced-engines.md)
+- [A scatter transfer overwrites memory that was registered again after its call began](scatter-write-takes-later-registration.md)
+- [With `STILE_HOST` set, an engine ignored the port given to `initialize`](stile-host-drops-the-given-port.md)
+- [A Mooncake write that gave -1 later overwrote what the receiver had put there](x04-failed-write-lands-on-receivers-own-bytes.md)
+- [A replaced engine took its name back while its successor restarted](x09-replaced-engine-takes-its-name-back.md)
 
 ### libfabric and MPI
 
@@ -472,3 +570,119 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A libfabric peer's private first lane was put first, and another node answered](fabric-private-first-lane-is-put-first.md)
 - [A write that a node behind a relay rejected cancelled a sound peer's libfabric fence](fabric-rejection-at-relayed-peer-cancels-others.md)
 - [A selection of lanes and a relay were joined into an address that their node refused](fabric-selection-and-relay-fail-a-sound-peer.md)
+- [libfabric: a sound peer's name got -FI_EAGAIN because another peer was dead](new-peer-waits-for-a-dead-one.md)
+- [libfabric: a printed name lost the lanes that did not fit in it](printed-name-loses-its-other-lanes.md)
+- [`fi_read` with key 1 or 2 succeeded, with bytes that were no region's](read-with-key-1-or-2-succeeds.md)
+- [libfabric: removing a restarted peer froze the whole domain](removing-a-restarted-peer-freezes-the-domain.md)
+- [A fenced signal by a second index passed a block that was lost in a restart](signal-by-spare-text-passes-block.md)
+- [A fenced signal announced a lost block once a restarted peer's index was replaced](signal-passes-block-when-index-is-replaced.md)
+- [A fenced signal announced a torn block if the restarted peer paused for 3 s](signal-passes-block-when-successor-is-slow.md)
+- [libfabric: a dead peer stalled and cancelled a handoff to a sound one](x30-fence-fails-with-another-peer.md)
+
+### Inference engines
+
+- [`stile.compat` hides Mooncake's own vLLM connector](compat-hides-mooncakes-vllm-connector.md)
+- [SIGTERM crashed an LMCache server from which a peer was reading](lmcache-crashes-on-sigterm-under-a-read.md)
+- [Stile's LMCache guard accepted a load that had outlasted the owner's lock](lmcache-guard-accepts-read-after-lock-expired.md)
+- [After decode is paused for 12 s, LMCache 0.4 serves chunks that never arrived](lmcache-pd-serves-failed-write-after-a-pause.md)
+- [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
+- [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
+- [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
+- [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
+- [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
+- [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
+- [An outage of 3 s failed a Mooncake write, and so hung a vLLM request](vllm-mooncake-short-outage-hangs-request.md)
+- [Under vLLM's MultiConnector, the plugin turned a failed READ into wrong tokens](vllm-multiconnector-serves-failed-read.md)
+- [Stile's vLLM plugin ends the decode server when an aborted request is tried again](vllm-plugin-ends-decode-on-retry.md)
+- [Stile's vLLM plugin lets an aborted READ poison the prefix cache when a request id is used again](vllm-plugin-lends-kept-blocks-to-same-id.md)
+- [vLLM answers from another user's cache, with the settings that the manual calls safe](vllm-reads-expired-blocks.md)
+- [Decode read a restarted prefill's empty cache, and the plugin called that sound](vllm-restarted-prefill-passes-the-expiry-check.md)
+- [A retried request is decoded before its READ has landed](vllm-retry-runs-before-its-read.md)
+- [A request that reused an aborted request's id was answered from that one's cache](vllm-reused-id-gets-aborted-prompts-cache.md)
+- [X10: with a deadline above vLLM's timeout, one outage gives wrong tokens](x10-deadline-above-vllms-timeout.md)
+
+### NIXL
+
+- [`get_new_notifs()` silently discards confirmed notifications of the agent's own node](nixl-agent-discards-its-nodes-notifications.md)
+- [A list with an empty tensor registers, but cannot be transferred](nixl-empty-tensor-fails-whole-list.md)
+- [NIXL freed a tensor under a hung copy](nixl-frees-tensor-under-a-hung-copy.md)
+- [An interrupt in NIXL's `get_new_notifs()` lost confirmed notifications](nixl-interrupt-loses-notifications.md)
+- [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
+- [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
+- [The NIXL plugin refused a registration of no bytes](nixl-plugin-refuses-empty-registrations.md)
+- [A mapping was closed under a tensor that NIXL had registered](nixl-tensors-mapping-is-closed-under-it.md)
+- [Threads that poll one agent put a sender's notifications out of order](nixl-threads-reorder-notifs.md)
+- [NIXL transfers hang for good once the peer has 8 MiB of unread notifications](nixl-unread-notifications-hang-transfers.md)
+- [A NIXL write was lost at the end of a pool, or at exec](nixl-write-lost-at-pool-exec-atexit.md)
+- [The end of a pool's task threw away a living agent's notifications](pool-task-end-drops-nixl-notifications.md)
+- [Snapshots showed no waiting notifications at a NIXL agent](snapshot-misses-nixl-notifications.md)
+- [X12: a send_notif to a peer that has restarted is lost, and a later one arrives with no call having told of it](x12-lost-notification-never-reported.md)
+- [X4: a NIXL WRITE that has failed lands over the receiver's own data](x4-nixl-failed-write-lands-late.md)
+
+### GPU memory
+
+- [An array whose CUDA interface names no stream was sent before it was computed](array-with-no-stream-is-sent-early.md)
+- [CuPy's arrays, and JAX's on a GPU, were refused](cupy-and-jax-arrays-are-refused.md)
+- [A handler that revoked a GPU's grant deadlocked under a landing put](handler-that-revokes-gpu-grant-deadlocks.md)
+- [A hung copy landed over a later success](hung-copy-lands-over-a-later-success.md)
+- [Closing an endpoint or unregistering on a stalled GPU stopped every Python thread](hung-gpu-freezes-the-interpreter.md)
+- [In Python, a later refusal hid `DeviceFailed`](later-refusal-hides-device-failed.md)
+- [`batch_transfer_write_on_cuda` skipped its stream if the first buffer was the host's](on-cuda-batch-skips-its-stream.md)
+- [A pool's pages were sent before their array's stream had written them](pool-pages-skip-their-arrays-stream.md)
+- [A transfer of no pages from a GPU's pool was refused](push-of-no-gpu-pages-is-refused.md)
+- [`push` let a generator's mappings close before it borrowed them](push-reads-ahead-of-its-borrowing.md)
+- [`push(..., after=event)` blocked, if the array was not torch's](push-with-an-event-blocks-its-caller.md)
+- [In Python, a put from a hung GPU never returned](put-blocks-for-ever-on-a-hung-gpu.md)
+- [A put spoiled the graph that another thread was capturing](put-spoils-another-threads-graph.md)
+- [With two GPUs, an array was sent before its kernel had written it](python-waits-for-the-wrong-gpu.md)
+- [A second `Region.revoke()` succeeded under a hung copy](second-revoke-succeeds-under-a-hung-copy.md)
+- [Several senders to one GPU pool stalled its node](senders-to-a-gpu-pool-stall-and-fail.md)
+- [A transfer said `out_of_bounds` or `cancelled` while its hung copy could land](transfer-hides-a-hung-gpu-copy.md)
+- [`try_revoke()` gave true under a hung copy](try-revoke-succeeds-under-a-hung-copy.md)
+- [A hung copy landed after a reset](x05-hung-copy-lands-after-a-reset.md)
+
+### RDMA
+
+- [On a card that cannot arm for solicited completions, no lane worked](card-without-solicited-arming-gets-no-lane.md)
+- [After one RDMA cable was pulled, a dead peer was reported after 30 s](dead-rdma-rail-hides-a-dead-peer.md)
+- [One peer that RoCE could not reach made sound peers' new endpoints fail](one-unreachable-peer-blocks-rdma-setups.md)
+- [`rdma link delete` hung for as long as a node ran](x20-rdma-link-delete-hangs.md)
+- [After an outage, a lane near `max_queue_pairs` stayed on TCP for good](x35-replacement-keeps-tcp.md)
+
+### Inboxes and transfers
+
+- [Abandoning one transfer gives another `peer_failed` from a healthy peer](abandon-fails-a-cancelled-sibling.md)
+- [Abandoning one transfer restarted the deadline of a silent peer's others](abandon-puts-off-others-deadline.md)
+- [Stopping an agent overwrote blocks that its programs held](agent-stop-overwrites-held-blocks.md)
+- [An agent that never became ready confirmed blocks](agent-that-never-starts-confirms-blocks.md)
+- [Views of dropped blocks hung a receive](arrays-of-dropped-blocks-hang-receive.md)
+- [A transfer that was cancelled just after a sibling was abandoned never ended](cancel-during-abandon-hangs-transfer.md)
+- [A crowded inbox revoked every slot](crowded-inbox-revokes-every-slot.md)
+- [Ctrl-C in an attached program's receive lost a block](ctrl-c-in-attached-receive-loses-a-block.md)
+- [A finalizer's block was accepted and dropped](finalizers-block-is-dropped-silently.md)
+- [An outbox added up separate outages, and failed a live peer](outbox-adds-up-separate-outages.md)
+- [After a restart, an outbox with no incarnation failed for ever](outbox-error-sticks-after-a-restart.md)
+- [Python's flush raised a failure that had been seen, and never the later one](outbox-flush-raises-a-failure-already-seen.md)
+- [A forked child could open an outbox on its parent's node](outbox-opens-on-an-inherited-node.md)
+- [After a sender's pause, all its transfers fail with `peer_restarted` from a live peer](paused-senders-transfers-get-peer-restarted.md)
+- [The end of a pool's task cancelled held blocks, and closed the outbox](pool-task-end-closes-a-held-outbox.md)
+- [A transfer on an inherited node crashes a forked child](push-in-a-forked-child-crashes.md)
+- [Pushes to a peer that has restarted crash the sender](push-to-a-restarted-peer-uses-freed-memory.md)
+- [An inbox did not keep its node](python-inbox-does-not-keep-its-node.md)
+- [A relay jammed its inbox](python-relay-jams-its-inbox.md)
+- [`StileOperationsRejected` never fired for transfers](rejected-transfers-fire-no-alert.md)
+- [A million transfers that waited for one peer stalled those to all others](retrying-transfers-stall-other-peers.md)
+- [Going back to 0.3.0 deleted the blocks that waited](rollback-deletes-waiting-blocks.md)
+- [`flush()` succeeded though a block that it waited for had failed](second-flush-succeeds-for-a-lost-block.md)
+- [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
+- [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
+- [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)
+- [A program that found no block withheld one from the others](timed-out-program-keeps-a-block.md)
+- [A transfer adds up separate outages, and fails though it was making progress](transfer-adds-up-separate-outages.md)
+- [A transfer that waited behind a failed one keeps a deadline of 2 s after the peer is back](waiter-keeps-two-second-deadline.md)
+- [Transfers into one page from two dead peers fail one deadline after another](waiters-for-two-dead-peers-fail-late.md)
+- [On a path that passes only small packets, a transfer takes fifteen deadlines to fail, or hangs](wrong-mtu-takes-fifteen-deadlines.md)
+- [Restarting an agent lost confirmed blocks](x06-agent-stop-loses-confirmed-blocks.md)
+- [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
+- [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
+- [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)

@@ -1,6 +1,6 @@
 # A write to a dead process's buffer landed in its successor, with no probe
 
-**Status:** fixed, for every buffer that the process had at the sender's last call to it.
+**Status:** fixed in part: for every buffer that the process had at the sender's last call to it.
 
 **Found by** an independent model that tested Mooncake and names.
 
@@ -13,3 +13,4 @@
 **What remains.** A buffer that was registered after the sender's last call cannot be known to it. To refuse every address until a probe would lock out all successors of senders that never probe, and would still not cover a sender that had never called the dead process. A name that belongs to one process has neither fault.
 
 **Test.** `test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too` in bindings/python/tests/mooncake_reuse_test.py, which fails without the fix.
+`test_a_mooncake_write_for_a_dead_processs_newest_buffer_…` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -1,6 +1,6 @@
 # Deregistering a view broke transfers to the pool around it
 
-**Status:** fixed.
+**Status:** fixed in part: not if the view's key was given out before the pool was registered.
 
 **Found by** an independent model that tested NIXL.
 
@@ -11,3 +11,4 @@
 **Fix.** The owner keeps a view's key for as long as the pool's, if whoever got the one got the other too. So no key opens memory that its holder could not reach anyway. A view whose key was given out before the pool was registered is still revoked at once, and so are views beyond 65,536. A transfer to exactly such a view fails until newer metadata is added.
 
 **Test.** The last two tests in bindings/python/tests/nixl_answers_test.py.
+`test_a_pools_page_outlasts_a_view_…` in bindings/python/tests/known_issues_test.py shows what is left.

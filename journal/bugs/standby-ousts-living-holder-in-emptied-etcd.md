@@ -1,6 +1,6 @@
 # A standby ousted the living holder when etcd returned empty
 
-**Status:** fixed.
+**Status:** fixed in part: not if the holder's lease is over a minute, or twice the claimant's.
 
 **Found by** an independent model that tested Mooncake and names.
 
@@ -15,3 +15,4 @@
 **Cost.** One more request for a claim. The first in a new etcd waits 3 s by default, and so may one just after an election.
 
 **Test.** `NewEtcd.KeepsAClaimantWaitingForHoldersThatItHasLost` and `Succession.AStandbyAsksTheHolderThatEtcdHasForgotten` in tests/registry.
+`NamesKnownIssue.AStrangerTakes…` there shows what is left.

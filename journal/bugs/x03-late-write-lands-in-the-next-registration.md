@@ -1,6 +1,6 @@
 # A write for an abandoned request overwrites the next request's buffer
 
-**Status:** fixed for managed buffers, within a bound. For the caller's own memory no fix is possible.
+**Status:** fixed in part: for managed buffers, within a bound. For the caller's own memory no fix is possible.
 
 **Found by** an independent model that tested Mooncake and names, on 8b727486.
 
@@ -13,3 +13,4 @@
 **The caller's own memory.** Take two runs in which the receiver unregisters address *a* and registers it again, and the sender then writes to *a*. In one the write is for the old request, and in the other for the new. Every call and message is the same in both, so the engine cannot refuse only the first.
 
 **Test.** `test_a_late_write_to_a_freed_managed_buffer_does_not_land_in_the_next_ones` in bindings/python/tests/mooncake_reuse_test.py. `test_managed_buffers_that_come_and_go_keep_to_one_stretch` demanded the reuse that was the bug. It keeps its workload, seed and 16 MiB, beyond the bytes that may rest.
+`test_a_mooncake_write_for_an_abandoned_buffer_…` in bindings/python/tests/known_issues_test.py shows what is left.

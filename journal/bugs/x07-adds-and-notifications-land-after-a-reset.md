@@ -1,7 +1,7 @@
 # Puts, adds and notifications landed after a reset
 
-**Status:** fixed for puts and atomics in host memory. Open for one call or notification that a stopped thread
-had begun, and for copies that a GPU's driver has.
+**Status:** fixed in part: for puts and atomics in host memory. It is open for one call or notification that a stopped thread
+had begun, for [a GPU's copies](gpu-copy-cannot-be-recalled.md), and for [a paused machine](paused-machine-applies-old-writes.md).
 
 **Found by** an independent model that tested stress.
 
@@ -15,3 +15,4 @@ reads the clock first. The clock is also read before each call, notification and
 
 **Test.** `StoppedTarget.*` in tests/protocol and `Timely.*` in tests/values. The device history now excuses
 only an unconfirmed put from before the stop of a replaced process, with a forgery for each condition.
+`CallsKnownIssue` in tests/calls shows the call.

@@ -1,6 +1,6 @@
 # A claimant ousted a holder that was answering and renewing
 
-**Status:** fixed.
+**Status:** fixed in part: not if the holder still cannot reach etcd.
 
 **Found by** an independent model that tested Mooncake and names.
 
@@ -15,3 +15,4 @@
 **Cost.** One write by each holder after an outage.
 
 **Test.** `Succession.AVerdictLapsesOnceTheHolderHasRenewed` in tests/registry.
+`NamesKnownIssue.AVerdictStands…` there shows what is left.

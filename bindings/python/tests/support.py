@@ -61,6 +61,10 @@ def unheard(code):
     return rf"\d+ operation\(s\) to \S+ failed, and nobody waited for them: {code}: .*\n"
 
 
+class StillOpen(Exception):
+    """A test that is expected to fail has seen its bug, and not some other trouble."""
+
+
 class Interrupt(Exception):
     """Not a KeyboardInterrupt: a handler may raise anything."""
 

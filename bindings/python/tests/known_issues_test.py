@@ -1,0 +1,100 @@
+"""Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import stile
+from engines import PAGE, SIZE, Worker
+from stile import nixl
+from stile.mooncake import TransferEngine
+from support import MIB, PATIENCE_S, StillOpen, ip, private_host
+
+
+def known_issue(journal_file, raises=StillOpen):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{journal_file}.md")
+
+
+@known_issue("x03-late-write-lands-in-the-next-registration")
+def test_a_mooncake_write_for_an_abandoned_buffer_spares_the_next_one_at_its_address(near):
+    peer = Worker()
+    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
+    assert peer.engine.unregister_memory(peer.base) == 0
+    peer.pool[:] = 0
+    assert peer.engine.register_memory(peer.base, MIB) == 0
+    if near.write(peer, PAGE) == 0 and peer.pool.any():
+        raise StillOpen
+
+
+@known_issue("dead-peers-later-buffer-is-not-refused")
+def test_a_mooncake_write_for_a_dead_processs_newest_buffer_spares_its_successor(near):
+    peer = Worker(private_host())
+    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
+    assert peer.engine.register_memory(peer.base + MIB, MIB) == 0
+    peer.engine = None
+    peer.engine = TransferEngine()
+    assert peer.engine.initialize(peer.name, "P2PHANDSHAKE", "tcp", "") == 0
+    assert peer.engine.register_memory(peer.base, SIZE) == 0
+    if near.write(peer, MIB) == 0 and peer.pool[MIB:].any():
+        raise StillOpen
+
+
+def on_the_ports_of(address):
+    lanes = tuple(stile.Lane(lane.lstrip("+"), fallback="+" in lane) for lane in address.lanes)
+    return stile.Node(stile.Config(lanes=lanes))
+
+
+@known_issue("x08-newcomer-answers-for-a-lost-peer")
+def test_a_newcomer_on_a_lost_peers_ports_does_not_answer_for_it():
+    with stile.Node() as sender:
+        with stile.Node(stile.Config.on_host(private_host())) as peer:
+            peer.publish("pool", "the peer's")
+            address = peer.address
+        with on_the_ports_of(address) as newcomer:
+            newcomer.publish("pool", "another's")
+            if sender.lookup(address.text.partition("@")[0], "pool") == "another's":
+                raise StillOpen
+
+
+@known_issue("untaken-blocks-die-with-their-receiver")
+def test_a_confirmed_block_outlasts_a_receiver_that_had_not_taken_it():
+    with stile.Node() as sender:
+        with stile.Node(stile.Config.on_host(private_host())) as receiver:
+            address, inbox = receiver.address, stile.Inbox(receiver, slots=2, block_bytes=PAGE)
+            with stile.Outbox(sender, address) as outbox:
+                outbox.send(np.ones(PAGE, np.uint8)).wait(PATIENCE_S)
+            inbox.close()
+        with on_the_ports_of(address) as restarted:
+            if stile.Inbox(restarted, slots=2, block_bytes=PAGE).poll() is None:
+                raise StillOpen
+
+
+@known_issue("nixl-inner-deregistration-breaks-pool", raises=nixl.nixlBackendError)
+def test_a_pools_page_outlasts_a_view_whose_key_was_given_out_before_the_pools(ranks):
+    sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
+    view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    receiver.agent.get_agent_metadata()
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(view)
+    sender.move("WRITE", [1], [1])
+
+
+@known_issue("host-name-gets-only-one-address")
+def test_a_name_with_routes_for_both_families_reaches_a_node_on_ipv6(isolated, tmp_path):
+    if not isolated:
+        raise StillOpen  # The run in the namespace has failed as expected, or we would not be here.
+    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    ip("addr add fd00::2/64 dev lo nodad")
+    ip("addr add 10.8.0.2/24 dev lo")
+    key = stile.ClusterKey.generate()
+    with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
+        assert node.resolve("[fd00::2]:7000") == node.address
+        try:
+            node.resolve("decode:7000")
+        except stile.PeerFailed as error:
+            raise StillOpen from error

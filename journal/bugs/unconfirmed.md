@@ -1,0 +1,11 @@
+# Suspected, and not reproduced
+
+These were seen on older code, or inferred from the design. None has a test.
+
+- A shortage of memory inside libcurl or its TLS library may end the process, and not just fail one request.
+- Late in an outage, a fabric lane that passes only handshakes [may hide a sound one with a much longer RTT](../when-a-split-heals.md#a-false-leader). A live peer [has also failed](../breaking-names-nixl-and-rdma.md) when data returned 110 ms before the deadline.
+- Behind a relay that still took connections, on busy cores, [an outcome took 2.43 s](../checking-every-promise.md#what-was-found).
+- A live peer was reported as failed [once under TSan](../bugs-found.md#not-explained-a-cold-endpoint-failed-under-tsan), and [once on a saturated thread that shared its core](../tests-that-failed-by-chance.md#running-them-crowded).
+- Over Soft-RoCE, [some steps broke the rules on time](../rdma-lanes.md), which may be the emulator's doing. Its kernel can also panic.
+- Memory [grew by 8%](../08-the-history-check.md) in one soak test, and an idle peer [took 30.6 KiB](../measuring-release-0.3.md) among 512 nodes, where the bound is 14.
+- Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md). Two tests of slow lanes have failed by chance: [one in 24 runs under TSan](../one-rule-for-a-late-lane.md#what-is-left), and [the other once](../a-gate-that-can-be-trusted.md).

@@ -1,0 +1,13 @@
+# An engine that lacks Stile's guards can serve another request's cache
+
+**Status:** open.
+
+**Found by** an independent model that read the manual's limits against its promises.
+
+**How it shows.** vLLM 0.10.2 without the plugin gives wrong tokens after [an abort](../blocks-of-an-aborted-request.md). The plugin is absent if NIXL is kept with the backend `STILE`, or if `VLLM_PLUGINS` leaves it out. Versions up to 0.16 get only the guard for aborts, and later ones none. LMCache 0.4's P2P backend frees pages at its own timeout. All but the first are from reading.
+
+**Cause.** The engine reuses pages under a running transfer, or uses those of a failed one. No transport is told.
+
+**Fix.** Each guard patches one version's classes. None has been written for these.
+
+**Test.** `./dev vllm` shows the abort without the plugin. It needs vLLM, so CI does not run it.

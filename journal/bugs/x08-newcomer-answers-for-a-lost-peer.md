@@ -1,0 +1,13 @@
+# A node that takes a lost peer's ports answers for it
+
+**Status:** open.
+
+**Found by** an independent model that read the manual's limits against its promises.
+
+**How it shows.** `lookup`, `resolve`, `ping` and `reset` succeed at another member that has those ports, and a lookup gives that one's handles. A copy of a running virtual machine passes for its original even with an incarnation.
+
+**Cause.** An address names sockets. A restart and a newcomer send the same bytes, and a copy has the same secrets.
+
+**Fix.** [None is possible by address](../../docs/internals/identity.md#what-no-design-can-tell), while a restarted peer is to be found again. A handle goes only to its owner, and a name in etcd tells a newcomer apart.
+
+**Test.** `test_a_newcomer_on_a_lost_peers_ports_…` in bindings/python/tests/known_issues_test.py is expected to fail. The copy has none, since it takes a hypervisor.
