@@ -19,3 +19,4 @@ For the same reason the wait must end: a holder that is kept from etcd for all o
 **Cost.** After a crash, a successor that comes once the entry has expired, within a day and on other ports, waits three seconds by default. It used to wait only if it came sooner. If the entry expires while it is asking the holder, it waits for both: five seconds. One more key for each name, and two more requests for a claim.
 
 **Test.** `RevokedLease.LeavesItsHolderTwoRenewalsToReturn` in tests/registry/names_test.cpp, which fails without the fix. The next two guard its limits, and `.KnownIssueOfOverFiveMinutesFreesTheNameAtOnce` is expected to fail.
+In 0.3, `NamesKnownIssue.ALeaseThatEtcdRevokes…` in tests/registry shows what is left.

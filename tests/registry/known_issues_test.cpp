@@ -55,5 +55,14 @@ TEST_F(NamesKnownIssue, AVerdictStandsThoughTheHolderAnswersAgain) {
   EXPECT_THAT(holder.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
 }
 
+// journal/bugs/stalled-etcd-disk-gives-away-living-name.md. A leader whose disk has stalled does so.
+TEST_F(NamesKnownIssue, ALeaseThatEtcdRevokesHidesALivingHolderUntilItRenews) {
+  must(first_.begin(node_));
+  by_hand_.revoke(holding_of("a").entry.lease);
+  EXPECT_EQ(code_of(registry_.find("a")), Errc::not_found);
+  must(first_.renew());
+  EXPECT_EQ(must(registry_.find("a")), node_.address());
+}
+
 }  // namespace
 }  // namespace stile::test

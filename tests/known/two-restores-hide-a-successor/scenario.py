@@ -38,7 +38,9 @@ def test_a_replaced_engine_gets_no_write_after_two_restores(spawn, etcd_server, 
         etcd_server.start(with_the_old_claim)
         old_way.refuse(False)
         old.process.thaw()
-        time.sleep(4)
+        for _ in range(20):
+            near.write(old)
+            time.sleep(0.2)
         old_way.refuse()
         etcd_server.restore(with_the_new_claim)
         new_way.refuse(False)
