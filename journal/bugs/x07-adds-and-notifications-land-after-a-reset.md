@@ -1,7 +1,7 @@
 # Puts, adds and notifications landed after a reset
 
-**Status:** fixed for puts and atomics in host memory. Open for one call or notification that a stopped thread
-had begun, and for copies that a GPU's driver has.
+**Status:** fixed in part: for puts and atomics in host memory. It is open for one call or notification that a stopped thread
+had begun, for [a GPU's copies](gpu-copy-cannot-be-recalled.md), and for [a paused machine](paused-machine-applies-old-writes.md).
 
 **Found by** an independent model that tested stress.
 
@@ -18,3 +18,4 @@ only an unconfirmed put into a stopped and replaced process, whose copy the driv
 the driver's own record. Each condition has a forgery. A first version excused any put from before the stop, and a
 second reader rejected it: it would have missed a broken check of expiry. A thread that stops in the few instructions
 between that check and the driver's call still gives the copy late, and the history does not excuse that.
+`CallsKnownIssue` in tests/calls shows the call.
