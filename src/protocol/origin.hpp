@@ -201,6 +201,8 @@ class Origin {
   [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
   /// All before it has been applied, or has failed. Progress is a rise in this.
   [[nodiscard]] Sequence floor() const { return queue_.floor(); }
+  /// While it is waiting: since when there has been none.
+  [[nodiscard]] Instant unmoved_since() const { return std::min(progress_at_, held_since()); }
   [[nodiscard]] bool is_resetting() const { return queue_.is_resetting(); }
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 

@@ -127,6 +127,7 @@ void Outbound::keep_time(Instant now) {
     const bool waited = origin_.is_waiting();
     origin_.handle_timeout(now, worked, OutboundConnection::has_unread_bytes);
     if (waited) confer(now);
+    judge_pace(now);
   }
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() ? kNever : trim_time(now);
@@ -138,6 +139,12 @@ void Outbound::keep_time(Instant now) {
     flooded_ &= !origin_.idle();
   }
   timer_ = std::min(origin_.deadline(), trim_at_);
+}
+
+void Outbound::judge_pace(Instant now) {
+  if (!origin_.is_waiting() || origin_.failure()) return submissions_.set_pace(Pace::prompt);
+  const Instant issued_at = issue_times_.oldest(origin_.retired());
+  submissions_.set_pace(QueueBudget::pace_of(origin_.unmoved_since(), issued_at, now));
 }
 
 // The speaker goes ahead of the others. While that keeps it on time, it tries every lane for them.
@@ -412,6 +419,7 @@ void Outbound::publish_outcomes() noexcept {
   }
   if (const auto key = witness_.take_accepted(origin_.floor()); key && !origin_.failure())
     context_->peers.note_key(origin_.last_met(), *key);
+  if (submissions_.pace() != Pace::prompt) judge_pace(clock_now());
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;

@@ -171,6 +171,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] bool has_bare_key(const protocol::Request& request) const;
   void refuse(const Command& command);
   void keep_time(Instant now);
+  void judge_pace(Instant now);
   void heed_lag(Instant now, bool kept_waiting);
   [[nodiscard]] protocol::Saturation saturation(Instant now) const;
   void await_turn(Instant now);

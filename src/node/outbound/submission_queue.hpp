@@ -6,7 +6,7 @@
 // Commands are numbered as they are accepted, and retire in that order. Of those that have
 // not retired, at most `depth` are requests outside `oversized_`, the one batch that may be
 // larger than the queue. So memory is bounded by the depth and by one array of the caller's.
-// All of a node's queues together are bounded by its QueueBudget.
+// Once its work is late, it is bounded by the node's QueueBudget too.
 #pragma once
 
 #include <algorithm>
@@ -84,6 +84,14 @@ class SubmissionQueue {
   void set_retired(std::uint64_t total) {
     if (total >= repay_at_.load(std::memory_order_relaxed)) repay(total);
     retired_.store(total, std::memory_order_release);
+  }
+
+  /// Only the reader may call these two.
+  [[nodiscard]] Pace pace() const { return pace_; }
+  void set_pace(Pace pace) {
+    if (pace == pace_) return;
+    const std::lock_guard lock(mutex_);
+    budget_.change_pace(borrowed_, std::exchange(pace_, pace), pace);
   }
 
   /// How many have been accepted, ever.
@@ -193,7 +201,7 @@ class SubmissionQueue {
     const std::size_t shares = shares_lacking(count);
     if (shares == 0) return true;
     const bool regardless = kind != Command::Kind::request || accepted_ == retired_seen_ || soft_;
-    if (!budget_.borrow(shares, regardless)) return false;
+    if (!budget_.borrow(shares, pace_, regardless)) return false;
     borrowed_ += shares;
     repay_at_.store(0, std::memory_order_relaxed);
     return true;
@@ -202,7 +210,7 @@ class SubmissionQueue {
   void repay(std::uint64_t retired) {
     const std::lock_guard lock(mutex_);
     const std::size_t kept = std::min(borrowed_, shares_for(accepted_ - retired));
-    if (kept < borrowed_) budget_.repay(std::exchange(borrowed_, kept) - kept);
+    if (kept < borrowed_) budget_.repay(std::exchange(borrowed_, kept) - kept, pace_);
     repay_at_.store(kept == 0 ? UINT64_MAX : accepted_ - kept * QueueBudget::kShare,
                     std::memory_order_relaxed);
   }
@@ -263,6 +271,7 @@ class SubmissionQueue {
   bool closed_ = false;
   bool announced_ = false;
   bool attended_ = false;
+  Pace pace_ = Pace::prompt;
   std::atomic<bool> fenced_{false};
   alignas(64) std::atomic<std::uint64_t> retired_{0};
   std::unique_ptr<RequestCopies> copies_;  // Under the lock. Whoever uses it reads that too.

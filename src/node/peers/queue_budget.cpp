@@ -14,17 +14,26 @@ constexpr Duration kLongestRecovery = std::chrono::seconds(10);
 
 }  // namespace
 
-bool QueueBudget::borrow(std::size_t shares, bool regardless) {
-  std::size_t lent = lent_.load();
+bool QueueBudget::borrow(std::size_t shares, Pace pace, bool regardless) {
+  const bool is_bounded = pace != Pace::prompt && !regardless;
+  std::atomic<std::size_t>& account = pace == Pace::behind ? lent_behind_ : lent_;
+  std::size_t lent = account.load();
   do {
-    if (lent + shares > most_ && !regardless) return false;
-  } while (!lent_.compare_exchange_weak(lent, lent + shares));
-  if (lent + shares > peak_) peak_ = lent + shares;
+    if (is_bounded && lent + shares > most_) return false;
+  } while (!account.compare_exchange_weak(lent, lent + shares));
+  const std::size_t in_all = pace == Pace::behind ? lent_ += shares : lent + shares;
+  if (in_all > peak_) peak_ = in_all;
   return true;
 }
 
+void QueueBudget::change_pace(std::size_t shares, Pace from, Pace to) {
+  if (from == Pace::behind) lent_behind_ -= shares;
+  if (to == Pace::behind) lent_behind_ += shares;
+}
+
 // Once a trim is called for, it waits for the rest of the backlog to go, but not for new ones.
-void QueueBudget::repay(std::size_t shares) {
+void QueueBudget::repay(std::size_t shares, Pace pace) {
+  if (pace == Pace::behind) lent_behind_ -= shares;
   const std::size_t lent = lent_ -= shares;
   const bool is_due = trim_at_.load() != kNever;
   if (is_due ? lent >= least_ : lent + kWorthTrimming > peak_) return;
