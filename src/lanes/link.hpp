@@ -70,6 +70,10 @@ class Link {
   }
   /// Reads are sure to get so many more bytes, and the link need not be readable for fewer.
   void await(std::size_t bytes);
+  /// It has part of a chunk to read, or its socket has bytes to deliver.
+  [[nodiscard]] bool is_in_mid_stream() const {
+    return unsealer_.kept_bytes() > 0 || stream_.socket().has_undelivered_bytes();
+  }
   void trim() {
     sealer_.trim();
     unsealer_.trim();

@@ -354,6 +354,33 @@ void Socket::keep_alive_after(std::chrono::seconds idle) const {
   set_option(fd(), IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle.count()));
 }
 
+Socket::KeepAlive Socket::keep_alive() const {
+  const auto seconds = [&](int option) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    ::getsockopt(fd(), IPPROTO_TCP, option, &value, &size);
+    return static_cast<std::uint16_t>(value);
+  };
+  return {.idle_s = seconds(TCP_KEEPIDLE), .interval_s = seconds(TCP_KEEPINTVL)};
+}
+
+void Socket::set_keep_alive(KeepAlive timing) const {
+  set_option(fd(), IPPROTO_TCP, TCP_KEEPINTVL, timing.interval_s);
+  set_option(fd(), IPPROTO_TCP, TCP_KEEPIDLE, timing.idle_s);
+}
+
+Socket::Silence Socket::silence() const {
+  const tcp_info info = info_of(fd());
+  const std::uint32_t length_ms = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+  return {.length = std::chrono::milliseconds(length_ms),
+          .unanswered = std::max(info.tcpi_probes, info.tcpi_retransmits)};
+}
+
+bool Socket::has_undelivered_bytes() const {
+  int bytes = 0;
+  return ::ioctl(fd(), SIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
+
 SocketAddress Socket::local_address() const {
   SystemAddress at;
   ::getsockname(fd(), &at.any, &at.size);

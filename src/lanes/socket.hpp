@@ -99,6 +99,19 @@ class Socket {
   /// After how much silence the kernel asks whether the other end is still there.
   /// Accepted sockets inherit it from their listener.
   void keep_alive_after(std::chrono::seconds idle) const;
+  struct KeepAlive {
+    std::uint16_t idle_s = 0;
+    std::uint16_t interval_s = 0;  ///< Between questions that get no answer.
+  };
+  [[nodiscard]] KeepAlive keep_alive() const;
+  void set_keep_alive(KeepAlive timing) const;
+  struct Silence {
+    std::chrono::milliseconds length{};  ///< Since the other kernel last sent anything.
+    unsigned unanswered = 0;             ///< Keepalives, window probes or retransmissions.
+  };
+  [[nodiscard]] Silence silence() const;
+  /// Some of what has been written has not been acknowledged.
+  [[nodiscard]] bool has_undelivered_bytes() const;
 
   [[nodiscard]] SocketAddress local_address() const;
   /// All zeros once the connection has been reset.

@@ -222,6 +222,19 @@ std::size_t Target::remembered_bytes() const {
          (channels_.capacity() + wakeups_.capacity()) * sizeof(void*);
 }
 
+bool Target::holds_much() const {
+  constexpr std::size_t kIdleBytes = 4 << 10;
+  return held_.in_use() || remembered_bytes() > kIdleBytes ||
+         std::ranges::any_of(channels_, [](const auto& channel) {
+           return channel->in_bundle() || !channel->input.empty() || !channel->output.empty() ||
+                  channel->has_gets();
+         });
+}
+
+void Target::wake_all() {
+  for (const auto& channel : channels_) wake(*channel);
+}
+
 Counters Target::counters() const {
   return {.applied_operations = counters_.applied_operations,
           .applied_bytes = counters_.applied_bytes,

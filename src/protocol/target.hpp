@@ -155,6 +155,9 @@ class Target {
   [[nodiscard]] Counters counters() const;
   /// Roughly what it keeps on the heap, channels apart.
   [[nodiscard]] std::size_t remembered_bytes() const;
+  /// It has work that is unfinished, or remembers more than an idle endpoint leaves.
+  [[nodiscard]] bool holds_much() const;
+  void wake_all();
   /// With what it has taken there and freed already.
   [[nodiscard]] std::size_t most_heap_bytes() const {
     return sizeof *this + remembered_bytes() + held_.most_heap_bytes();

@@ -125,8 +125,8 @@ TEST_F(LostHangUp, DoesNotLeaveTheTargetHoldingAFallback) {
   await("the target lets go", [&] { return target.origins().connections == 0; });
 }
 
-// Expected to fail. Its memory stays for 40 s or more after its last connection, so to be freed
-// within a minute it must have lost that within 20 s.
+// Expected to fail: an idle endpoint is not watched. Its memory stays for 40 s or more after its
+// last connection, so to be freed within a minute it must have lost that within 20 s.
 TEST_F(LostHangUp, KnownIssueLeavesTheTargetHoldingAFabricLane) {
   use_lanes();
   std::this_thread::sleep_for(2s);  // A packet that is still to be sent would draw a reset.

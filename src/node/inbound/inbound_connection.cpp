@@ -88,11 +88,12 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
     }
     wants_a_thread_ = channel_->hello.stream != 0;
   }
-  if (must_bring_news()) return {.over = true};
+  const Instant began = clock_now();
+  if (must_bring_news() || has_lost_origin(began)) return {.over = true};
 
   Turn turn{.extra = channel_->hello.stream != 0};
   Step got = Step::nothing;
-  const Instant until = clock_now() + kLongTurn;
+  const Instant until = began + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     got = read(turn);
@@ -111,7 +112,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   turn.interest = {.readable = reading || ahead,
                    .writable = blocked_,
                    .hangup = !reading,
-                   .until = parked_until_};
+                   .until = std::min(parked_until_, watch_.look_at())};
   if (turn.again) return turn;
   link_->await(awaited_bytes_);
   if (awaited_bytes_ > 0) turn.interest.until = clock_now() + protocol::kHeartbeat;
@@ -228,6 +229,15 @@ bool InboundConnection::must_bring_news() {
   bringing_news_ = fallback ? !access().was_told(current) : access().note_told(current);
   edition_ = &current;
   return bringing_news_;
+}
+
+bool InboundConnection::has_lost_origin(Instant now) {
+  const lanes::Socket& socket = link_->stream().socket();
+  const bool watched = session_->is_watched(now);
+  if (watched != watch_.is_on()) watched ? watch_.start(socket, now) : watch_.stop(socket);
+  if (!watch_.finds_it_gone(socket, now)) return false;
+  socket.abort_on_close(true);
+  return true;
 }
 
 void InboundConnection::refuse(std::string_view reason) {
@@ -399,6 +409,7 @@ void InboundConnection::detach() {
     STILE_CHECK(!channel_->reading || ran_out_of_memory());
     target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
+    if (target->holds_much()) target.watch_origin(now);
     if (admitted_ && !link_->was_hung_up_on()) target.note_unheard_hangup();
     target.count_if_departed();
   }
@@ -409,7 +420,12 @@ void InboundConnection::detach() {
 }
 
 void InboundConnection::trim() {
-  if (channel_ != nullptr) trim_channel();
+  if (channel_ == nullptr) return;
+  trim_channel();
+  const bool in_mid_stream = link_->is_in_mid_stream();
+  // Not access(): this turn is over, so this connection needs waking like the others.
+  const Session::Access target(*session_);
+  if (in_mid_stream || target->holds_much()) target.watch_origin(clock_now());
 }
 
 }  // namespace stile::node

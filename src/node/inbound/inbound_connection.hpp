@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "node/connection.hpp"
+#include "node/inbound/origin_watch.hpp"
 #include "node/inbound/session.hpp"
 
 namespace stile::node {
@@ -52,6 +53,7 @@ class InboundConnection final : public Connection {
   void attach(const protocol::wire::Hello& hello);
   void end_as_stranger();
   [[nodiscard]] bool must_bring_news();
+  [[nodiscard]] bool has_lost_origin(Instant now);
   void refuse(std::string_view reason);
   [[nodiscard]] Step read(Turn& turn);
   [[nodiscard]] bool read_ahead(Turn& turn);
@@ -83,6 +85,7 @@ class InboundConnection final : public Connection {
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
+  OriginWatch watch_;
   std::uint32_t untold_bytes_ = 0;
   std::uint32_t charged_bytes_ = 0;  // To the session's budget, for the channel's output.
   Untold untold_ = Untold::nothing;

@@ -67,6 +67,11 @@ Session::Access::~Access() {
   if (notified != nullptr) notified->announce();
 }
 
+void Session::Access::watch_origin(Instant now) const {
+  if (session_.watched_until_.exchange(now + OriginWatch::kTerm) <= now)
+    session_.target_.wake_all();
+}
+
 void Session::Access::count_if_departed() const {
   const protocol::Target& target = session_.target_;
   const std::size_t bytes =

@@ -45,6 +45,8 @@ class Session final : public std::enable_shared_from_this<Session>,
     }
     /// A connection has ended, and not by its origin, which may think that it is still up.
     void note_unheard_hangup() const { session_.may_be_trusted_ = true; }
+    /// Has all its connections watch for the origin's vanishing, for a term.
+    void watch_origin(Instant now) const;
     /// After a connection has come or gone.
     void count_if_departed() const;
     /// The origin has been told this edition of our address, or will be. False if that is no news.
@@ -72,6 +74,9 @@ class Session final : public std::enable_shared_from_this<Session>,
   /// Its room for answers needs no lock.
   [[nodiscard]] StagingArea::Share& budget() { return staging_; }
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
+  [[nodiscard]] bool is_watched(Instant now) const {
+    return now < watched_until_.load(std::memory_order_relaxed);
+  }
   /// Without the lock: the answer to a hello, if a slow page has long kept that.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
       const protocol::wire::Hello& hello) const;
@@ -112,6 +117,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::atomic<bool> may_be_trusted_{false};
   // A cutoff that all its node's sessions have met. A race can lower it, which costs another look.
   std::atomic<std::uint32_t> collected_{0};
+  std::atomic<Instant> watched_until_{};
   Instant last_hangup_{};
   const lanes::Credentials* told_ = nullptr;
 };
