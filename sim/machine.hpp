@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/debts.hpp"
+#include "protocol/dialer/queue_gauge.hpp"
 #include "sim/local_clock.hpp"
 
 namespace stile::sim {
@@ -12,6 +13,7 @@ struct Machine {
   const std::size_t index;
   const LocalClock clock;
   protocol::Debts debts;
+  protocol::QueueGauge queue;
   std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
 };
 

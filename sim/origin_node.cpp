@@ -179,6 +179,9 @@ class OriginNode::Outbound final : public Task {
   void note_connected() {
     trace("has connected");
     node_.deadline_checker_.greeted();
+    node_.machine_.queue.observe(2 * world_.scenario.latencies[socket_->lane()],
+                                 node_.clock_.now());
+    node_.heed_queue();
     node_.attempt([&] { origin_.handle_connected(channel_, node_.clock_.now()); });
     node_.follow_up();
   }
@@ -335,8 +338,6 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
   origin_.set_ration(world.scenario.ration);
-  // As among many dead peers. This draws nothing.
-  if (world.scenario.requests % 4 == 1) origin_.set_redial_gap(10ms * world.scenario.requests);
   if (world.scenario.soft) origin_.make_soft();
 }
 
@@ -377,6 +378,7 @@ void OriginNode::submit() {
     progress_at_ = world_.now();
   }
   if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
+  heed_queue();
   attempt([&] { origin_.handle_issued(clock_.now()); });
   follow_up();
 }
@@ -434,7 +436,12 @@ void OriginNode::learn_lanes() {
   attempt([&] { origin_.handle_lanes(fallbacks, clock_.now()); });
 }
 
+void OriginNode::heed_queue() {
+  origin_.set_queue(machine_.queue.read(clock_.now()));
+}
+
 void OriginNode::handle_timeout() {
+  heed_queue();
   const Instant due = origin_.deadline();
   if (clock_.now() < due) return;
   world_.trace("origin {}: timer", index);

@@ -66,6 +66,7 @@ class OriginNode {
   /// False if memory ran out in the call, and the origin has been abandoned.
   template <typename Call>
   bool attempt(Call call);
+  void heed_queue();
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();

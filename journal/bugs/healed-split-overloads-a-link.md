@@ -1,6 +1,6 @@
 # When a long split heals, its backlog can overload a link
 
-**Status:** fixed in part: a link now takes about twice the load before it happens.
+**Status:** fixed in part: [one dial schedule](../one-dial-schedule.md) recovers from about twice the load again.
 
 **Found by** [a fleet on 64 machines](../a-fleet-of-4096.md#on-separate-machines), where 394 trains failed that had met less than two seconds of a split.
 
@@ -9,7 +9,10 @@ If it grows past about 300 ms, new endpoints cannot tell it from another outage.
 
 **Fix, and what was tried.** See [when a split heals](../when-a-split-heals.md).
 
-**What is left.** In the model, after a split of 3 s, the first endpoint fails on a link that is usually 20% busy, and the queue stays full from 25%. After one of 1.5 s, none fails at 35%, and it stays full from 40%.
-A cure would let those near their deadline go first, which makes the others' recovery slower.
+**What is left.** On sockets, with a queue of 200 ms that drops what does not fit, a cold cluster recovers from a split of 3 s at 40% of its links' packets, and not at 52%.
+Once a fifth of the packets are lost, nearly every handshake stalls. Its endpoint cannot tell that from a dead lane, and must try the others once. With TCP's retransmissions that makes 32 packets a handoff, where 13 are usual.
+Leaving that round out would fail a peer whose other lanes work. A search that endpoints share would not help either, since here each has a peer of its own.
+
+The model's queue drops nothing. It drains at 70%, and not at 80%. From 30%, some endpoints that met the end of the split fail in its backlog.
 
 **Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp. Its `KnownIssue` case shows what is left.

@@ -278,6 +278,10 @@ bool Socket::has_all_left() const {
          unsent_bytes == 0;
 }
 
+std::chrono::milliseconds Socket::age() const {
+  return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_sent);
+}
+
 std::chrono::milliseconds Socket::quiet_for() const {
   return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_recv);
 }

@@ -85,6 +85,8 @@ class Socket {
   [[nodiscard]] std::size_t segment_bytes() const;
   /// None of what has been written waits in the socket, or in its machine's queue.
   [[nodiscard]] bool has_all_left() const;
+  /// Of one that has been accepted, and has yet to send: since its dial came.
+  [[nodiscard]] std::chrono::milliseconds age() const;
   /// Since data last arrived, to within a tick of the kernel's.
   [[nodiscard]] std::chrono::milliseconds quiet_for() const;
 

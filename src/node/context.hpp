@@ -20,6 +20,7 @@
 #include "node/peers/herald.hpp"
 #include "node/peers/peers.hpp"
 #include "node/peers/queue_budget.hpp"
+#include "node/peers/spare_dials.hpp"
 #include "node/ports/port_table.hpp"
 #include "node/ports/rdma_ports.hpp"
 #include "node/regions/region_table.hpp"
@@ -57,7 +58,7 @@ struct Context {
   LaneNews news;
   Peers peers;
   protocol::Debts debts;
-  DialBudget dials;
+  SpareDials spare_dials;
   AnswerDelays delays;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Crowd, kMaxLanes> crowds;

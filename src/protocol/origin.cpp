@@ -57,7 +57,7 @@ void Origin::reset(OptionalTag tag) {
   queue_.reset(tag);
   completions_owed_ += tag ? 1 : 0;
   begin_era();
-  dialer_.widen();
+  dialer_.search();
 }
 
 void Origin::make_room_for_completion(bool tagged) {
@@ -162,6 +162,7 @@ void Origin::handle_issued(Instant now) {
   if (queue_.waiting() && deadline_ == kNever) {
     if (now - known_at_ >= tuning_.session_trusted || queue_.floor() == rejected_)
       doubt_session(now);
+    dialer_.target_lag().handle_pause(now - clock_.since());
     progress_at_ = now;
     clock_.restart(now);
     pace_ = Rate(0);
@@ -238,9 +239,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, now);
     pace_lanes(now);
-    if (is_resting() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout()) {
-      paths_.probe_all(now);
-    }
+    if (is_resting() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout())
+      ask_again(now);
     set_deadline(now);
     tend_lanes(now, late);
   }
@@ -270,18 +270,17 @@ void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back
 }
 
 Duration Origin::probe_timeout() const {
-  return std::max(detector_.probe_timeout(), dialer_.is_wide() ? 0ns : Duration(usual_delay_));
+  return std::max({detector_.probe_timeout(), dialer_.is_wide() ? 0ns : Duration(usual_delay_),
+                   dialer_.target_lag().probe_timeout()});
+}
+
+void Origin::ask_again(Instant now) {
+  if (now - clock_.since() >= dialer_.target_lag().probe_timeout()) paths_.probe_all(now);
 }
 
 Dialer::Times Origin::times(Instant now, Duration late) const {
   return {
       .now = now, .waiting_since = stuck_since(), .probe_timeout = probe_timeout(), .late = late};
-}
-
-bool Origin::is_unheard(Instant now) const {
-  const auto has_failed = [](const Path& lane) { return lane.redials.have_failed(); };
-  return is_in_doubt(now) &&
-         (now - clock_.since() >= kLapse || std::ranges::any_of(paths_.lanes(), has_failed));
 }
 
 // While a lane that works has been asked nothing, or none works and none has been dialled, the
@@ -309,7 +308,7 @@ void Origin::tend_lanes(Instant now, Duration late) {
   }
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();
-  if (!is_resting() && detector_.needs_report(now)) paths_.probe_all(now);
+  if (!is_resting() && detector_.needs_report(now)) ask_again(now);
   const Instant next = dialer_.tend(times(now, late));
   // There is no timer before handle_issued().
   if (deadline_ != kNever) deadline_ = std::min(deadline_, next);

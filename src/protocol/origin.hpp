@@ -224,8 +224,6 @@ class Origin {
   [[nodiscard]] bool is_in_doubt(Instant now) const {
     return queue_.waiting() && (now - clock_.since() >= kLapse || !paths_.any_up());
   }
-  /// The same, and it is more than a first dial that is under way.
-  [[nodiscard]] bool is_unheard(Instant now) const;
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
     return queue_.waiting() && now - stuck_since() >= kLapse;
@@ -246,9 +244,8 @@ class Origin {
   [[nodiscard]] Usage usage() const;
   /// It takes effect when the lanes are next tended, which is soon while work waits.
   void set_ration(Ration ration) { dialer_.set_ration(ration); }
-  /// Likewise. While the peer is unheard, its lanes are redialled one at a time, up to so far
-  /// apart. Each is still tried every 400 ms, and as often as ever just before the deadline.
-  void set_redial_gap(Duration gap) { dialer_.set_redial_gap(gap); }
+  /// Likewise.
+  void set_queue(const QueueGauge::Reading& queue) { dialer_.set_queue(queue); }
   /// Likewise, and it lasts until the endpoint is idle. While the peer answers other endpoints,
   /// this one dials one connection at a time, and does not fail for want of an answer.
   void set_saturation(const Saturation& saturation) {
@@ -288,6 +285,7 @@ class Origin {
   void hang_up_all();
   void tend_lanes(Instant now, Duration late = {});
   [[nodiscard]] Duration probe_timeout() const;
+  void ask_again(Instant now);
   [[nodiscard]] Dialer::Times times(Instant now, Duration late = {}) const;
   void excuse_delay_in_asking(Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Duration away, Instant now);

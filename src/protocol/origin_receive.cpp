@@ -208,6 +208,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   if (lease_.needs_renewal(ack.running_out != 0, now)) renew_lease(channel.lane, now);
   room_ = ack.room;
   dialer_.set_target_crowded(ack.crowded != 0);
+  dialer_.target_lag().handle_ack(ack.spare_threads);
   streams_.set_target_spare_threads(ack.spare_threads);
   streams_.set_target_load(ack.load);
   queue_.acknowledge({Sequence{0}, ack.floor});

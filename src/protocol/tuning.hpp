@@ -87,7 +87,7 @@ inline constexpr Duration kLongestPieceRest = 8s;
 /// A peer that says nothing is asked again this often, by a rival connection. TCP's own back-off
 /// would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kAskAgain = 150ms;
-/// So close to the deadline, dials go out however slow either end seems to be.
+/// So close to the deadline, a handshake that may lead nowhere holds no other lane back.
 inline constexpr Duration kLastChance = 4 * kAskAgain;
 /// TCP is given so long to connect over a lane that has never been measured.
 inline constexpr Duration kLongestDial = 500ms;

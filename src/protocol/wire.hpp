@@ -167,7 +167,8 @@ struct Ack {
   Errc reason{};
   std::uint8_t lanes = 0;
   std::uint8_t answers_probe = 0;
-  /// How many more threads it could give this origin. Below zero, it is short of cores.
+  /// How many more threads it could give this origin. Below zero, it is short of cores. Below -1,
+  /// that is also how far it lags, as in TargetLag.
   std::int8_t spare_threads = 0;
   /// It is short of descriptors: the origin is to keep to one lane.
   std::uint32_t crowded : 1 = 0;

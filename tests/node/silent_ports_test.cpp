@@ -53,6 +53,30 @@ TEST_F(Rivals, ButNotIfItKeepsConnectingAndSaysNothing) {
   EXPECT_NEAR(admitted, 25, 1);
 }
 
+TEST_F(Rivals, ToAStoppedProcessDoNotFillItsBacklog) {
+  int admitted = dial(silent, 1, 1ms);
+  for (const Instant until = now + 30s; now < until; now += 15ms) {
+    if (!(now.time_since_epoch() % 2ms == 0ms ? pace.admit(silent, now)
+                                              : pace.admit_first(silent, now)))
+      continue;
+    ++admitted;
+    pace.connected(silent, 1ms, now);
+  }
+  EXPECT_LT(admitted, 400);
+  pace.heard(silent, 1ms, now);
+  EXPECT_EQ(dial(silent, 20, 100ms), 2000);
+}
+
+TEST_F(Rivals, OfOneEndpointAllGoHoweverLongThatLasts) {
+  for (int silence = 0; silence < 100; ++silence) {
+    for (const Duration gap : {400ms, 400ms, 400ms, 400ms, 100ms, 152ms, 76ms, 38ms, 19ms, 15ms}) {
+      ASSERT_TRUE(pace.admit(silent, now));
+      pace.connected(silent, 1ms, now);
+      now += gap;
+    }
+  }
+}
+
 TEST_F(Rivals, ToAnotherPortAreNotHeldBack) {
   dial(silent, 20, 500ms);
   EXPECT_EQ(dial(other, 20, 100ms), 2000);

@@ -1,5 +1,5 @@
 // Many cold endpoints behind one link that passes only so many packets a second. Their dials must
-// not feed the queue that makes them late (journal/when-a-split-heals.md).
+// not feed the queue that makes them late (journal/one-dial-schedule.md).
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -16,6 +16,8 @@ class Bottleneck {
   explicit Bottleneck(int percent_busy)
       : packet_time_(kBetweenEndpoints * percent_busy / 100 / kUsualPackets) {}
 
+  /// From now on each endpoint begins with a reset.
+  void reset_first() { resets_ = true; }
   /// New endpoints keep beginning meanwhile.
   void run(Duration time) {
     for (const Instant until = now_ + time; now_ < until;) {
@@ -60,12 +62,14 @@ class Bottleneck {
   enum class Way : std::uint8_t { out, back };
   struct Connection {
     TargetEnd* far = nullptr;
+    Instant syn_at{};
     bool is_open = false;  // At the origin's end.
   };
   struct Pair {
     OriginRig from;
     TargetRig to;
     std::deque<Connection> connections;  // One for each of from.ends.
+    QueueGauge* gauge = nullptr;         // Its node's.
     Instant began_at{};
     Instant timer = kNever;
     bool is_across = false;
@@ -86,7 +90,10 @@ class Bottleneck {
     pair.began_at = now_;
     pair.is_across = pairs_.size() % 2 == 0;
     pair.from.dials_every_lane = pair.from.challenged = false;
-    at(now_, pair, [&pair] {
+    pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
+    at(now_, pair, [&pair, this] {
+      pair.from.origin.set_queue(pair.gauge->read(now_));
+      if (resets_) pair.from.origin.reset({});
       pair.from.add(1);
       pair.from.send();
     });
@@ -94,6 +101,7 @@ class Bottleneck {
 
   void send_syn(Pair& pair, OriginEnd& near, Connection& connection) {
     if (near.is_closed() || connection.is_open) return;
+    connection.syn_at = now_;
     at(now_ + 1s, pair, [&, this] { send_syn(pair, near, connection); });
     send(pair, Way::out, 1, [&, this] {
       send(pair, Way::back, 1, [&, this] { handle_syn_ack(pair, near, connection); });
@@ -102,6 +110,8 @@ class Bottleneck {
   void handle_syn_ack(Pair& pair, OriginEnd& near, Connection& connection) {
     if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
     connection.is_open = true;
+    pair.gauge->observe(now_ - connection.syn_at, now_);
+    pair.from.origin.set_queue(pair.gauge->read(now_));
     pair.from.origin.handle_connected(*near.channel, now_);
     send(pair, Way::out, 2, [&, this] {
       send(pair, Way::back, 2, [&] {
@@ -122,6 +132,7 @@ class Bottleneck {
     pair.timer = pair.from.origin.deadline();
     at(pair.timer, pair, [&, this] {
       if (now_ >= pair.timer) pair.timer = kNever;
+      pair.from.origin.set_queue(pair.gauge->read(now_));
       pair.from.origin.handle_timeout(now_);
     });
   }
@@ -152,6 +163,8 @@ class Bottleneck {
   Instant healed_at_{};
   std::array<Instant, 2> free_at_{};  // By Way.
   bool is_split_ = false;
+  bool resets_ = false;
+  std::array<QueueGauge, 16> gauges_;
   std::deque<Pair> pairs_;
   std::multimap<Instant, std::pair<Pair*, Action>> events_;
 };
@@ -175,9 +188,29 @@ TEST(ASplitThatHeals, FailsOnlyThoseWhoWaitedItOutIfItWasLong) {
   expect_to_recover(15, 3s);
 }
 
+void expect_to_drain(Bottleneck link) {
+  link.run(500ms);
+  link.split(3s);
+  link.run(5s);
+  EXPECT_LT(link.queue_time(), 20ms);
+  link.advance(3s);
+  EXPECT_EQ(link.failed_with(4s), 0);
+  EXPECT_TRUE(link.each_success_was_applied_once());
+}
+
+TEST(ASplitThatHeals, LeavesNoQueueOnALinkThatIsHalfFull) {
+  expect_to_drain(Bottleneck(50));
+}
+
+TEST(ASplitThatHeals, NorIfAllBeginWithAReset) {
+  Bottleneck link(50);
+  link.reset_first();
+  expect_to_drain(std::move(link));
+}
+
 // See journal/bugs/healed-split-overloads-a-link.md.
-TEST(ASplitThatHeals, KnownIssueOnABusierLinkItsBacklogKeepsTheQueueFull) {
-  Bottleneck link(40);
+TEST(ASplitThatHeals, KnownIssueOnANearlyFullLinkItsBacklogKeepsTheQueueFull) {
+  Bottleneck link(90);
   link.split(2s);
   link.run(1s);
   EXPECT_GT(link.queue_time(), 500ms);

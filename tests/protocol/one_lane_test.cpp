@@ -68,7 +68,6 @@ class AmongManyDeadPeers : public testing::Test, public OriginRig {
   AmongManyDeadPeers() {
     connect();
     challenged = false;
-    origin.set_redial_gap(500ms);
     add(1);
     send();
   }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lanes/prefetch.hpp"
+#include "protocol/dialer/target_lag.hpp"
 #include "values/boot_time.hpp"
 #include "values/check.hpp"
 #include "values/page_faults.hpp"
@@ -320,7 +321,8 @@ bool InboundConnection::write(Turn& turn) {
     copies = target->begin_copy(*channel_);
     if (!copies.empty()) continue;
     target->set_room(room_for_each(IoThread::survey().waiting_alike(), context_.cap->count()));
-    target->set_spare_threads(spare_threads());
+    target->set_spare_threads(
+        protocol::TargetLag::encode(spare_threads(), IoThread::survey().own_lag));
     target->set_thread_load(thread_load());
     target->set_crowded(context_.cap->ration().one_lane);
     from = target->begin_write(*channel_, clock_now());

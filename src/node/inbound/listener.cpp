@@ -15,7 +15,11 @@ using namespace std::chrono_literals;
 /// One turn serves every peer that is dialling, so it is a long one. A backlog that is
 /// not cleared fills with the rivals that the wait provokes.
 constexpr int kAcceptsPerTurn = 256;
+/// But a thread that is far behind serves the connections that it has first.
+constexpr int kAcceptsWhileLagging = 16;
 constexpr Duration kRetryAfter = 5ms;
+/// A new peer needs the rest of its two seconds.
+constexpr Duration kLongestWaitForATurn = protocol::kPeerDeadline / 2;
 constexpr std::size_t kMostStrangersPerLane = 4096;
 
 /// Short of a flood, nobody is turned away sooner. Otherwise a crowd of real peers would push each
@@ -85,8 +89,11 @@ Instant Listener::put_off_timer(Instant at) noexcept {
 
 Task::Next Listener::accept_some() {
   ConnectionCap& cap = *context_.cap;
+  const Duration lag = IoThread::survey().own_lag;
+  const bool lags = lag >= protocol::kLapse;
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
     const Instant now = clock_now();
+    if (lags && count == kAcceptsWhileLagging) return {.at = now + kRetryAfter};
     if (const std::size_t most = places(now); strangers_.size() >= most) {
       // The oldest go, not the newest: a real peer is through in two round trips. Several go at
       // once, since their places are free only when their own tasks have hung up.
@@ -103,7 +110,16 @@ Task::Next Listener::accept_some() {
       cap.note_backlog(socket_.backlog() * lane_count_);
       return {.at = now + kRetryAfter};
     }
-    if (auto socket = socket_.accept()) {
+    if (auto socket = next_dial()) {
+      // The backlog of a node that lags, or was stopped, is mostly dials that have been given up.
+      if (socket->remote_address() == SocketAddress()) continue;
+      // Peers that are kept waiting dial again, and hang up once they are answered. Their
+      // handshakes would only make them wait longer. So a dial waits behind the work that came
+      // before it.
+      if (lags && socket->age() < std::min(lag, kLongestWaitForATurn)) {
+        next_ = std::move(*socket);
+        return {.at = now + kRetryAfter};
+      }
       auto connection = std::make_shared<InboundConnection>(context_, std::move(*socket), lane_);
       if (!connection->challenge()) continue;
       strangers_.push_back({connection, now});
@@ -121,6 +137,11 @@ Task::Next Listener::accept_some() {
     }
   }
   return {.again = true};
+}
+
+tl::expected<lanes::Socket, int> Listener::next_dial() {
+  if (next_.fd() < 0) return socket_.accept();
+  return std::exchange(next_, {});
 }
 
 std::size_t Listener::places(Instant now) const {

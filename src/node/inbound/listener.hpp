@@ -35,6 +35,7 @@ class Listener final : public Task {
   };
 
   [[nodiscard]] Next accept_some();
+  [[nodiscard]] tl::expected<lanes::Socket, int> next_dial();
   [[nodiscard]] std::size_t places(Instant now) const;
   [[nodiscard]] Duration fair_chance(std::size_t places) const;
   void forget_acquaintances();
@@ -43,6 +44,7 @@ class Listener final : public Task {
 
   Context& context_;
   lanes::Socket socket_;
+  lanes::Socket next_;  // Taken from the backlog, to find that it has to wait.
   const unsigned lane_;
   const std::size_t lane_count_;
   std::atomic<unsigned> listeners_{1};

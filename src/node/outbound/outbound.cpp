@@ -165,11 +165,15 @@ protocol::Saturation Outbound::saturation(Instant now) const {
   return saturation;
 }
 
+// The queues between machines are not on the way to a peer on this one.
+void Outbound::heed_queue(Instant now) {
+  const bool is_here = lanes_.socket(protocol::LaneId{}).is_loopback();
+  origin_.set_queue(is_here ? protocol::QueueGauge::Reading() : context_->delays.queue(now));
+}
+
 // What the node's other endpoints have found, before each timeout.
 void Outbound::heed_peer(Instant now) {
-  const bool unheard = origin_.is_unheard(now);
-  if (unheard) context_->dials.note_unheard(peer_->dials(), now);
-  origin_.set_redial_gap(unheard ? context_->dials.redial_gap(now) : Duration());
+  heed_queue(now);
   if (!origin_.is_in_doubt(now)) return;
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
@@ -246,6 +250,7 @@ bool Outbound::ingest(Instant now) {
     if (!origin_.is_waiting()) {
       // One that is connected has measured its own peer.
       origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
+      heed_queue(now);
       if (peer_->lag().lags(now)) await_turn(now);
     }
     origin_.handle_issued(now);

@@ -174,6 +174,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void heed_lag(Instant now, bool kept_waiting);
   [[nodiscard]] protocol::Saturation saturation(Instant now) const;
   void await_turn(Instant now);
+  void heed_queue(Instant now);
   void heed_peer(Instant now);
   void confer(Instant now);
   /// Whose work it has, if that is known.

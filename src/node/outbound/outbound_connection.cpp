@@ -121,7 +121,6 @@ void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answ
   peer.liveness().heard(now, age);
   if (peer.lag().lags(now) && channel_.is_up())
     peer.lag().note_answer(origin.peer_lanes().number(channel_.lane), channel_.proved, now - age());
-  context_.dials.note_heard(peer.dials(), now);
 }
 
 void OutboundConnection::land_replies() {

@@ -97,7 +97,7 @@ bool OutboundConnection::dial() {
     if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
   }
   if (is_cut_off()) return false;
-  if (channel_.dial.is_spare() && !context_.dials.admit_spare(clock_now())) return false;
+  if (channel_.dial.is_spare() && !context_.spare_dials.admit(clock_now())) return false;
   // Nothing is lost if an extra stream is deaf.
   if (departure.on_trial && !channel_.is_extra()) {
     on_trial_ = has_a_sure_sibling(*own, own->ports[path.lane]) &&
@@ -132,8 +132,9 @@ bool OutboundConnection::is_held_back() {
   const Instant now = clock_now();
   const bool paced =
       channel_.dial.is_rival() || channel_.dial.need() == protocol::Dial::Need::long_shot;
-  const bool held =
-      paced && !origin.peer().ports().admit(origin.peer_lanes().socket(channel_.lane), now);
+  SilentPorts& ports = origin.peer().ports();
+  const SocketAddress& to = origin.peer_lanes().socket(channel_.lane);
+  const bool held = !(paced ? ports.admit(to, now) : ports.admit_first(to, now));
   origin.renew_saturation(now);
   origin->handle_dialling(channel_, now, held);
   return held && !channel_.is_closed();
@@ -149,8 +150,15 @@ void OutboundConnection::note_connected() {
   const auto origin = access();
   const Instant now = clock_now();
   const Duration took = now - channel_.dial.began_at();
-  origin->handle_connected(
-      channel_, now, took < protocol::kFabricGrace ? took : link_->stream().socket().round_trip());
+  const lanes::Socket& socket = link_->stream().socket();
+  const Duration round_trip = took < protocol::kFabricGrace ? took : socket.round_trip();
+  // The kernel may have no measure of a dial that it had to repeat.
+  if (round_trip > Duration() && !dialled_.is_loopback() &&
+      socket.local_address().ip != dialled_.ip) {
+    context_.delays.observe_connect(round_trip, now);
+    origin->set_queue(context_.delays.queue(now));
+  }
+  origin->handle_connected(channel_, now, round_trip);
   origin.peer().ports().connected(dialled_, took, now);
 }
 

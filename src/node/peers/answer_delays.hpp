@@ -1,4 +1,4 @@
-// How long this node's peers have lately taken to answer a hello.
+// How long this node's peers have lately taken to answer a hello, or a dial.
 //
 // An endpoint with one lane knows too little of its own peer to tell a dead lane from a busy
 // machine. Where all machines are busy, probing and dialling the other lanes only makes them
@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "node/mutex.hpp"
+#include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"
 
 namespace stile::node {
@@ -30,6 +31,21 @@ class AnswerDelays {
     return is_stale(now) ? Duration() : usual_.load(std::memory_order_relaxed);
   }
 
+  /// TCP has connected to another machine.
+  void observe_connect(Duration round_trip, Instant now) {
+    const std::lock_guard lock(mutex_);
+    gauge_.observe(round_trip, now);
+    is_queued_.store(gauge_.read(now).delay > Duration(), std::memory_order_relaxed);
+  }
+  /// It takes no lock while there is no queue.
+  [[nodiscard]] protocol::QueueGauge::Reading queue(Instant now) {
+    if (!is_queued_.load(std::memory_order_relaxed)) return {};
+    const std::lock_guard lock(mutex_);
+    const protocol::QueueGauge::Reading reading = gauge_.read(now);
+    is_queued_.store(reading.delay > Duration(), std::memory_order_relaxed);
+    return reading;
+  }
+
  private:
   /// No failover waits for longer.
   static constexpr Duration kLongest = protocol::kLapse / 2;
@@ -40,6 +56,8 @@ class AnswerDelays {
 
   Mutex mutex_;
   protocol::RttEstimator estimate_;
+  protocol::QueueGauge gauge_;
+  std::atomic<bool> is_queued_{false};
   std::atomic<Duration> usual_{};
   std::atomic<Instant> observed_at_{};
 };

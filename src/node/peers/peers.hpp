@@ -9,7 +9,6 @@
 #include <memory>
 #include <mutex>
 
-#include "node/peers/dial_budget.hpp"
 #include "node/peers/lag_watch.hpp"
 #include "node/peers/learnt_lanes.hpp"
 #include "node/peers/liveness.hpp"
@@ -34,7 +33,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   [[nodiscard]] Liveness& liveness() { return liveness_; }
   [[nodiscard]] LagWatch& lag() { return lag_; }
   [[nodiscard]] SilentPorts& ports() { return ports_; }
-  [[nodiscard]] DialBudget::Member& dials() { return dials_; }
 
  private:
   friend class Peers;
@@ -46,7 +44,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   Liveness liveness_;
   LagWatch lag_;
   SilentPorts ports_;
-  DialBudget::Member dials_;
 };
 
 /// It must outlive them.

@@ -1,8 +1,11 @@
 // Those ports of one peer that its endpoints have been dialling in vain.
 //
-// Each endpoint dials a silent lane afresh every 150 ms. With thousands of them that would take the
+// Each endpoint dials a silent lane afresh every 400 ms. With thousands of them that would take the
 // whole thread, and their deadlines would wait behind it. But a few dials tell as much as all. So
 // only a few go, and what one of them finds is news for every endpoint.
+//
+// The kernel of a process that is stopped goes on connecting, and keeps each dial for that process
+// to find, even once it has been given up. So the longer a port is *mute*, the fewer go.
 #pragma once
 
 #include <algorithm>
@@ -24,10 +27,18 @@ class SilentPorts {
     const std::lock_guard lock(mutex_);
     Port* const known = find(to);
     Port& port = known != nullptr ? *known : ports_.emplace_back(Port{.address = to});
+    if (is_mute(port, now)) return admit_to_mute(port, now);
     if (now - port.next_at > protocol::kStableAfter) port.unanswered_since = now;
     if (port.next_at > now && now - port.unanswered_since >= protocol::kLapse) return false;
     port.next_at = std::clamp(port.next_at, now - kBurst * kInterval, now) + kInterval;
     return true;
+  }
+
+  /// The same for any other dial.
+  [[nodiscard]] bool admit_first(const SocketAddress& to, Instant now) {
+    const std::lock_guard lock(mutex_);
+    Port* const port = find(to);
+    return port == nullptr || !is_mute(*port, now) || admit_to_mute(*port, now);
   }
 
   /// TCP has connected, so long after the dial.
@@ -35,8 +46,10 @@ class SilentPorts {
     const std::lock_guard lock(mutex_);
     Port* const port = find(to);
     if (port == nullptr) return;
-    // The kernel of a process that is stopped goes on connecting.
-    if (now - std::exchange(port->connected_at, now) <= protocol::kLongestDoubt) return;
+    const bool was_mute = is_mute(*port, now);
+    const Duration gap = now - std::exchange(port->connected_at, now);
+    if (port->mute_since == kNever || gap > protocol::kStableAfter) port->mute_since = now;
+    if (was_mute || gap <= protocol::kLongestDoubt) return;
     port->next_at = {};
     port->news.back_at = now;
     port->news.round_trip = took;
@@ -48,6 +61,7 @@ class SilentPorts {
     Port* const port = find(from);
     if (port == nullptr) return;
     port->next_at = {};
+    port->mute_since = kNever;
     port->news.spoke_at = now;
     port->news.time_to_speak = took;
     // The dial may have been lost at first.
@@ -64,14 +78,31 @@ class SilentPorts {
  private:
   static constexpr Duration kInterval = std::chrono::milliseconds(2);
   static constexpr int kBurst = 32;
+  /// Dials to a mute port are this part of its silence apart, but one endpoint's all go.
+  static constexpr int kSilencePerInterval = 32;
+  static constexpr Duration kLongestInterval = protocol::kAskAgain;
+  static constexpr int kMuteBurst = 8;
 
   struct Port {
     SocketAddress address;
     Instant unanswered_since{};
     Instant next_at{};
     Instant connected_at{};
+    Instant mute_since = kNever;
     protocol::PortNews news{};
   };
+
+  static bool is_mute(const Port& port, Instant now) {
+    return port.mute_since <= now - protocol::kPeerDeadline &&
+           now - port.connected_at <= protocol::kStableAfter;
+  }
+  static bool admit_to_mute(Port& port, Instant now) {
+    if (port.next_at > now) return false;
+    const Duration interval =
+        std::min((now - port.mute_since) / kSilencePerInterval, kLongestInterval);
+    port.next_at = std::max(port.next_at, now - kMuteBurst * interval) + interval;
+    return true;
+  }
 
   Port* find(const SocketAddress& address) {
     const auto found = std::ranges::find(ports_, address, &Port::address);

@@ -44,6 +44,8 @@ constexpr std::chrono::milliseconds kStuckAfter{250};
 constexpr std::chrono::milliseconds kRetryHeldUpAfter{5};
 /// After so long without progress an endpoint is overdue.
 constexpr std::chrono::milliseconds kLongestInLine{100};
+/// If a few tasks have waited long, the process was stopped, and that is over.
+constexpr std::chrono::milliseconds kMostLagPerTask{4};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
 /// A thread keeps its core through a pause of so long. One that has lost it rests as long.
@@ -161,7 +163,6 @@ void IoThread::stand_in(std::uint64_t turn) {
   }
   running_->away_ = true;
   running_since_.store(kNever, std::memory_order_relaxed);
-  worked_at_ = clock_now();
   core_wait_.restart();
   work();
 }
@@ -173,6 +174,7 @@ void IoThread::work() {
   const lanes::Scratch::Shared scratch;
   Figures own;
   figures = &own;
+  worked_at_ = clock_now();
   scheduler_.note_running();
   while (!scheduler_.is_stopping()) {
     take_mail();
@@ -268,10 +270,17 @@ bool IoThread::run(Task& task) {
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }
+  figures->survey.own_lag = lag(began);
   figures->survey.own_run_is_bulk = task.line_ == Line::bulk;
   const std::optional<Task::Next> next = call(task, began);
   if (next) requeue(task, *next, began);
   return next.has_value();
+}
+
+Duration IoThread::lag(Instant now) const {
+  const auto* const first = static_cast<const Task*>(ready_.first_small());
+  if (first == nullptr) return {};
+  return std::min<Duration>(first->waited(now), kMostLagPerTask * ready_.size());
 }
 
 void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {

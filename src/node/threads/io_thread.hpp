@@ -33,6 +33,7 @@ struct Survey {
   bool starved = false;             ///< Those that work are kept waiting for cores.
   bool own_run_is_bulk = false;     ///< The task that it is running has come from that line.
   float own_load = 0;               ///< Its own Load.
+  Duration own_lag{};               ///< How long small work has been waiting for this thread.
 
   /// Those with which that task competes. Bulk work does not wait for a crowd in another line.
   [[nodiscard]] std::size_t waiting_alike() const {
@@ -103,6 +104,7 @@ class IoThread {
   /// False if a stand-in has taken over meanwhile.
   [[nodiscard]] bool run(Task& task);
   [[nodiscard]] std::optional<Task::Next> call(Task& task, Instant now);
+  [[nodiscard]] Duration lag(Instant now) const;
   void requeue(Task& task, const Task::Next& next, Instant began);
   void finish(Task& task);
   [[nodiscard]] IoThread* wanted_place(const Task& task, const Task::Next& next);

@@ -70,6 +70,11 @@ class ReadyQueue {
            batches_.items.size() + followers_.items.size();
   }
   [[nodiscard]] std::size_t bulk_size() const { return lines_.back().size(); }
+  /// The one that has waited longest in the small line, batches apart, or null.
+  [[nodiscard]] const Queued* first_small() const {
+    const Items& waiting = lines_[static_cast<std::size_t>(Line::small)];
+    return waiting.empty() ? nullptr : &waiting.front();
+  }
   void clear() {
     for (auto& line : lines_) line.clear();
     batches_.items.clear();

@@ -12,8 +12,6 @@ using State = OriginChannel::State;
 /// So many acknowledgements have cost many times what the other lanes' handshakes will. From then
 /// on a failover needs none.
 constexpr std::uint8_t kSteadyUse = 64;
-/// Whatever the budget, no lane goes untried for longer.
-constexpr Duration kLongestRedialGap = 400ms;
 
 /// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
 /// work has moved is not missed, and may have a third try, which takes as long as the first two.
@@ -67,14 +65,17 @@ Instant Dialer::tend(const Times& times) {
 
 void Dialer::tend_freely(const Times& times) {
   const Instant now = times.now;
-  end_race_if_won();
+  end_search_if_led();
   if (!is_wide() && one_lane_will_do(times)) {
     STILE_RARE("lanes: one lane will do");
     tend_lane(*first_lane(), now);
     return choose_carriers(now);
   }
   const bool fell_silent = !is_wide() && fabric_works();
-  width_ = std::max(width_, Width::racing);
+  search();
+  // Behind a queue only one goes, and a crowd must not all choose the same.
+  if (Path* const first = first_lane(); first != nullptr && is_behind_a_queue())
+    tend_lane(*first, now);
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
     if (fell_silent && lane.current != nullptr) lane.current->dial.relief_ = true;
@@ -99,14 +100,14 @@ bool Dialer::one_lane_will_do(const Times& times) const {
     return false;
   Instant since = times.waiting_since;
   // More dials would only add to it.
-  Duration own_delay = std::min(excused_, kFabricGrace);
+  Duration own_wait = std::min(own_delay(), kFabricGrace);
   if (const OriginChannel* const channel = lane->current) {
     const Dial& dial = channel->dial;
-    if (dial.awaits_thread_) own_delay = kFabricGrace;
+    if (dial.awaits_thread_) own_wait = kFabricGrace;
     since =
         std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
   }
-  return times.now - since < std::max(times.probe_timeout, own_delay);
+  return times.now - since < std::max({times.probe_timeout, own_wait, patience()});
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
@@ -120,12 +121,11 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   // With no lane up, the dial may be near the head of a slow peer's queue, and the
   // endpoint's own deadline will do.
   if (lane.current != nullptr && !lane.is_up() && paths_.any_up() &&
-      now - lane.current->dial.began_at_ > std::max(kPeerDeadline, excused_)) {
+      now - lane.current->dial.began_at_ > std::max(kPeerDeadline, own_delay())) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < lane.redials.retry_at_ || !is_within_budget(lane, now) || now < is_led_until(lane))
-    return;
+  if (now < next_dial_at(lane, now)) return;
   if (lane.current == nullptr) {
     lane.current = dial(lane, now);
     return;
@@ -139,30 +139,6 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   }
   // One that has not said hello goes on as a scout.
   lane.rival = dial(lane, now);
-}
-
-void Dialer::set_redial_gap(Duration gap) {
-  redial_gap_ = std::chrono::floor<decltype(redial_gap_)>(std::min(gap, kLongestRedialGap));
-}
-
-// The lanes take turns. A short outage of a living peer must stay short among any number of dead
-// ones, so no gap is longer than the silence had been before it.
-bool Dialer::is_within_budget(const Path& lane, Instant now) const {
-  const Instant since = clock_.since();
-  const Instant dialled_at = dials(lane).dialled_at;
-  if (redial_gap_ == 0ns || !history_ || lane.redials.beckons_ || dialled_at < since) return true;
-  // Peers that fell silent together are then not all tried together.
-  if (now - dialled_at >= kLongestRedialGap - kLongestRedialGap / 4 * seed_ / UINT8_MAX)
-    return true;
-  if (history_->spoke_at > std::max(since, now - kLongestDial)) return true;
-  Instant latest = dialled_at;
-  for (const Path& other : paths_.lanes()) {
-    const Instant at = dials(other).dialled_at;
-    if (!other.gone && at >= since && at < dialled_at) return false;
-    latest = std::max(latest, at);
-  }
-  STILE_RARE("lanes: redials are on a budget");
-  return now - latest >= std::min<Duration>(redial_gap_, std::max(latest - since, kSlowestTick));
 }
 
 Duration Dialer::longest_timeout() const {
@@ -186,7 +162,7 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
 
   // The longer it has been gone, the less the hurry. A peer that is not heard may only be busy.
   Duration pause = heard ? std::clamp((now - since) / 32, kSlowestTick, kAskAgain) : kAskAgain;
-  pause = std::max(pause, excused_);
+  pause = std::max(pause, own_delay());
   const Duration handshake = kRoundTripsPerDial * paths_.min_rtt();
   if (lane.rival == nullptr) {
     // A full queue drops all the dials that come at one moment, so the next ones are spread out.
@@ -204,14 +180,7 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   const Duration guess = std::min(trip / 2, std::max((trip - stopped) / 2, kLongestDial));
   const Duration welcome =
       with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : guess);
-  return now - std::max(since, rival.last_step()) >=
-         std::max({pause, welcome, last_chance_ ? 0ns : queued});
-}
-
-// The last few dials before the deadline go out however slow either end seems to be.
-void Dialer::observe_timer(Duration late, Instant now) {
-  last_chance_ = clock_.due_at() - now <= kLastChance;
-  excused_ = last_chance_ || late < kUsualLag ? 0ns : kLagsPerDial * late;
+  return now - std::max(since, rival.last_step()) >= std::max({pause, welcome, queued});
 }
 
 OriginChannel* Dialer::dial(Path& lane, Instant now) {
@@ -276,6 +245,13 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
     path.redials.lost_connection_ |= path.is_up();
     paths_.hang_up(*path.current);
   } else if (path.rival != nullptr) {
+    // The rival's handshake would have been waited for, and this one is further on.
+    if (const OriginChannel& rival = *path.rival;
+        rival.has_connected() && rival.state == State::dialling) {
+      const Instant at = rival.heard.at();
+      const Duration trip = std::min(at - rival.dial.began_at_, path.rtt.least_ever());
+      wait_for(rival, at + with_margin(2 * trip), trip, at);
+    }
     paths_.hang_up(*path.rival);
   }
   note_step(channel, now - std::min(now, channel.last_step()), false, now);
@@ -292,7 +268,7 @@ void Dialer::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
   if (channel.is_extra() || is_scout(channel)) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
-  widen();
+  search();
   if (!channel.flights.empty()) lane.lost_work_at = now;
   if (channel.is_up()) {
     lane.redials.lost_connection_ = true;
@@ -312,7 +288,7 @@ void Dialer::start_afresh() {
     lane.redials.failures_ = 0;
     lane.redials.retry_at_ = {};
   }
-  led_by_fallback_ = last_chance_ = fabric_on_probation_ = false;
+  led_by_fallback_ = fabric_on_probation_ = false;
 }
 
 // It dials again after a moment, or it would take back the descriptors that it has freed.

@@ -15,7 +15,9 @@
 #include <tuple>
 
 #include "protocol/dialer/port_news.hpp"
+#include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/dialer/saturation.hpp"
+#include "protocol/dialer/target_lag.hpp"
 #include "protocol/multipath/path_set.hpp"
 #include "protocol/peer_clock.hpp"
 #include "protocol/usage.hpp"
@@ -47,6 +49,8 @@ class Dialer {
 
   // These take effect when it next tends.
   void widen() { width_ = Width::every_lane; }
+  /// The same, but any one that answers will do.
+  void search() { width_ = std::max(width_, Width::searching); }
   /// Only with no connection, and no work.
   void narrow() {
     width_ = Width::one_lane;
@@ -57,11 +61,13 @@ class Dialer {
   [[nodiscard]] bool needs_every_lane() const { return width_ == Width::every_lane; }
   /// As in Origin.
   [[nodiscard]] std::size_t preferred_lane() const;
-  void set_redial_gap(Duration gap);
+  void set_queue(const QueueGauge::Reading& queue);
   void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
   /// As the target last said.
   void set_target_crowded(bool crowded) { target_crowded_ = crowded; }
+  [[nodiscard]] TargetLag& target_lag() { return target_lag_; }
+  [[nodiscard]] const TargetLag& target_lag() const { return target_lag_; }
   /// Until the next welcome, new work gets no benefit of the doubt.
   void handle_peer_failed() { given_up_ = true; }
 
@@ -112,7 +118,7 @@ class Dialer {
   using Turn = Dial::Turn;
   enum class Width : std::uint8_t {
     one_lane,
-    racing,  ///< One would do, but that was silent.
+    searching,  ///< One would do, but none is known to work.
     every_lane,
   };
   /// When a lane was last dialled, and when a dial last got through to its port.
@@ -131,7 +137,6 @@ class Dialer {
   void tend_freely(const Times& times);
   [[nodiscard]] bool one_lane_will_do(const Times& times) const;
   void tend_lane(Path& lane, Instant now);
-  [[nodiscard]] bool is_within_budget(const Path& lane, Instant now) const;
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
   [[nodiscard]] Duration longest_timeout() const;
   /// It is a scout, unless the caller makes it the lane's current connection or its rival.
@@ -142,20 +147,40 @@ class Dialer {
   [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool hears_the_peer(Instant now) const;
 
-  // race.cpp: when every lane is late.
+  // schedule.cpp: when a lane may be dialled.
+  /// But for its last calls.
+  [[nodiscard]] Instant next_dial_at(const Path& lane, Instant now) const;
+  /// In the network, or at the target.
+  [[nodiscard]] Duration queue_delay() const;
+  [[nodiscard]] bool is_behind_a_queue() const { return queue_delay() > 0ns; }
+  /// The least that any answer is waited for.
+  [[nodiscard]] Duration patience() const;
+  /// What a handshake needs of our own thread.
+  [[nodiscard]] Duration own_delay() const { return kLagsPerDial * own_lag_; }
+  /// When the search for the peer last got further. Zero if it has no connection.
+  [[nodiscard]] Instant last_advance() const;
+  [[nodiscard]] Instant is_queued_until(const Path& lane, Instant now) const;
+  /// It would not get through the queue before the deadline.
+  [[nodiscard]] bool is_too_late(Instant to_dial_at) const;
   /// Its handshake has taken a step. `is_first` if none had got so far in this silence.
   void note_step(OriginChannel& channel, Duration took, bool is_first, Instant now);
   void follow(const OriginChannel& leader, Instant now);
   [[nodiscard]] bool may_lead(const OriginChannel& channel) const;
   [[nodiscard]] OriginChannel* leader() const;
-  [[nodiscard]] static Instant next_step_due(const OriginChannel& channel);
+  [[nodiscard]] Instant next_step_due(const OriginChannel& channel) const;
   /// Until then a handshake on that lane is keeping its pace, and another would gain nothing.
   [[nodiscard]] Instant advances_until(const Path& lane) const;
   /// The same of the leader, whichever lane it is on.
   [[nodiscard]] Instant is_led_until(const Path& lane) const;
   /// From then on that lane is dialled whatever the leader does, since the deadline is near.
   [[nodiscard]] Instant may_wait_until(const Path& lane) const;
-  void end_race_if_won();
+  void end_search_if_led();
+  [[nodiscard]] Instant next_turn_at(const Path& lane, Instant now) const;
+  /// At which a dial can still succeed.
+  [[nodiscard]] Instant last_moment(const Path& lane) const;
+  [[nodiscard]] Instant in_time_for_the_queue() const;
+  [[nodiscard]] Instant last_call_behind_a_queue(const Path& lane) const;
+  [[nodiscard]] Instant next_last_call_at(const Path& lane) const;
 
   // fallback.cpp: when the fabric will not do.
   [[nodiscard]] bool needs_fallback(const Times& times) const;
@@ -169,9 +194,6 @@ class Dialer {
   /// Those that are due. Returns when the next will be, or never.
   [[nodiscard]] Instant send_scouts(Instant now);
   void recall_scouts(Instant now);
-  /// From then on they go, whatever else is under way.
-  [[nodiscard]] Instant last_scouts_from(const Path& lane) const;
-  [[nodiscard]] Instant next_scout_at(const Path& lane) const;
   [[nodiscard]] bool is_first_sign(const Path& lane, Instant now) const;
   [[nodiscard]] bool any_beckons() const;
   [[nodiscard]] bool find_place(OriginChannel& scout);
@@ -226,15 +248,16 @@ class Dialer {
   Counters& counters_;
   std::unique_ptr<History> history_;  // Apart, since most endpoints are idle.
   std::minstd_rand jitter_;
-  Duration excused_{};
+  Duration own_lag_{};
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
-  std::chrono::duration<std::uint16_t, std::milli> redial_gap_{};
+  std::chrono::duration<std::uint16_t, std::milli> network_delay_{};
+  TargetLag target_lag_;
   const std::uint8_t seed_;
   std::uint8_t deliveries_ = 0;  // By its one lane.
   Width width_ = Width::one_lane;
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
-  bool last_chance_ = false;
+  bool queue_is_fresh_ = false;
   bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
 
   // The ration.

@@ -16,7 +16,7 @@ Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
 // Most endpoints never need their fallback, and never open it.
 bool Dialer::needs_fallback(const Times& times) const {
   const Duration doubt =
-      std::min(std::max(kTimeoutsPerDoubt * times.probe_timeout, excused_), kLongestDoubt);
+      std::min(std::max(kTimeoutsPerDoubt * times.probe_timeout, own_delay()), kLongestDoubt);
   return times.now < fabric_distrusted_until_ ||
          fabric_is_in_doubt(times.waiting_since, times.now - doubt);
 }

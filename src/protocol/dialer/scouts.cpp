@@ -14,9 +14,6 @@ namespace {
 
 using State = OriginChannel::State;
 
-/// A dial that left so shortly before the last moment is the last.
-constexpr Duration kCloseEnough = 8ms;
-
 /// What a connection has `seen` may have had a wait for a thread in it.
 Duration round_trip(const Path& lane, Duration seen) {
   return lane.is_measured() ? std::min(seen, lane.rtt.least_ever()) : seen;
@@ -28,35 +25,17 @@ Duration time_to_connect(const OriginChannel& channel) {
 
 }  // namespace
 
-Instant Dialer::last_scouts_from(const Path& lane) const {
-  return clock_.due_at() - 2 * lane.rtt.least_ever() - kSlowestTick;
-}
-
-// The target speaks two round trips after a dial. If the round trip is unknown, halving the time
-// that is left makes sure, whatever it is, that TCP connects before the deadline.
-Instant Dialer::next_scout_at(const Path& lane) const {
-  const Duration trip = lane.rtt.least_ever();
-  const Instant last_moment = clock_.due_at() - 2 * trip;
-  const Duration gap = last_moment - dials(lane).dialled_at;
-  if (gap < kCloseEnough) return kNever;
-  Instant due = last_moment - std::min(gap / (lane.is_measured() ? 4 : 2), 2 * kAskAgain);
-  const Instant needless_until = std::max(advances_until(lane), is_led_until(lane));
-  due = std::max(due, std::min(needless_until, last_scouts_from(lane)));
-  if (!lane.is_up()) return due;
-  const Instant since = lane.current->mute_since();
-  return since == kNever ? kNever : std::max(due, since + with_margin(trip));
-}
-
 Instant Dialer::send_scouts(Instant now) {
   Instant next = kNever;
   for (Path& lane : paths_.lanes()) {
     if (lane.gone || waits_in_backlog(lane)) continue;
-    if (lane.redials.beckons_ || (now >= next_scout_at(lane) && now < clock_.due_at())) {
+    const bool beckons = lane.redials.beckons_ && now >= is_queued_until(lane, now);
+    if (beckons || (now >= next_last_call_at(lane) && now < clock_.due_at())) {
       STILE_RARE("lanes: a scout is sent");
       OriginChannel& scout = *dial(lane, now);
       scout.dial.need_ = Dial::Need::long_shot;
     }
-    if (const Instant due = next_scout_at(lane); due > now) next = std::min(next, due);
+    if (const Instant due = next_last_call_at(lane); due > now) next = std::min(next, due);
   }
   return next;
 }

@@ -1,0 +1,13 @@
+# Senders dialled a receiver that was short of CPU until it failed them all
+
+**Status:** fixed.
+
+**Found by** an independent model that tested stress.
+
+**How it showed.** With a sixteenth of a core and 511 senders, nearly every block and reset gave `peer_failed`.
+
+**Cause.** Each late answer brought a probe and a rival on every lane, and the receiver took the dials first.
+
+**Fix.** The receiver tells how far it lags, and senders wait that long. A dial waits behind older work. See [one dial schedule](../one-dial-schedule.md) for what did not help.
+
+**Test.** `ATargetThatLags.*` in tests/protocol, and `ANodeThatLags.*` in tests/node.

@@ -1,0 +1,258 @@
+// When a lane may be dialled. Delay must never earn more dials, or they keep the queue that caused
+// it full for good (journal/one-dial-schedule.md). A queue gives late answers and an outage gives
+// none, so:
+//
+// 1. Whatever has been asked is given three times as long as answers are known to take.
+// 2. The first handshake that gets anywhere late is the *leader*. The other dials are cancelled, as
+//    in RFC 8305, and none is added while it keeps its pace.
+// 3. While nothing answers, the lanes take turns.
+// 4. Each lane has its last calls before the deadline, whatever the first three say.
+#include "protocol/dialer/dialer.hpp"
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using State = OriginChannel::State;
+
+/// The queue may still be growing.
+constexpr int kTimeoutPerStep = 3;
+/// The first step after an outage meets no queue yet. So the next gets this part of the outage.
+constexpr int kSilencePerTimeout = 16;
+/// The lanes of a silent peer are dialled about so far apart,
+constexpr Duration kBetweenTurns = 100ms;
+/// and none goes untried for longer than this.
+constexpr Duration kLongestRound = 400ms;
+/// They begin so long before the last moment at which a dial can succeed.
+constexpr Duration kLastCalls = 300ms;
+/// A dial that left so shortly before the last moment is the last.
+constexpr Duration kCloseEnough = 8ms;
+
+int steps_taken(const OriginChannel& channel) {
+  if (channel.is_up()) return 3;
+  if (channel.state == State::greeting) return 2;
+  return channel.has_connected() ? 1 : 0;
+}
+
+Instant stepped_at(const OriginChannel& channel) {
+  return channel.is_up() ? channel.dial.began_at() + channel.dial.took() : channel.last_step();
+}
+
+}  // namespace
+
+Instant Dialer::next_dial_at(const Path& lane, Instant now) const {
+  return std::max({lane.redials.retry_at_, is_queued_until(lane, now), is_led_until(lane),
+                   next_turn_at(lane, now)});
+}
+
+// 1. Known delays.
+
+void Dialer::set_queue(const QueueGauge::Reading& queue) {
+  network_delay_ =
+      std::chrono::ceil<decltype(network_delay_)>(std::min(queue.delay, kPeerDeadline));
+  queue_is_fresh_ = queue.is_fresh;
+}
+
+Duration Dialer::queue_delay() const {
+  return std::max<Duration>(network_delay_, target_lag_.delay());
+}
+
+Duration Dialer::patience() const {
+  return kTimeoutPerStep * queue_delay();
+}
+
+void Dialer::observe_timer(Duration late, Instant now) {
+  own_lag_ = late < kUsualLag || clock_.due_at() - now <= kLastChance ? 0ns : late;
+}
+
+// Of the handshakes that have got equally far the oldest counts, so no redial puts the next off.
+Instant Dialer::last_advance() const {
+  const OriginChannel* best = nullptr;
+  Instant at{};
+  for (const auto& each : paths_.channels()) {
+    if (each->is_closed() || each->is_extra() || each->dial.renewal_) continue;
+    if (stepped_at(*each) < clock_.since_but_for_stops()) {
+      at = clock_.since();
+    } else if (best == nullptr || std::pair(steps_taken(*each), stepped_at(*best)) >
+                                      std::pair(steps_taken(*best), stepped_at(*each))) {
+      best = each.get();
+    }
+  }
+  return best != nullptr ? std::max(at, stepped_at(*best)) : at;
+}
+
+Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
+  if (!is_behind_a_queue()) return {};
+  const Instant advanced_at = last_advance();
+  if (advanced_at == Instant{} && !lane.redials.have_failed()) return {};
+  // The peer answers, so this is no search for it. The lane is wanted for the work.
+  const bool is_wanted =
+      hears_the_peer(now) &&
+      (lane.fallback ? now < fabric_distrusted_until_ : needs_every_lane() || !fabric_works());
+  const Instant at =
+      std::max(dials(lane).dialled_at, is_wanted ? Instant{} : advanced_at) + patience();
+  return is_too_late(at) ? kNever : at;
+}
+
+bool Dialer::is_too_late(Instant to_dial_at) const {
+  return queue_is_fresh_ && to_dial_at > clock_.expires_at() - network_delay_;
+}
+
+// 2. The leader.
+
+void Dialer::note_step(OriginChannel& channel, Duration took, bool is_first, Instant now) {
+  Dial& dial = channel.dial;
+  if (dial.renewal_ || channel.is_extra()) return;
+  // The silence leaves out our own stops.
+  const Duration silence = std::max(now - clock_.since(), Duration::zero());
+  took = std::clamp(took, Duration::zero(), silence);
+  dial.step_timeout_ = std::chrono::floor<decltype(dial.step_timeout_)>(
+      std::min(std::max(kTimeoutPerStep * took, silence / kSilencePerTimeout), kLongestTimeout));
+
+  const bool is_late = took >= kFabricGrace || silence >= kAskAgain;
+  // Behind a queue the first to get anywhere may only have lost a packet, so each lane may lead
+  // once.
+  if (is_behind_a_queue() && channel.state == State::dialling && !led_nowhere(paths_[channel]))
+    is_first = true;
+  const bool can_keep_pace = took < std::max(kLongestTimeout, patience());
+  if (!is_first || !is_late || !can_keep_pace || !may_lead(channel)) return;
+  if (!history_) history_ = std::make_unique<History>();
+  // Should it stall, the other lanes must have time to start again. That TCP has connected says
+  // little of how long they need, since it may have reached only a relay.
+  Duration reserve = kTimeoutPerStep * took + kSlowestTick;
+  if (history_->spoke_at <= clock_.since()) reserve = std::max(reserve, kLastChance);
+  history_->lead_ends_at = clock_.due_at() - reserve;
+  follow(channel, now);
+}
+
+void Dialer::follow(const OriginChannel& leader, Instant now) {
+  STILE_RARE("lanes: one dial leads the race");
+  for (const auto& channel : paths_.channels()) {
+    channel->dial.leads_ = channel.get() == &leader;
+    const bool is_behind =
+        !channel->dial.leads_ && !channel->dial.renewal_ && channel->state == State::dialling;
+    const bool can_wait = is_behind_a_queue()
+                              ? history_->spoke_at == now || now < in_time_for_the_queue()
+                              : now < may_wait_until(paths_[*channel]);
+    if (is_behind && can_wait) paths_.hang_up(*channel);
+  }
+}
+
+// A ration and a saturated thread have their own ways of dialling less. And the fabric's first
+// dials are not given up for a fallback that is a little faster.
+bool Dialer::may_lead(const OriginChannel& channel) const {
+  return (width_ == Width::searching || is_behind_a_queue()) && ration_ == Ration{} &&
+         !target_crowded_ && !is_saturated() && (!paths_[channel].fallback || channel.dial.rival_);
+}
+
+OriginChannel* Dialer::leader() const {
+  const auto found = std::ranges::find_if(paths_.channels(), [&](const auto& channel) {
+    return channel->dial.leads_ && !channel->is_closed() && may_lead(*channel);
+  });
+  return found != paths_.channels().end() ? found->get() : nullptr;
+}
+
+Instant Dialer::next_step_due(const OriginChannel& channel) const {
+  const Duration timeout = std::max<Duration>(channel.dial.step_timeout_, patience());
+  return timeout == 0ns ? Instant{} : stepped_at(channel) + timeout;
+}
+
+Instant Dialer::advances_until(const Path& lane) const {
+  Instant until{};
+  for (const auto& channel : paths_.channels()) {
+    if (&paths_[*channel] == &lane && !channel->is_up() && !channel->is_closed())
+      until = std::max(until, next_step_due(*channel));
+  }
+  return until;
+}
+
+// A fallback may be far longer than the leader's lane.
+Instant Dialer::may_wait_until(const Path& lane) const {
+  if (!history_) return {};
+  return std::min({history_->lead_ends_at, last_moment(lane) - kSlowestTick,
+                   lane.fallback ? clock_.due_at() - kLastChance : kNever});
+}
+
+Instant Dialer::is_led_until(const Path& lane) const {
+  const OriginChannel* const channel = leader();
+  return channel != nullptr ? std::min(next_step_due(*channel), may_wait_until(lane)) : Instant{};
+}
+
+void Dialer::end_search_if_led() {
+  OriginChannel* const winner = leader();
+  if (winner == nullptr || !winner->heard.an_answer()) return;
+  winner->dial.leads_ = false;
+  const bool is_alone = std::ranges::all_of(paths_.channels(), [&](const auto& each) {
+    return each.get() == winner || each->is_closed();
+  });
+  if (is_alone && !needs_every_lane() && !paths_[*winner].fallback) width_ = Width::one_lane;
+}
+
+// 3. Turns.
+
+// A short outage must stay short, so no gap is longer than the silence had been before it.
+Instant Dialer::next_turn_at(const Path& lane, Instant now) const {
+  const Instant since = clock_.since();
+  const Instant dialled_at = dials(lane).dialled_at;
+  if (!history_ || lane.redials.beckons_ || dialled_at < since) return {};
+  // Its dial was cancelled, or is the first to have failed.
+  if (lane.current == nullptr && lane.redials.failures_ <= 1) return {};
+  const bool is_heard = paths_.any_up() && now - since < kLapse;
+  if (is_heard || history_->spoke_at > std::max(since, now - kLongestDial)) return {};
+  const Instant at_latest = dialled_at + kLongestRound;
+  Instant latest = dialled_at;
+  for (const Path& other : paths_.lanes()) {
+    const Instant at = dials(other).dialled_at;
+    if (!other.gone && at >= since && at < dialled_at) return at_latest;
+    latest = std::max(latest, at);
+  }
+  STILE_RARE("lanes: silent lanes take turns");
+  // Peers that fell silent together are then not all tried together.
+  const Duration longest_gap = kBetweenTurns + kBetweenTurns / 2 * seed_ / UINT8_MAX;
+  return std::min(at_latest, latest + std::clamp(latest - since, kSlowestTick, longest_gap));
+}
+
+// 4. Last calls.
+
+// The target speaks two round trips after a dial.
+Instant Dialer::last_moment(const Path& lane) const {
+  return clock_.due_at() - 2 * lane.rtt.least_ever();
+}
+
+Instant Dialer::in_time_for_the_queue() const {
+  return clock_.due_at() - 2 * queue_delay() - kSlowestTick;
+}
+
+// One goes in time to get through, unless a handshake is doing so. If the queue may have gone,
+// another goes at the last moment.
+Instant Dialer::last_call_behind_a_queue(const Path& lane) const {
+  const Duration trip = queue_delay();
+  const Instant in_time = in_time_for_the_queue();
+  const Dials own = dials(lane);
+  const Instant again_at = queue_is_fresh_ ? kNever : last_moment(lane) - kCloseEnough / 2;
+  if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - patience()) return again_at;
+  const Instant at = std::max(in_time, last_advance() + with_margin(trip) + kSlowestTick);
+  return is_too_late(at) ? kNever : std::min(at, again_at);
+}
+
+Instant Dialer::next_last_call_at(const Path& lane) const {
+  const Instant last = last_moment(lane);
+  const Instant dialled_at = dials(lane).dialled_at;
+  const Duration gap = last - dialled_at;
+  if (gap < kCloseEnough) return kNever;
+  Instant due;
+  if (is_behind_a_queue()) {
+    due = last_call_behind_a_queue(lane);
+  } else {
+    // If the round trip is unknown, halving the time that is left makes sure, whatever it is, that
+    // TCP connects before the deadline.
+    due = last - std::min(lane.is_measured() ? gap / 4 : gap / 2 - kCloseEnough / 4, kLastCalls);
+    const Instant needless_until = std::max(advances_until(lane), is_led_until(lane));
+    due = std::max(due, std::min(needless_until, last - kSlowestTick));
+  }
+  if (!lane.is_up()) return due;
+  const Instant since = lane.current->mute_since();
+  return since == kNever ? kNever : std::max(due, since + with_margin(lane.rtt.least_ever()));
+}
+
+}  // namespace stile::protocol

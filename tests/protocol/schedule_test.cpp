@@ -1,0 +1,175 @@
+// Delay earns no dials and no probes, and hides no lane (journal/one-dial-schedule.md).
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+constexpr std::array<Duration, 4> kDelays{20ms, 100ms, 200ms, 400ms};
+
+class BehindAQueue : public OriginRig {
+ public:
+  explicit BehindAQueue(Duration delay, bool is_fresh = true) : delay_(delay) {
+    dials_every_lane = challenged = false;
+    origin.set_queue({.delay = delay, .is_fresh = is_fresh});
+  }
+
+  void shake_hands() {
+    OriginEnd& end = ends.front();
+    advance(delay_);
+    origin.handle_connected(*end.channel, now);
+    advance(delay_);
+    end.challenged = true;
+    run(&end);
+    advance(delay_);
+    tell(end, forge::welcome());
+  }
+  void answer(Sequence floor) {
+    advance(delay_);
+    tell(ends.front(), forge::ack(floor));
+  }
+  void wait_for_failure() {
+    while (!origin.failure()) advance(kStep);
+  }
+
+ private:
+  const Duration delay_;
+};
+
+TEST(OneSchedule, AFirstContactCostsOneDialWhateverTheDelay) {
+  for (const Duration delay : kDelays) {
+    BehindAQueue rig(delay);
+    rig.add(1);
+    rig.send();
+    rig.shake_hands();
+    rig.answer(2_s);
+    EXPECT_THAT(rig.succeeded(), ElementsAre(1));
+    EXPECT_THAT(rig.ends, SizeIs(1));
+  }
+}
+
+TEST(OneSchedule, SoDoesAResetWithWorkBehindIt) {
+  for (const Duration delay : kDelays) {
+    BehindAQueue rig(delay);
+    rig.origin.reset({});
+    rig.add(1);
+    rig.send();
+    rig.shake_hands();
+    rig.answer(2_s);
+    EXPECT_THAT(rig.succeeded(), ElementsAre(1));
+    EXPECT_THAT(rig.ends, SizeIs(1));
+  }
+}
+
+TEST(OneSchedule, BulkGetsItsOtherLanesOnceTheFirstAnswers) {
+  for (const Duration delay : kDelays) {
+    BehindAQueue rig(delay);
+    rig.add(1);
+    rig.add(2);
+    rig.origin.widen();
+    rig.send();
+    rig.shake_hands();
+    EXPECT_THAT(rig.ends, SizeIs(1));
+    rig.answer(2_s);
+    rig.advance(2 * kSlowestTick);
+    EXPECT_THAT(rig.ends, SizeIs(3));
+  }
+}
+
+TEST(OneSchedule, ALongerQueueNeverMeansMoreDialsToADarkPeer) {
+  std::size_t most = SIZE_MAX;
+  for (const Duration delay : {0ms, 20ms, 100ms, 200ms, 400ms, 600ms}) {
+    BehindAQueue rig(delay);
+    rig.add(1);
+    rig.send();
+    rig.wait_for_failure();
+    EXPECT_LE(rig.ends.size(), std::exchange(most, rig.ends.size())) << delay / 1ms;
+  }
+  EXPECT_LE(most, 5U);
+}
+
+TEST(OneSchedule, EveryLaneIsDialledInTimeToGetThroughTheQueue) {
+  for (const Duration delay : kDelays) {
+    BehindAQueue rig(delay);
+    rig.add(1);
+    rig.send();
+    rig.advance(kPeerDeadline - 2 * delay);
+    for (unsigned lane = 0; lane < 4; ++lane)
+      EXPECT_GT(rig.lane(lane).channel->dial.began_at(), rig.now - delay - 2 * kSlowestTick);
+  }
+}
+
+TEST(OneSchedule, AndAtTheLastMomentIfTheQueueMayHaveGone) {
+  BehindAQueue rig(400ms, /*is_fresh=*/false);
+  rig.add(1);
+  rig.send();
+  rig.advance(kPeerDeadline - 1ms);
+  for (unsigned lane = 0; lane < 4; ++lane)
+    EXPECT_GT(rig.lane(lane).channel->dial.began_at(), rig.now - 10ms);
+}
+
+TEST(TheQueueGauge, ShowsLateConnectsUntilOneIsPromptOrTheyAreOld) {
+  QueueGauge gauge;
+  const Instant now = Instant{} + 1h;
+  gauge.observe(100us, now);
+  gauge.observe(300ms, now + 1s);
+  EXPECT_EQ(gauge.read(now + 2s).delay, 300ms);
+  EXPECT_TRUE(gauge.read(now + 2s).is_fresh);
+  EXPECT_FALSE(gauge.read(now + 4s).is_fresh);
+  EXPECT_EQ(gauge.read(now + 10s).delay, 0ms);
+  gauge.observe(1ms, now + 1001ms);
+  EXPECT_EQ(gauge.read(now + 2s).delay, 0ms);
+}
+
+TEST(TheQueueGauge, ShowsNoneOnAPathThatHasAlwaysBeenLong) {
+  QueueGauge gauge;
+  const Instant now = Instant{} + 1h;
+  gauge.observe(90ms, now);
+  gauge.observe(110ms, now + 1s);
+  EXPECT_EQ(gauge.read(now + 1s).delay, 0ms);
+}
+
+class ATargetThatLags : public testing::Test, public OriginRig {
+ protected:
+  void learn_of(Duration lag) {
+    connect();
+    challenged = false;
+    add(1);
+    send();
+    const wire::Ack ack{
+        .floor = 2_s, .rejected = Sequence::none, .spare_threads = TargetLag::encode(4, lag)};
+    tell(lane(0), forge::frame(wire::FrameType::ack, bytes_of(ack)));
+    for (OriginEnd& end : ends) static_cast<void>(end.take());
+  }
+  std::size_t probes_within(Duration time) {
+    add(2);
+    send();
+    advance(time);
+    std::size_t probes = 0;
+    for (unsigned index = 0; index < 3; ++index)
+      probes += std::ranges::count(ends.at(index).take().types, wire::FrameType::probe);
+    return probes;
+  }
+};
+
+TEST_F(ATargetThatLags, IsNeitherProbedNorDialledWhileItsAnswerIsNotOverdue) {
+  learn_of(500ms);
+  EXPECT_EQ(probes_within(900ms), 0U);
+  EXPECT_THAT(ends, SizeIs(3));
+}
+
+TEST_F(ATargetThatLags, IsAskedOnEveryLaneBeforeItIsFailed) {
+  learn_of(10s);
+  EXPECT_EQ(probes_within(kPeerDeadline - 1ms), 3U);
+  EXPECT_GT(dials(3), 0U);
+  advance(1ms);
+  EXPECT_TRUE(origin.failure());
+}
+
+TEST_F(ATargetThatLags, IsTakenForPromptAgainAfterAPause) {
+  learn_of(500ms);
+  advance(5s);
+  EXPECT_EQ(probes_within(10ms), 3U);
+}
+
+}  // namespace
+}  // namespace stile::protocol
