@@ -87,7 +87,7 @@ class TargetNode::Inbound final : public Task, Witness {
           co_await preemption();
         } while (copy_out(write));
         co_await preemption();
-        target().end_write(*channel_, write.moved_bytes());
+        target().end_write(*channel_, write.moved_bytes(), node_.clock_.now());
         pass_on_wakeups();
       }
       blocked_ = !write.complete();

@@ -302,7 +302,8 @@ void Origin::excuse_delay_in_asking(Instant now) {
 
 void Origin::tend_lanes(Instant now, Duration late) {
   ++questions_;  // Heartbeats come by the clock, while work waits.
-  if (now - stuck_since() >= kTcpRecovery) {
+  // While the peer says nothing at all, no other connection would do better.
+  if (now - stuck_since() >= kTcpRecovery && now - clock_.unexcused_since() < kTcpRecovery / 2) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }

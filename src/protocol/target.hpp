@@ -116,7 +116,7 @@ class Target {
   /// What to write, to be asked after that if the channel has something to say. If anything,
   /// end_write() must follow.
   [[nodiscard]] Bytes begin_write(TargetChannel& channel, Instant now);
-  void end_write(TargetChannel& channel, std::size_t count);
+  void end_write(TargetChannel& channel, std::size_t count, Instant now = {});
 
   /// For welcomes and acknowledgements to pass on.
   void set_room(wire::Room room) { room_ = room; }

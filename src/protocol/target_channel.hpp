@@ -120,6 +120,9 @@ struct TargetChannel {
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
+  bool is_answering = false;  ///< The answer to a probe is in `output`.
+  /// When its socket last took some of one. A wait for our thread is no silence of the lane's.
+  Instant answered_at{};
   std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
   Instant acknowledged_at{};
   std::uint64_t results_sent = 0;  ///< Its place in the target's log of results.

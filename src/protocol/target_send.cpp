@@ -33,9 +33,11 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   return channel.output.bytes();
 }
 
-void Target::end_write(TargetChannel& channel, std::size_t count) {
+void Target::end_write(TargetChannel& channel, std::size_t count, Instant now) {
   channel.output.consume(count);
   channel.blocked = !channel.output.empty();
+  if (channel.is_answering && count > 0) channel.answered_at = now;
+  channel.is_answering &= channel.blocked;
   if (channel.blocked) return;
   if (channel.state == State::refused) close(channel);
   if (channel.wait == Wait::output || channel.owes_ack()) wake(channel);
@@ -125,6 +127,7 @@ void Target::compose_ack(TargetChannel& channel, Instant now) {
   if (lanes > 0) channel.output.append_value(now.time_since_epoch());
   channel.output.append(report);
   append_credit(channel.output, frame_at);
+  channel.is_answering |= channel.report_due;
   channel.ack_due = channel.news_due = channel.report_due = false;
   channel.acknowledged_at = now;
   ++counters_.control_frames;
@@ -154,7 +157,9 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
                     awaits_device(channel) || (channel.is_waiting() && !stuck) ||
                     (!stuck && next_due() != nullptr);
   const std::int64_t quiet =
-      busy || (!stuck && channel.is_about_to_answer()) ? 0 : (now - channel.delivered_at) / 1us;
+      busy || (!stuck && channel.is_about_to_answer())
+          ? 0
+          : (now - std::max(channel.delivered_at, channel.answered_at)) / 1us;
   return {.arrived_bytes = arrived,
           .quiet_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, UINT32_MAX)),
           .generation = channel.hello.generation,

@@ -271,7 +271,7 @@ void InboundConnection::resume() {
   const Untold untold = std::exchange(untold_, Untold::nothing);
   if (untold == Untold::read) end_read(target, clock_now());
   if (untold == Untold::copy) target->end_copy(*channel_);
-  if (untold == Untold::write) target->end_write(*channel_, untold_bytes_);
+  if (untold == Untold::write) target->end_write(*channel_, untold_bytes_, clock_now());
 }
 
 void InboundConnection::end_read(const Session::Access& target, Instant now) {
