@@ -213,8 +213,9 @@ void Origin::handle_timeout(Instant now, Duration worked,
   if (was_away) {
     // We were not listening, which is not the peer's fault.
     STILE_RARE("origin: was itself paused");
-    clock_.excuse(away + held_up, now);
-    progress_at_ = std::min(now, progress_at_ + away);
+    const Duration excused = clock_.note_absence(away);
+    clock_.excuse(excused + held_up, now);
+    progress_at_ = std::min(now, progress_at_ + excused);
   } else if (held_up > 0ns) {
     clock_.excuse(held_up, now);
   }

@@ -38,6 +38,7 @@ class PeerClock {
   void restart(Instant now) {
     put_off_to(now);
     heard_us_at_ = since_;
+    absent_for_ = longest_absence_ = {};
     asked_ = opening_excused_ = returns_slowly_ = return_excused_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
@@ -80,7 +81,15 @@ class PeerClock {
     continue_slow_return(now);
     returns_slowly_ = false;
   }
-  /// We were stopped or starved for so long.
+  /// We were stopped or starved for so long. Returns how much of that is to be excused: a node that
+  /// keeps losing its core gets the turns that it needs to ask and to listen, and no more.
+  [[nodiscard]] Duration note_absence(Duration away) {
+    longest_absence_ = std::max(longest_absence_, std::chrono::ceil<Span>(away));
+    away = std::min<Duration>(away, kTurnsToAsk * Duration(longest_absence_) - absent_for_);
+    absent_for_ += std::chrono::floor<Span>(away);
+    return away;
+  }
+  /// For so long we could neither ask nor listen.
   void excuse(Duration away, Instant now) {
     // If a connection ran before the timer, the same stop has been excused as a delay in asking.
     // But that left us kLapse behind, and any more time may have been a later stop.
@@ -120,6 +129,10 @@ class PeerClock {
  private:
   using Span = std::chrono::duration<std::uint32_t, std::milli>;
 
+  /// Six make a dial, its handshake, a probe and its answer. Each may wait for the timer's turn,
+  /// and the first dial may have been too early.
+  static constexpr int kTurnsToAsk = 24;
+
   void put_off_to(Instant at) {
     if (at < since_) return;
     since_ = at;
@@ -127,6 +140,7 @@ class PeerClock {
   }
   void handle_proof(Instant heard_us_at, Instant now) {
     if (heard_us_at + kLongestWayBack >= now) return restart(now);
+    if (heard_us_at > heard_us_at_) absent_for_ = {};
     heard_us_at_ = std::max(heard_us_at_, heard_us_at);
     put_off_to(heard_us_at + kLongestWayBack);
   }
@@ -142,6 +156,8 @@ class PeerClock {
   // The promptest welcome: what the target's boot clock said, and at the earliest, ours.
   Duration boot_clock_{};
   Instant greeted_at_ = kNever;
+  Span absent_for_{};  // Excused since the last answer.
+  Span longest_absence_{};
   Span stopped_for_{};  // How much of `since_` is owed to excuse().
   std::chrono::duration<std::uint16_t, std::milli>
       slow_to_ask_for_{};  // And to a later delay in asking.

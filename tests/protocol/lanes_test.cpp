@@ -400,11 +400,18 @@ TEST_F(Overloaded, ItStillDialsOftenAsTheDeadlineNears) {
   EXPECT_GE(dials(0), before + 3);
 }
 
-TEST_F(Overloaded, TimeForWhichItWasStarvedDoesNotCountAgainstThePeer) {
-  run_late_for(4s, 50ms);
+TEST_F(Overloaded, IfItIsStarvedItHasTwoDozenMoreTurnsToAskAndNoMore) {
+  run_late_for(kPeerDeadline + 22 * 50ms, 50ms);
   EXPECT_THAT(outcomes(), IsEmpty());
-  run_late_for(4s, 50ms);
+  run_late_for(500ms, 50ms);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(Overloaded, AndALongStopAfterThoseIsStillExcused) {
+  run_late_for(kPeerDeadline + 500ms, 50ms);
+  run_late_for(1ms, 10s);
+  run_late_for(300ms, 0ms);
+  EXPECT_THAT(outcomes(), IsEmpty());
 }
 
 TEST_F(Overloaded, ADialKeepsItsPlaceInThePeersQueueForAsLongAsTheEndpointWaits) {
