@@ -170,7 +170,10 @@ class OriginNode::Outbound final : public Task {
 
   void prepare_to_write() {
     // The node would turn most strangers away here. No promise may depend on that.
-    channel_.proved = far_end_.process;
+    // A hello may leave before the handshake has proved anything.
+    if (channel_.state != protocol::OriginChannel::State::dialling ||
+        world_.scenario.requests % 2 == 0)
+      channel_.proved = far_end_.process;
     world_.describe_threads(origin_);
     if (channel_.state == protocol::OriginChannel::State::dialling)
       node_.deadline_checker_.greeted();

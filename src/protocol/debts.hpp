@@ -17,7 +17,7 @@ namespace stile::protocol {
 
 class Debts {
  public:
-  /// An older debt is taken to be owed to every process.
+  /// The debts to so many processes. An older one is taken to be owed to every process.
   static constexpr std::size_t kRemembered = 256;
 
   /// Debts are numbered from one.
@@ -28,14 +28,21 @@ class Debts {
 
   /// It takes no memory.
   void add(Incarnation process);
+  /// For an unknown process, the cutoff is only of what is owed to every one.
   [[nodiscard]] Statement statement(Incarnation process) const;
   /// It takes no lock.
   [[nodiscard]] std::uint32_t count() const { return count_.load(std::memory_order_acquire); }
 
  private:
+  struct Debt {
+    Incarnation process{};
+    std::uint32_t number = 0;
+  };
+
   mutable std::mutex mutex_;
   std::atomic<std::uint32_t> count_{0};
-  std::array<Incarnation, kRemembered> processes_{};  // By number, in a ring.
+  std::uint32_t forgotten_ = 0;
+  std::array<Debt, kRemembered> latest_{};  // To each process.
 };
 
 }  // namespace stile::protocol

@@ -85,8 +85,12 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
   if (!dialer_.handle_opening(channel, now)) return;
-  const Debts::Statement owed = debts_.statement(channel.proved);
-  channel.debts_seen = owed.count;
+  // The handshake may not have shown yet who answers. Any but the process that we are bound to
+  // fails the endpoint. If there is none, and one that is owed answers, it gets another hello.
+  const Incarnation process =
+      channel.proved != Incarnation::unknown ? channel.proved : incarnation_;
+  const Debts::Statement owed = debts_.statement(process);
+  channel.debts_seen = process != Incarnation::unknown ? owed.count : owed.cutoff;
   const OriginChannel* other = paths_.other(channel);
   wire::append_frame(channel.output.frames(), wire::FrameType::hello,
                      wire::Hello{.endpoint = id_,

@@ -184,13 +184,40 @@ TEST(Debts, ASiblingSendsNothingMoreToThatProcessBeforeANewWelcome) {
 TEST(Debts, OneThatIsForgottenIsOwedToEverybody) {
   Debts debts;
   debts.add(kIncarnation);
-  while (debts.count() < Debts::kRemembered) debts.add(kSuccessor);
+  while (debts.count() < Debts::kRemembered) debts.add(Incarnation{100 + debts.count()});
   EXPECT_EQ(debts.statement(kIncarnation).cutoff, 1U);
   EXPECT_EQ(debts.statement(Incarnation{99}).cutoff, 0U);
 
   debts.add(kSuccessor);
   EXPECT_EQ(debts.statement(kIncarnation).cutoff, 1U);
   EXPECT_EQ(debts.statement(Incarnation{99}).cutoff, 1U);
+}
+
+TEST(Debts, ACrowdsToOneProcessAreOwedToNoOther) {
+  Debts debts;
+  while (debts.count() < 10'000) debts.add(kIncarnation);
+  EXPECT_EQ(debts.statement(kIncarnation).cutoff, 10'000U);
+  EXPECT_EQ(debts.statement(kSuccessor).cutoff, 0U);
+}
+
+TEST(Debts, AFirstHelloNamesNoneThatIsOwedToAnother) {
+  OriginRig rig;
+  rig.debts.add(kSuccessor);
+  rig.add(1);
+  rig.send();
+  EXPECT_EQ(rig.lane(0).take().hellos.at(0).cutoff, 0U);
+  rig.tell(rig.lane(0), forge::welcome());
+  EXPECT_THAT(rig.take_sent(), ElementsAre(1));
+}
+
+TEST(Debts, IfTheProcessThatAnswersItIsOwedOneItGetsAnotherHelloFirst) {
+  OriginRig rig;
+  rig.debts.add(kIncarnation);
+  rig.add(1);
+  rig.send();
+  rig.tell(rig.lane(0), forge::welcome());
+  EXPECT_EQ(rig.lane(0).take().hellos.at(0).cutoff, 1U);
+  EXPECT_THAT(rig.take_sent(), IsEmpty());
 }
 
 class Owner : public testing::Test, public OriginRig {
