@@ -112,7 +112,10 @@ Task::Next Connection::linger(std::uint32_t events) {
     stream.socket().abort_on_close(false);
     link_->service();
     const lanes::Interest interest = stream.filter({});
-    if (stream.must_linger() && await(interest)) return {.at = interest.until};
+    // Once the other end has reset it, there is nothing left to hide or to deliver.
+    if (stream.must_linger() &&
+        watch(stream.socket().fd(), EPOLLHUP | (interest.writable ? EPOLLOUT : 0U)))
+      return {.at = interest.until};
   }
   unwatch();
   link_.reset();
