@@ -27,7 +27,11 @@ constexpr auto kDeferredPoll = 2ms;
 struct Engine {
   Engine(const std::shared_ptr<Node>& its_node, std::chrono::nanoseconds copy_life,
          std::chrono::nanoseconds its_deadline)
-      : node(its_node), deadline(its_deadline), buffers(*its_node), peers(copy_life), transfers(*its_node) {
+      : node(its_node),
+        deadline(its_deadline),
+        buffers(*its_node),
+        peers(copy_life),
+        transfers(*its_node) {
     transfers.make_failures_final();  // The peer has no grant to revoke.
     transfers.give_up_on_absent_peers();
   }
@@ -344,6 +348,7 @@ void bind_peers(py::module_& module) {
   using Holder = LeasedNames::Holder;
   py::class_<Holder>(module, "NameHolder")
       .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
+      .def("incarnation", [](const Holder& self) { return self.endpoint.peer().incarnation; })
       .def("standing",
            [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
 
@@ -431,7 +436,8 @@ void bind_mooncake(py::module_& module) {
 
   py::class_<Self>(module, "Engine")
       .def(py::init([](const OwnedNode& node, double copy_life_s, double deadline_s) {
-        return Self("engine", node.node().share(), from_seconds(copy_life_s), from_seconds(deadline_s));
+        return Self("engine", node.node().share(), from_seconds(copy_life_s),
+                    from_seconds(deadline_s));
       }))
       .def("claim", &claim)
       .def("outlast_predecessor", &outlast_predecessor)

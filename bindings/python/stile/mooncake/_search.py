@@ -45,6 +45,9 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     times = RegionHandle.parse(published[_core.TIMES_NAME])
     if tag is not None and tag != _names.tag_of(table.owner):
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
+    if holder and holder.incarnation() not in (0, table.owner):
+        # The key of its standing would be asked of its successor, for good.
+        raise PeerRestarted(f"peer {name} restarted while it was being looked up")
     standing = holder.standing() if holder else None
     return Found(address, table, times, engine.record_of(table.owner), standing)
 

@@ -1,0 +1,13 @@
+# A peer that restarted during a Mooncake lookup could never be reached again
+
+**Status:** fixed.
+
+**Found by** an independent model that tested Mooncake and names.
+
+**How it showed.** Every later probe and transfer gave -1.
+
+**Cause.** The search took the key of the peer's standing from the old process, and its table from the new one. Later searches kept that record.
+
+**Fix.** A search fails with `PeerRestarted` unless both are of one process.
+
+**Test.** bindings/python/tests/mooncake_search_test.py.
