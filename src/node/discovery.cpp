@@ -48,6 +48,20 @@ Result<Address> address_in(const Answer& answer) {
   return Address::parse(std::string_view(answer.text).substr(0, answer.text.find('\0')));
 }
 
+// A new endpoint would wait for the process that the address names, for as long as a lane is
+// silent. But the caller's own endpoints may have been reset, and know its successor.
+Address as_reset(const node::Context& context, Address peer) {
+  std::uint64_t successor = 0;
+  for (const auto& endpoint : context.roster.endpoints()) {
+    if (endpoint->peer() != peer) continue;
+    const std::uint64_t process = raw(endpoint->sure_process());
+    if (process == peer.incarnation) return peer;
+    if (process != 0) successor = process;
+  }
+  if (successor != 0) peer.incarnation = successor;
+  return peer;
+}
+
 Result<Address> parse_ports(std::string_view host_ports) {
   if (!values::take_incarnation(host_ports))
     return fail(Errc::invalid_argument, fmt::format("bad address: {}", values::kBadIncarnation));
@@ -92,8 +106,10 @@ Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
   // Another node may have come by a port of this address, even while the named one lives.
   const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
-  return read_directory(agent_->context, PeerLanes(peer, PeerLanes::Purpose::question, claim), 0,
-                        Directory::kBytes)
+  return read_directory(
+             agent_->context,
+             PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim), 0,
+             Directory::kBytes)
       .map([](const Answer& answer) { return Directory::parse(answer.text); });
 }
 

@@ -142,6 +142,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
   [[nodiscard]] Aftermath aftermath() const;
+  /// The one that it works with, unless that may be only a neighbour of the peer. Else unknown.
+  [[nodiscard]] protocol::Incarnation sure_process() const;
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] EndpointSnapshot describe() const;
@@ -192,7 +194,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   template <typename Lanes>
   void adopt(Lanes lanes);
   void publish_outcomes() noexcept;
-  [[nodiscard]] std::string_view lane_error(std::size_t lane) const;
+  [[nodiscard]] std::string_view lane_error(std::size_t lane, Instant since = {}) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
   [[nodiscard]] std::vector<ports::Partner> pairing(const PortStates& own) const;
 
@@ -201,7 +203,11 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Instant timer_ = kNever;  // Under the lock.
   [[no_unique_address]] SubmissionQueue submissions_;
   // Under the lock. It fills the queue's last cache line, which I/O threads write.
-  std::vector<std::string> lane_errors_;  // By LaneId, up to the last that has had one.
+  struct LaneError {
+    std::string message;
+    Instant at{};
+  };
+  std::vector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
 
   alignas(64) mutable Mutex mutex_;
   PeerLanes lanes_;

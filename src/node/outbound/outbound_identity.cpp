@@ -32,6 +32,12 @@ protocol::Incarnation Outbound::wanted() const {
   return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
 }
 
+protocol::Incarnation Outbound::sure_process() const {
+  const std::lock_guard lock(mutex_);
+  const bool is_sure = origin_.is_bound() && !origin_.failure() && !presumes_pin();
+  return is_sure ? origin_.last_met() : protocol::Incarnation::unknown;
+}
+
 Aftermath Outbound::aftermath() const {
   const std::lock_guard lock(mutex_);
   const auto failure = origin_.failure().value_or(protocol::Origin::Failure());

@@ -23,20 +23,24 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 
 void Outbound::Access::note_lane_error(protocol::LaneId lane,
                                        std::string_view message) const noexcept {
-  std::vector<std::string>& errors = outbound_.lane_errors_;
+  std::vector<LaneError>& errors = outbound_.lane_errors_;
   const std::size_t at = protocol::raw(lane);
   try {
     errors.resize(std::max(errors.size(), at + 1));
-    errors[at] = message;
+    errors[at].at = clock_now();
+    errors[at].message = message;
   } catch (const std::bad_alloc&) {
-    if (at < errors.size()) errors[at].clear();
+    if (at < errors.size()) errors[at].message.clear();
     static_assert(kMaxLanes <= 16);
     outbound_.starved_lanes_ |= 1U << at;
   }
 }
 
-std::string_view Outbound::lane_error(std::size_t lane) const {
-  if (lane < lane_errors_.size() && !lane_errors_[lane].empty()) return lane_errors_[lane];
+std::string_view Outbound::lane_error(std::size_t lane, Instant since) const {
+  if (lane < lane_errors_.size()) {
+    if (lane_errors_[lane].at < since) return {};
+    if (!lane_errors_[lane].message.empty()) return lane_errors_[lane].message;
+  }
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
 }
 
@@ -67,7 +71,8 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
     message += "; no region on a GPU takes atomics";
   if (failure.code == Errc::peer_failed) {
     for (unsigned lane = 0; lane < lanes_.address().lanes.size(); ++lane) {
-      const std::string_view error = lane_error(raw(lanes_.lane(lane)));
+      const std::string_view error =
+          lane_error(raw(lanes_.lane(lane)), origin_.silent_since_unexcused());
       message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
     }
   }

@@ -1,0 +1,62 @@
+// What an application can learn, and is told, once its peer has restarted.
+#include <gmock/gmock.h>
+
+#include "support/pair.hpp"
+
+namespace stile::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class APeerThatRestarts : public testing::Test {
+ protected:
+  APeerThatRestarts() {
+    must(endpoint.ping(Tag{}));
+    EXPECT_EQ(next(), Errc::ok);
+  }
+  Errc next() { return next_completion(origin.completions()).code; }
+  Errc reset() {
+    must(endpoint.reset(Tag{}));
+    return next();
+  }
+
+  Node origin = must(Node::start({}));
+  std::optional<Node> peer = must(Node::start(config_for(private_lanes(4))));
+  const Address old = peer->address();
+  Endpoint endpoint = origin.connect(old);
+};
+
+TEST_F(APeerThatRestarts, IsFoundWithAllItsPortsButTheFirst) {
+  Address moved = old;
+  moved.lanes.front().socket.port = 0;
+  peer.reset();
+  peer = must(Node::start(config_for(moved)));
+  EXPECT_EQ(reset(), Errc::ok);
+  EXPECT_EQ(must(origin.resolve(old.to_string())), peer->address());
+}
+
+TEST_F(APeerThatRestarts, IsLookedUpAfterAResetThoughALaneIsDark) {
+  must(origin.inject({.action = FaultAction::drop, .lane = 1}));
+  peer.reset();
+  peer = must(Node::start(config_for(old)));
+  must(peer->publish("pool", "new"));
+  ASSERT_EQ(reset(), Errc::ok);
+  EXPECT_EQ(must(origin.lookup(endpoint.peer(), "pool")), "new");
+}
+
+TEST_F(APeerThatRestarts, AndThenFallsSilentIsNotSaidToRefuse) {
+  peer.reset();
+  ASSERT_EQ(reset(), Errc::peer_failed);
+  ASSERT_THAT(endpoint.error()->message(), HasSubstr("refused"));
+  peer = must(Node::start(config_for(old)));
+  ASSERT_EQ(reset(), Errc::ok);
+
+  must(origin.inject({.action = FaultAction::drop}));
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::peer_failed);
+  EXPECT_THAT(endpoint.error()->message(), Not(HasSubstr("refused")));
+}
+
+}  // namespace
+}  // namespace stile::test
