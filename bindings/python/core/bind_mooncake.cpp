@@ -384,6 +384,7 @@ void bind_peers(py::module_& module) {
   using Holder = LeasedNames::Holder;
   py::class_<Holder>(module, "NameHolder")
       .def("peer", [](const Holder& self) { return self.endpoint.peer().to_string(); })
+      .def("incarnation", [](const Holder& self) { return self.endpoint.peer().incarnation; })
       .def("standing",
            [](const Holder& self) { return static_cast<std::uint64_t>(self.standing); });
 
