@@ -34,7 +34,8 @@ TEST_F(NamesKnownIssue, AStrangerTakesALivingHoldersNameInAnEmptiedEtcd) {
   must(first_.begin(node_));
   const std::uint64_t claimed_s = must(by_hand_.get_dated("/any")).date_s;
   empty_etcd();
-  await("etcd's clock to tick", [&] { return must(by_hand_.get_dated("/any")).date_s > claimed_s; });
+  await("etcd's clock to tick",
+        [&] { return must(by_hand_.get_dated("/any")).date_s > claimed_s; });
   const NameClaim claim = must(registry_.claim(other_, "a"));
   EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
 }
@@ -55,7 +56,8 @@ TEST_F(NamesKnownIssue, AVerdictStandsThoughTheHolderAnswersAgain) {
   EXPECT_THAT(holder.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
 }
 
-// journal/bugs/stalled-etcd-disk-gives-away-living-name.md. A leader whose disk has stalled does so.
+// journal/bugs/stalled-etcd-disk-gives-away-living-name.md. A leader whose disk has stalled does
+// so.
 TEST_F(NamesKnownIssue, ALeaseThatEtcdRevokesHidesALivingHolderUntilItRenews) {
   must(first_.begin(node_));
   by_hand_.revoke(holding_of("a").entry.lease);
