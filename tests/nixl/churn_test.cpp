@@ -196,7 +196,7 @@ struct Churn : testing::TestWithParam<unsigned> {
 TEST_P(Churn, SendsNoWorkAstrayAndReachesAPeerThatIsBack) {
   for (int round = 0; round < 12 && !HasFailure(); ++round) {
     SCOPED_TRACE(round);
-    const unsigned fault = random() % 6;
+    const auto fault = random() % 6;
     if (fault < 4) restart();
     if (fault == 3 || fault == 4) cut_a_lane();
     if (fault == 5) pause();
