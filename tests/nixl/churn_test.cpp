@@ -152,7 +152,7 @@ struct Churn : testing::TestWithParam<unsigned> {
 
   void restart() {
     Address lanes = given;
-    const unsigned way = random() % 3;
+    const auto way = random() % 3;
     if (way == 1) lanes.lanes.resize(1);
     for (std::size_t at = 1; way == 2 && at < kLanes; ++at) lanes.lanes[at].socket.port = 0;
     start_work(2s);
