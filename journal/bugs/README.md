@@ -197,6 +197,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
 - [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
 - [A card that was set down and up moved its lane to its other IPv6 address, and back](bounced-card-takes-its-other-ipv6-address.md)
 - [A lane took an IPv6 address that the kernel had refused as a duplicate](duplicate-ipv6-address-is-taken-for-ours.md)

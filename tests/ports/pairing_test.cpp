@@ -156,6 +156,15 @@ TEST(Pairing, RoutesThatSendEveryLaneOneWayTellNothing) {
     EXPECT_EQ(paired(kRouted, "10.0.2.1 10.1.2.1 +172.16.0.2", routes), "012") << routes;
 }
 
+TEST(Pairing, NoRouteThatOurFallbackMayShareTakesThePeersFromIt) {
+  constexpr auto kRank = "*10.0.0.1/24 ~10.0.1.1/24 +192.168.0.1/24";
+  for (const char* routes : {"0.0.0.0/0=0 0.0.0.0/0=1 0.0.0.0/0=2", "0.0.0.0/0=0 0.0.0.0/0=1",
+                             "172.16.0.0/12=1 172.16.0.0/12=2"}) {
+    EXPECT_EQ(paired(kRank, "10.0.0.2 +10.0.1.2 +172.16.0.2", routes), "012") << routes;
+    EXPECT_EQ(paired(kTwoRails, "10.0.0.2 +172.16.0.2", routes), "02") << routes;
+  }
+}
+
 TEST(Pairing, APortOnAnotherRailIsNoSpare) {
   EXPECT_EQ(paired("!10.0.1.1/24 10.1.1.1/24", "10.0.2.1", "10.0.0.0/16=0 10.1.0.0/16=1"), "0");
 }

@@ -14,6 +14,7 @@ using PortSet = std::bitset<kMaxLanes>;
 struct Way {
   std::optional<Subnet> to;
   PortSet ports;  ///< Those that have one, but for a fallback that is no rank's fabric.
+  bool suits_fallback = false;  ///< Such a fallback has one too, or may: it is a default route.
 };
 
 bool may_be_fabric(const Port& port) {
@@ -27,9 +28,12 @@ Way way_to(const SocketAddress& address, std::span<const Port> ours,
     if (!route.to.holds(address) || (way.to && route.to.bits < way.to->bits)) continue;
     if (!way.to || route.to.bits > way.to->bits) way = {route.to, {}};
     for (std::size_t port = 0; port < ours.size(); ++port) {
-      if (ours[port].interface == route.interface && may_be_fabric(ours[port]) &&
-          can_reach(ours[port], address))
+      const bool has_it = ours[port].interface == route.interface;
+      if (!may_be_fabric(ours[port])) {
+        way.suits_fallback |= has_it || route.to.bits == 0;
+      } else if (has_it && can_reach(ours[port], address)) {
         way.ports.set(port);
+      }
     }
   }
   return way;
@@ -46,15 +50,16 @@ bool is_one_rail(const Way& way, std::span<const Port> ours) {
 
 /// For each lane, the ports that the routes single out. Where they send more lanes one way than
 /// that has ports, they tell nothing: the other cards are then routed by source address, or share
-/// the route.
+/// the route. Nor do they take a peer's fallback from ours, which must outlive the fabric.
 std::vector<PortSet> routed_ports(std::span<const Port> ours, std::span<const LaneAddress> theirs,
                                   std::span<const Route> routes) {
   std::vector<Way> ways;
   for (const LaneAddress& lane : theirs) ways.push_back(way_to(lane.socket, ours, routes));
   std::vector<PortSet> routed;
   for (const Way& way : ways) {
+    const bool is_fallbacks = way.suits_fallback && theirs[routed.size()].fallback;
     PortSet& ports = routed.emplace_back();
-    if (way.ports.none()) continue;
+    if (way.ports.none() || is_fallbacks) continue;
     const std::size_t lanes = std::ranges::count_if(ways, [&](const Way& other) {
       return other.ports == way.ports && other.to->bits >= way.to->bits;
     });
