@@ -226,6 +226,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)

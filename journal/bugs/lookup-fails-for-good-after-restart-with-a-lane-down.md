@@ -8,6 +8,6 @@
 
 **Cause.** Each lookup opens a new endpoint, which waits for the process that the address names while any lane is silent.
 
-**Fix.** It asks the successor that an open endpoint with that address has been reset to, unless that is only presumed, or another endpoint still works with the named process.
+**Fix.** It asks the successor that an open endpoint with that address and incarnation has been reset to, unless that is only presumed, or another endpoint still works with the named process.
 
 **Test.** `APeerThatRestarts.IsLookedUpAfterAResetThoughALaneIsDark` in tests/node.

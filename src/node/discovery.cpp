@@ -49,14 +49,16 @@ Result<Address> address_in(const Answer& answer) {
 }
 
 // A new endpoint would wait for the process that the address names, for as long as a lane is
-// silent. But the caller's own endpoints may have been reset, and know its successor.
+// silent. But the caller's own endpoints may have been reset, and know its successor. Only one that
+// set out from that process does: another may as well be with its predecessor.
 Address as_reset(const node::Context& context, Address peer) {
+  if (peer.incarnation == 0) return peer;
   std::uint64_t successor = 0;
   for (const auto& endpoint : context.roster.endpoints()) {
     if (endpoint->peer() != peer) continue;
     const std::uint64_t process = raw(endpoint->sure_process());
     if (process == peer.incarnation) return peer;
-    if (process != 0) successor = process;
+    if (process != 0 && endpoint->peer().incarnation == peer.incarnation) successor = process;
   }
   if (successor != 0) peer.incarnation = successor;
   return peer;

@@ -45,6 +45,17 @@ TEST_F(APeerThatRestarts, IsLookedUpAfterAResetThoughALaneIsDark) {
   EXPECT_EQ(must(origin.lookup(endpoint.peer(), "pool")), "new");
 }
 
+TEST_F(APeerThatRestarts, IsLookedUpByItsOwnAddressThoughAnIdleEndpointKnowsOnlyItsPredecessor) {
+  must(origin.inject({.action = FaultAction::drop, .lane = 1}));
+  peer.reset();
+  peer = must(Node::start(config_for(old)));
+  must(peer->publish("pool", "new"));
+  Address fresh = peer->address();
+  EXPECT_EQ(must(origin.lookup(fresh, "pool")), "new");
+  fresh.incarnation = 0;
+  EXPECT_EQ(must(origin.lookup(fresh, "pool")), "new");
+}
+
 TEST_F(APeerThatRestarts, AndThenFallsSilentIsNotSaidToRefuse) {
   peer.reset();
   ASSERT_EQ(reset(), Errc::peer_failed);
