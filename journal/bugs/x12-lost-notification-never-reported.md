@@ -11,3 +11,6 @@
 **Fix.** Losses are kept by name. A `send_notif` also raises once if earlier ones still wait for a predecessor.
 
 **Test.** `test_a_notification_that_waits_for_a_predecessor_is_reported` in bindings/python/tests/nixl_answers_test.py.
+
+NIXL's history sends to a process and its successor side by side, and wanted no call for the living one to raise, which is this bug. Its client now
+repeats a call that raised. Every notification to a living process must still arrive, and each raise needs a loss of its own under that name.

@@ -1,5 +1,6 @@
 """The transfers' faults and rules, less those of resets and blocks, and one for `send_notif`."""
 
+import collections
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -46,8 +47,25 @@ def a_lone_notification_is_lost_only_with_its_process(history: History) -> Itera
     for life, target, number in history.sent.keys() - taken:
         if {life, target} <= history.survivors or number < last.get((life, target), 0):
             yield life, target, number
-    for each in history.of["raised"]:
-        if each.at < history.retiring[each.target]:
+    yield from _unfounded_raises(history, taken)
+
+
+def _unfounded_raises(history: History, taken: set) -> Iterator[SimpleNamespace]:
+    """Each one for a living process needs its own earlier loss, to another of the same name."""
+    node = {each.life: each.node for each in history.of["start"]}
+    doubtful = collections.defaultdict(collections.deque)
+    for name, sent in sorted(history.sent.items(), key=lambda item: item[1].at):
+        retired_at = history.retiring[sent.target]
+        # The answer to one that was taken can die with its process.
+        if retired_at < NEVER and (name not in taken or sent.at > retired_at - rules.RECOVERY_S):
+            doubtful[sent.life, sent.target].append(max(sent.at, retired_at))
+    for each in sorted(history.of["raised"], key=lambda each: each.at):
+        if each.at >= history.retiring[each.target]:
+            continue
+        namesakes = (doubtful[each.life, life] for life in node if node[life] == node[each.target])
+        if losses := next((it for it in namesakes if it and it[0] < each.at), None):
+            losses.popleft()
+        else:
             yield each
 
 
@@ -72,6 +90,9 @@ def all_forgeries(history: History) -> list[tuple]:
     lies = [SimpleNamespace(**vars(sent) | lie) for lie in ({"number": NEVER}, {"kind": "raised"})]
     rule = a_lone_notification_is_lost_only_with_its_process
     ours = [(rule, taken, []), *((rule, sent, [sent, lie]) for lie in lies)]
+    heir = next(e for e in history.of["notify"] if e.target == history.of["start"][-1].life)
+    raised = SimpleNamespace(**vars(heir) | {"kind": "raised"})
+    ours.append((rule, heir, [heir, *[raised] * len(history.sent)]))
     theirs = [*forgeries.of_transfers(history), *forgeries.of_the_rest(history)]
     return [*theirs, *ours, *_poor_carriers(history)]
 

@@ -16,6 +16,7 @@ from transfer_check.files import PAGE_BYTES, SLICES
 from .agent import FAILURES, Agent
 
 DEADLINE_S = 4
+MOST_TRIES = 8  # A call that tells of an earlier loss under its name sends nothing.
 LAST = b"last" * 2048
 EXTENTS = dict(zip(owner.SIZES, (100, 100, 100, 70, 12)))  # How many of each size.
 
@@ -96,10 +97,12 @@ class Stream:
             self._number += 1
             self._client.record("notify", target=self._target, number=self._number)
             note = sender.note(self._client.life, self._target, [self._number])
-            try:
-                self._client.node.send(self._metadata, note)
-            except FAILURES:
-                self._client.record("raised", target=self._target, number=self._number)
+            for _ in range(MOST_TRIES):
+                try:
+                    self._client.node.send(self._metadata, note)
+                    break
+                except FAILURES:
+                    self._client.record("raised", target=self._target, number=self._number)
 
 
 class Client(client.Client):
