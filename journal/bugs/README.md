@@ -10,7 +10,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
-- [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
@@ -28,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
@@ -43,7 +43,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
-- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
@@ -56,7 +55,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
-- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A stall of the disk of etcd's leader gave living nodes' names to second nodes](stalled-etcd-disk-gives-away-living-name.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
@@ -151,6 +149,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### One peer holding up another
 
+- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
+- [Eight stuck endpoints cut every other endpoint's queue to 512 operations](stuck-endpoints-shorten-other-queues.md)
+- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A process that forked children one after another stopped serving its peers](forks-freeze-parents-node.md)
 - [A late train could get under a quarter of its share of its node's link](late-train-starves-on-its-own-link.md)
 - [A lone add took 0.3 s when the node's backlog for another peer was of small puts](light-peer-waits-behind-small-puts.md)

@@ -1,6 +1,6 @@
 # A large put whose first page is slow fails after two seconds
 
-**Status:** fixed in part, as far as [for a small put](small-put-fails-on-a-slow-page.md), and by the same change. An earlier fix was undone.
+**Status:** fixed, as [for a small put](small-put-fails-on-a-slow-page.md), and by the same change. An earlier fix was undone.
 
 **Found by** independent testing of the core.
 
@@ -12,4 +12,3 @@
 which the simulator cannot do, so nothing would have guarded order there.
 
 **Test.** `ASlowPage.OnlyDelaysAnEndpointWhoseSmallPutMeetsItOrWhoseLargePutBeginsInIt` in tests/faults/slow_page_test.cpp, which fails without the fix.
-What is left has the same known issue and expected failure as [a small put](small-put-fails-on-a-slow-page.md).

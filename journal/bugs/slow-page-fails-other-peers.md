@@ -15,7 +15,7 @@ and a completion, a reset or `revoke()` still waits for it. Not to touch a page 
 A sweep for descriptors that met `HeldUp` while closing was cut short, and forgot that descriptors had run out. It now goes on. That takes a page which is met within the sweep, and has no test.
 
 **Cost.** One more thread in each node, which wakes 40 times a second unless the node is idle, and two atomic instructions in each run. Each blocked run has a thread beyond `io_threads`. There is a bound of 4,096 on those.
-The endpoint whose small put or atomic meets the page is [a case of its own](small-put-fails-on-a-slow-page.md), and `snapshot()` waits for that page.
+The endpoint whose small put or atomic meets the page is [a case of its own](small-put-fails-on-a-slow-page.md).
 
-**Test.** `ASlowPage.FailsNoPeerButOneWhoseResetItHoldsUp` and `ASlowPageOnTheOnlyThread.*` in tests/faults/slow_page_test.cpp, and `Scheduling.ARunThatBlocks*` in tests/node/scheduler_test.cpp, which fail without the fix.
+**Test.** `ASlowPage.FailsNoPeerNotEvenOneWhoseResetItHoldsUp` and `ASlowPageOnTheOnlyThread.*` in tests/faults/slow_page_test.cpp, and `Scheduling.ARunThatBlocks*` in tests/node/scheduler_test.cpp, which fail without the fix.
 `ASlowPage.ThatAGetAndItsTwinRead*` shows that a second copy of a blocked get lets nothing past its fence or a revocation. What is left has a known issue and an expected failure [of its own](slow-readers-use-up-the-stand-ins.md).

@@ -111,6 +111,7 @@ class Link {
   /// For an acceptor, likewise, and until it has been forgotten, which saves an idle link memory.
   [[nodiscard]] const PublicKey& dialler_key() const { return handshake_->peer_key(); }
   [[nodiscard]] Address dialler_address() const { return handshake_->dialler_address(); }
+  [[nodiscard]] std::uint64_t features() const { return handshake_->terms().features; }
   void forget_dialler_key() { keeps_dialler_key_ = false; }
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }

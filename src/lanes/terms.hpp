@@ -36,9 +36,12 @@ template <typename Choice>
   return 1U << static_cast<unsigned>(choice);
 }
 
+/// A feature: the origin understands a welcome that has wire::kPutOffUnwelcomed.
+inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
+
 struct Offer {
-  std::uint64_t features = 0;           ///< A bit for each that this end has. None is defined yet.
-  std::uint64_t required_features = 0;  ///< Those of them that it will not do without.
+  std::uint64_t features = kPutsOffResets;  ///< A bit for each that this end has.
+  std::uint64_t required_features = 0;      ///< Those of them that it will not do without.
   std::uint32_t ciphers = bit_of(Cipher::aes_gcm) | bit_of(Cipher::umac) | bit_of(Cipher::aes_gmac);
   std::uint32_t link_kinds = bit_of(LinkKind::tcp);
 };

@@ -14,8 +14,9 @@ LaneTotals& lane_totals(Snapshot& totals, std::size_t lane) {
 }
 
 OriginSnapshot add_up(const Session& session, Snapshot& totals) {
-  OriginSnapshot snapshot = session.describe();
-  totals.counters += session.counters();
+  Session::Figures figures = session.describe();
+  OriginSnapshot snapshot = std::move(figures.snapshot);
+  totals.counters += figures.counters;
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     lane_totals(totals, lane).received_bytes += snapshot.lanes[lane].received_bytes;
   }

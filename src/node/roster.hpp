@@ -72,6 +72,9 @@ class Roster {
   void count(std::uint64_t Counters::*counter);
   void describe(Snapshot& snapshot) const;
 
+  /// Guards what each session gave when it was last described. No other lock is taken under it.
+  [[nodiscard]] std::mutex& described_mutex() { return described_mutex_; }
+
  private:
   struct Member {
     std::shared_ptr<Outbound> endpoint;
@@ -87,6 +90,7 @@ class Roster {
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
   mutable std::chrono::duration<double> highest_wait_total_{};
+  std::mutex described_mutex_;
 };
 
 }  // namespace stile::node

@@ -160,6 +160,12 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
     fail({.code = Errc::peer_restarted, .forgotten = is_same}, Errc::peer_restarted);
     return true;
   }
+  if (welcome->put_off == wire::kPutOffUnwelcomed) {
+    if (welcome->verdict != wire::Verdict::welcome_but_busy) return false;
+    dialer_.handle_welcome(channel, *welcome, now);
+    clock_.restart(now);
+    return true;
+  }
   if (frame.header.hung_put && doubt_.process == welcome->incarnation && !doubt_.device_failed) {
     fail({.code = Errc::device_failed, .hung_put = true}, Errc::device_failed);
     return true;

@@ -235,13 +235,13 @@ void Target::wake_all() {
   for (const auto& channel : channels_) wake(*channel);
 }
 
-Counters Target::counters() const {
-  return {.applied_operations = counters_.applied_operations,
-          .applied_bytes = counters_.applied_bytes,
-          .staged_bytes = counters_.staged_bytes,
-          .duplicates_dropped = counters_.duplicates_dropped,
-          .connections_refused = counters_.connections_refused,
-          .control_frames = counters_.control_frames};
+Counters Target::Counts::among_all() const {
+  return {.applied_operations = applied_operations,
+          .applied_bytes = applied_bytes,
+          .staged_bytes = staged_bytes,
+          .duplicates_dropped = duplicates_dropped,
+          .connections_refused = connections_refused,
+          .control_frames = control_frames};
 }
 
 void Target::describe(OriginSnapshot& snapshot) const {

@@ -152,7 +152,21 @@ class Target {
   void trim(TargetChannel& channel);
 
   [[nodiscard]] bool has_channels() const { return !channels_.empty(); }
-  [[nodiscard]] Counters counters() const;
+  /// The few of Counters that are a target's.
+  struct Counts {
+    std::uint64_t applied_operations = 0;
+    std::uint64_t applied_bytes = 0;
+    std::uint64_t staged_bytes = 0;
+    std::uint64_t duplicates_dropped = 0;
+    std::uint64_t connections_refused = 0;
+    std::uint64_t control_frames = 0;
+
+    [[nodiscard]] Counters among_all() const;
+  };
+  [[nodiscard]] const Counts& counts() const { return counters_; }
+  [[nodiscard]] Counters counters() const { return counters_.among_all(); }
+  /// No hello is welcomed meanwhile.
+  [[nodiscard]] bool earlier_era_uses_regions() const;
   /// Roughly what it keeps on the heap, channels apart.
   [[nodiscard]] std::size_t remembered_bytes() const;
   /// It has work that is unfinished, or remembers more than an idle endpoint leaves.
@@ -266,20 +280,12 @@ class Target {
   [[nodiscard]] std::uint16_t rest_ms(const TargetChannel& channel, Instant now) const;
   [[nodiscard]] bool needs_memory(const TargetChannel& channel) const;
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
-  [[nodiscard]] bool earlier_era_uses_regions() const;
 
   const Host host_;
   const SessionId session_;
   const Tuning& tuning_;
   wire::Room room_;
-  struct {
-    std::uint64_t applied_operations = 0;
-    std::uint64_t applied_bytes = 0;
-    std::uint64_t staged_bytes = 0;
-    std::uint64_t duplicates_dropped = 0;
-    std::uint64_t connections_refused = 0;
-    std::uint64_t control_frames = 0;
-  } counters_;  // The few of Counters that are a target's.
+  Counts counters_;
 
   // All of this outlives any connection.
   Era era_ = Era::none;

@@ -93,6 +93,9 @@ enum class Verdict : std::uint8_t {
   welcome_alone,
 };
 
+/// Of Welcome::put_off: nor has it begun the hello's era, so this completes no reset.
+inline constexpr std::uint8_t kPutOffUnwelcomed = 2;
+
 struct Welcome {
   Incarnation incarnation{};
   SessionId session{};

@@ -91,7 +91,7 @@ class ASlowPage : public testing::Test {
   Node others_ = must(Node::start({}));
 };
 
-TEST_F(ASlowPage, FailsNoPeerButOneWhoseResetItHoldsUp) {
+TEST_F(ASlowPage, FailsNoPeerNotEvenOneWhoseResetItHoldsUp) {
   Endpoint established = others_.connect(target_.address());
   std::uint64_t sent = 0;
   await("every lane has its thread", [&] {
@@ -111,18 +111,16 @@ TEST_F(ASlowPage, FailsNoPeerButOneWhoseResetItHoldsUp) {
   // The put can still land, so no welcome may say that the reset is done.
   must(stuck.reset(Tag{}));
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
-  std::optional<Completion> reset;
-  for (; !reset; ++sent) {
+  for (const auto until = Clock::now() + 3s; Clock::now() < until; ++sent) {
     ASSERT_EQ(hand_off(established), Errc::ok);
-    reset = unlucky_.completions().wait(0s);
+    ASSERT_FALSE(unlucky_.completions().wait(0s));
   }
-  EXPECT_EQ(reset->code, Errc::peer_failed);
   Endpoint fresh = others_.connect(target_.address());
   ASSERT_EQ(hand_off(fresh), Errc::ok);
   EXPECT_EQ(handoffs(), sent + 1);
 
   page_.open();
-  must(stuck.reset());
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
   must(stuck.put(std::span(block_).first(8), slow_.handle().at(0), Tag{}));
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
 }
@@ -405,7 +403,7 @@ TEST_F(ASlowPageUnderTheLock, DoesNotHideThatThePeerHasFallenSilentSince) {
   page_.open();
 }
 
-// The hellos of a reset get no answer, so it dials some fifty times before it fails.
+// The hellos of a reset are put off, so it dials some fifty times before it is closed.
 TEST_F(ASlowPageUnderTheLock, KeepsNoConnectionWhoseDiallerHasGivenUp) {
   Endpoint stuck = unlucky_.connect(target_.address());
   meet_it(stuck);
@@ -417,7 +415,8 @@ TEST_F(ASlowPageUnderTheLock, KeepsNoConnectionWhoseDiallerHasGivenUp) {
   const auto before = sockets();
   must(stuck.reset(Tag{}));
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
-  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
+  EXPECT_FALSE(unlucky_.completions().wait(2s));
+  stuck.close();
   // The last would time out after three seconds.
   for (const auto until = Clock::now() + 1500ms; sockets() > before + 4 && Clock::now() < until;) {
     std::this_thread::sleep_for(10ms);
@@ -426,14 +425,49 @@ TEST_F(ASlowPageUnderTheLock, KeepsNoConnectionWhoseDiallerHasGivenUp) {
   page_.open();
 }
 
-// Expected to fail. It needs the session's lock.
-TEST_F(ASlowPageUnderTheLock, KnownIssueHoldsUpASnapshot) {
+TEST_F(ASlowPageUnderTheLock, HoldsUpNoSnapshotAndTakesNothingFromItsCounts) {
   Endpoint stuck = unlucky_.connect(target_.address());
+  must(stuck.add(quick_.handle().at(kOtherCounter), 1, Tag{}));
+  ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  ASSERT_EQ(target_.snapshot().counters.applied_operations, 1U);
   meet_it(stuck);
   auto snapshot = std::async(std::launch::async, [&] { return target_.snapshot(); });
-  const bool returned = snapshot.wait_for(500ms) == std::future_status::ready;
+  const bool returned = snapshot.wait_for(5s) == std::future_status::ready;
   page_.open();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returned), "returned");
+  EXPECT_TRUE(returned);
+  const Snapshot meanwhile = snapshot.get();
+  EXPECT_EQ(meanwhile.counters.applied_operations, 1U);
+  EXPECT_EQ(meanwhile.origins.size(), 1U);
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  EXPECT_EQ(target_.snapshot().counters.applied_operations, 3U);
+}
+
+TEST_F(ASlowPageUnderTheLock, DoesNotHideFromAResetThatThePeerHasFallenSilentSince) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  meet_it(stuck);
+  must(stuck.reset(Tag{}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
+  EXPECT_FALSE(unlucky_.completions().wait(1s));
+  must(target_.inject({.action = FaultAction::drop}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::peer_failed);
+}
+
+// That copy is made without the lock, and the welcome waits for its end.
+TEST_F(ASlowPage, InTheMiddleOfALargePutOnlyDelaysAReset) {
+  const Region region = must(target_.register_region(page_.with_the_page_before()));
+  Endpoint stuck = unlucky_.connect(target_.address());
+  // After a large put, the next is read straight into its place.
+  must(stuck.put(block_, quick_.handle().at(kSlot), Tag{}));
+  ASSERT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
+  page_.close();
+  must(stuck.put(std::span(block_).first(8192), region.handle().at(0), Tag{}));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  must(stuck.reset(Tag{}));
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::cancelled);
+  const bool ended_early = unlucky_.completions().wait(3s).has_value();
+  page_.open();
+  ASSERT_FALSE(ended_early);
+  EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
 }
 
 class ASlowPageOfAnotherRegion : public ASlowPage {

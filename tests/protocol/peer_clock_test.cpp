@@ -148,6 +148,25 @@ TEST_F(Silence, AndByATargetThatPutsOffALanesOnlyConnection) {
   EXPECT_EQ(fails_after(), answered + 2s);
 }
 
+TEST_F(Silence, AndByOneThatPutsOffAResetWhichIsNotDoneAndFailsAfterThirtySeconds) {
+  const wire::Welcome put_off{.incarnation = kIncarnation,
+                              .session = kSession,
+                              .verdict = wire::Verdict::welcome_but_busy,
+                              .put_off = wire::kPutOffUnwelcomed};
+  challenged = true;
+  origin.reset({});
+  send();
+  const Instant reset_at = now;
+  for (advance(900ms); !origin.failure() && now < reset_at + 40s; advance(900ms)) {
+    OriginEnd& end = lane(0);
+    tell(end, forge::frame(wire::FrameType::welcome, bytes_of(put_off)));
+    EXPECT_TRUE(end.is_closed());
+    ASSERT_FALSE(origin.is_bound());
+  }
+  EXPECT_GE(now - reset_at, kProgressDeadline);
+  EXPECT_LT(now - reset_at, kProgressDeadline + 1s);
+}
+
 TEST_F(Silence, AndByBytesThatKeepComing) {
   for (const Duration gap : {20ms, 900ms}) {
     for (const Instant until = now + 5s; now < until;) {

@@ -156,12 +156,15 @@ bool InboundConnection::receive_hello() {
     if (!failure && !turned_away_ && clock_now() < accepted_at_ + kHelloTimeout) return true;
     refuse(failure ? failure->message() : "it did not finish its handshake in time");
   } else if (const auto hello = protocol::wire::decode_hello(hello_->bytes)) {
-    if (session_) {
-      // It has been held up, perhaps for longer than its dialler waits.
-      if (clock_now() >= accepted_at_ + kHelloTimeout || link_->stream().socket().has_ended())
-        return false;
-      if (const auto busy = session_->plead_busy(*hello)) return put_off(*busy);
+    const bool was_held_up = session_ != nullptr;
+    if (!was_held_up) {
+      find_session(*hello);
+    } else if (clock_now() >= accepted_at_ + kHelloTimeout ||
+               link_->stream().socket().has_ended()) {
+      return false;  // It has been held up for longer than its dialler waited.
     }
+    if (const auto busy = session_->plead_busy(*hello, link_->features(), was_held_up))
+      return put_off(*busy);
     attach(*hello);
     hello_.reset();
     link_->forget_dialler_key();
@@ -190,19 +193,23 @@ bool InboundConnection::awaits_hangup() {
          clock_now() < accepted_at_ + kHelloTimeout;
 }
 
-void InboundConnection::attach(const protocol::wire::Hello& hello) {
+void InboundConnection::find_session(const protocol::wire::Hello& hello) {
   said_hello_ = true;
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
   session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
                                      link_->peer_name(), remote_);
+}
+
+void InboundConnection::attach(const protocol::wire::Hello& hello) {
   session_->collect_debt(link_->dialler_key(), hello);
   Address caller = link_->dialler_address();
   const Session::Access target(*session_);
   target.note_caller(std::move(caller));
   channel_ = &target->handle_hello(hello);
   channel_->driver = this;
+  target.note_hello(clock_now());
   channel_->member.machine = machine_of(remote_);
   target.count_if_departed();
   channel_->handshake =

@@ -50,6 +50,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool receive_hello();
   [[nodiscard]] bool put_off(protocol::wire::Welcome welcome);
   [[nodiscard]] bool awaits_hangup();
+  void find_session(const protocol::wire::Hello& hello);
   void attach(const protocol::wire::Hello& hello);
   void end_as_stranger();
   [[nodiscard]] bool must_bring_news();

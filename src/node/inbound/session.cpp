@@ -32,21 +32,39 @@ Session::Session(Context& context, protocol::SessionId id, const SocketAddress& 
 
 Session::Access::Access(Session& session, const protocol::TargetChannel* running, bool* woken)
     : session_(session), running_(running), woken_(woken) {
-  if (session_.mutex_.try_lock()) return;
+  if (!session_.lock_unless_stuck()) throw HeldUp();
+  session_.begin_turn();
+}
+
+bool Session::lock_unless_stuck() const {
+  if (mutex_.try_lock()) return true;
   // One wait is enough to find out that this holder is stuck.
-  const std::uint32_t turn = session_.turn_.load(std::memory_order_relaxed);
-  if (session_.stuck_turn_ != turn) {
-    if (session_.mutex_.try_lock_for(kLongestWait)) return;
-    session_.stuck_since_ = clock_now();
-    session_.stuck_turn_ = turn;
-  }
-  throw HeldUp();
+  const std::uint32_t turn = turn_.load(std::memory_order_relaxed);
+  if (stuck_turn_ == turn) return false;
+  if (mutex_.try_lock_for(kLongestWait)) return true;
+  stuck_since_ = clock_now();
+  stuck_turn_ = turn;
+  return false;
+}
+
+// At its start, since a verdict on an earlier holder must not pass to this one.
+void Session::begin_turn() const {
+  turn_.store(turn_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+bool Session::has_long_been_stuck() const {
+  return stuck_turn_ == turn_.load(std::memory_order_relaxed) &&
+         clock_now() - stuck_since_.load() >= kPleadAfter;
 }
 
 Session::Access::~Access() {
   if (unwinding_) session_.target_.abandon();
   while (protocol::Landing* landing = session_.target_.poll_landing())
     begin_landing(session_.target_, *landing, session_);
+  if (session_.welcome_waits_since_.load(std::memory_order_relaxed) != kNever &&
+      !session_.target_.earlier_era_uses_regions()) {
+    session_.welcome_waits_since_ = kNever;
+  }
   Signals signals;
   while (protocol::TargetChannel* channel = session_.target_.poll_wakeup()) {
     if (channel == running_) {
@@ -59,12 +77,14 @@ Session::Access::~Access() {
   NotificationQueue* const notified =
       session_.calls_.take_news() ? session_.context_.notifications.get() : nullptr;
   const Services::DueRing ring = session_.calls_.take_ring();
-  session_.turn_.store(session_.turn_.load(std::memory_order_relaxed) + 1,
-                       std::memory_order_relaxed);
   session_.mutex_.unlock();
   signals.send();
   if (signalled != nullptr) signalled->unpin(true);
   if (notified != nullptr) notified->announce();
+}
+
+void Session::Access::note_hello(Instant now) const {
+  if (session_.welcome_waits_since_.load() == kNever) session_.welcome_waits_since_ = now;
 }
 
 void Session::Access::watch_origin(Instant now) const {
@@ -142,18 +162,24 @@ void Session::collect_debt(const lanes::PublicKey& node, const protocol::wire::H
 
 // The welcome of a new era would say that nothing older can still land. But a hello that names the
 // session is of an era that has been welcomed already, so this one says only that we are alive.
-std::optional<protocol::wire::Welcome> Session::plead_busy(
-    const protocol::wire::Hello& hello) const {
-  if (hello.incarnation != context_.incarnation || hello.session != id_ || hello.stream != 0 ||
-      stuck_turn_ != turn_.load(std::memory_order_relaxed) ||
-      clock_now() - stuck_since_.load() < kPleadAfter) {
-    return std::nullopt;
-  }
-  return protocol::wire::Welcome{.incarnation = context_.incarnation,
-                                 .session = id_,
-                                 .verdict = protocol::wire::Verdict::welcome_but_busy,
-                                 .put_off = 1,
-                                 .clock = values::boot_time()};
+// Any other has to be told that it is not welcomed yet, which not every origin understands.
+std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire::Hello& hello,
+                                                           std::uint64_t features,
+                                                           bool was_held_up) const {
+  const bool is_ours = hello.incarnation == context_.incarnation;
+  const bool was_welcomed = is_ours && hello.session == id_;
+  const bool is_new = hello.session == protocol::SessionId::unknown &&
+                      (is_ours || hello.incarnation == protocol::Incarnation::unknown) &&
+                      (features & lanes::kPutsOffResets) != 0;
+  if (hello.stream != 0 || !(was_welcomed || is_new)) return std::nullopt;
+  const bool would_wait = is_new && welcome_waits_since_.load() <= clock_now() - kPleadAfter;
+  if (!would_wait && !(was_held_up && has_long_been_stuck())) return std::nullopt;
+  return protocol::wire::Welcome{
+      .incarnation = context_.incarnation,
+      .session = id_,
+      .verdict = protocol::wire::Verdict::welcome_but_busy,
+      .put_off = is_new ? protocol::wire::kPutOffUnwelcomed : std::uint8_t{1},
+      .clock = values::boot_time()};
 }
 
 Instant Session::last_hangup() const {
@@ -166,17 +192,25 @@ bool Session::has_hung_put() {
   return target_.has_hung_put();
 }
 
-Counters Session::counters() const {
-  const std::lock_guard lock(mutex_);
-  return target_.counters();
-}
-
-OriginSnapshot Session::describe() const {
-  OriginSnapshot snapshot{.id = raw(id_), .peer = peer_};
-  const std::lock_guard lock(mutex_);
-  target_.describe(snapshot);
-  health_.describe(snapshot, clock_now());
-  return snapshot;
+Session::Figures Session::describe() const {
+  bool is_locked = lock_unless_stuck();
+  while (!is_locked && !has_long_been_stuck())
+    is_locked = mutex_.try_lock_for(kLongestWait) || lock_unless_stuck();
+  Described now{.snapshot = {.id = raw(id_), .peer = peer_}};
+  if (!is_locked) {
+    const std::lock_guard lock(context_.roster.described_mutex());
+    if (described_) now = *described_;
+    return {std::move(now.snapshot), now.counts.among_all()};
+  }
+  const std::lock_guard own(mutex_, std::adopt_lock);
+  begin_turn();
+  target_.describe(now.snapshot);
+  health_.describe(now.snapshot, clock_now());
+  now.counts = target_.counts();
+  auto copy = std::make_unique<Described>(now);
+  const std::lock_guard lock(context_.roster.described_mutex());
+  described_.swap(copy);
+  return {std::move(now.snapshot), now.counts.among_all()};
 }
 
 }  // namespace stile::node

@@ -45,6 +45,8 @@ class Session final : public std::enable_shared_from_this<Session>,
     }
     /// A connection has ended, and not by its origin, which may think that it is still up.
     void note_unheard_hangup() const { session_.may_be_trusted_ = true; }
+    /// If its welcome has to wait for an earlier era, that counts from now.
+    void note_hello(Instant now) const;
     /// Has all its connections watch for the origin's vanishing, for a term.
     void watch_origin(Instant now) const;
     /// After a connection has come or gone.
@@ -77,18 +79,35 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool is_watched(Instant now) const {
     return now < watched_until_.load(std::memory_order_relaxed);
   }
-  /// Without the lock: the answer to a hello, if a slow page has long kept that.
+  /// Without the lock: the answer to a hello, if a slow page has long kept that, or has long
+  /// kept an earlier era's copy going. `features` are those of its connection. Only one that
+  /// `was_held_up` shows that the lock is still taken.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
-      const protocol::wire::Hello& hello) const;
+      const protocol::wire::Hello& hello, std::uint64_t features, bool was_held_up) const;
   /// Ahead of a hello of this session's, from that node: ends the node's eras that the hello's
   /// cutoff names. It throws HeldUp until their copies are over.
   void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] bool has_hung_put();
-  [[nodiscard]] Counters counters() const;
-  [[nodiscard]] OriginSnapshot describe() const;
+  struct Figures {
+    OriginSnapshot snapshot;
+    Counters counters;
+  };
+  /// While a slow page keeps the lock, these are what it gave last.
+  [[nodiscard]] Figures describe() const;
 
  private:
+  /// Enough to give the same again.
+  struct Described {
+    OriginSnapshot snapshot;
+    protocol::Target::Counts counts;
+  };
+
+  /// False if the holder seems to be stuck.
+  [[nodiscard]] bool lock_unless_stuck() const;
+  void begin_turn() const;
+  [[nodiscard]] bool has_long_been_stuck() const;
+
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
@@ -105,9 +124,11 @@ class Session final : public std::enable_shared_from_this<Session>,
   const protocol::SessionId id_;
   const SocketAddress peer_;
   mutable Mutex mutex_;
-  std::atomic<std::uint32_t> turn_{1};  // Changes whenever an Access ends.
-  std::atomic<std::uint32_t> stuck_turn_{0};
-  std::atomic<Instant> stuck_since_{kNever};
+  mutable std::atomic<std::uint32_t> turn_{1};  // Tells one holder of the lock from the next.
+  mutable std::atomic<std::uint32_t> stuck_turn_{0};
+  mutable std::atomic<Instant> stuck_since_{kNever};
+  std::atomic<Instant> welcome_waits_since_{kNever};  // For an earlier era's copy.
+  mutable std::unique_ptr<Described> described_;      // Under Roster::described_mutex().
   SessionRegions regions_;
   StagingArea::Share staging_;
   SessionCalls calls_;
