@@ -1,6 +1,6 @@
 # A host name meant its IPv4 address, even where that had no route
 
-**Status:** fixed in part: not if both families have routes.
+**Status:** fixed in part: not for Mooncake's peers, if both families have routes.
 
 **Found by** an independent model that tried failures that others have reported.
 
@@ -10,7 +10,12 @@
 
 **Fix.** An address with a route comes before one without.
 
-**What is left.** If both have routes, only IPv4 is tried. To try each in turn would take two seconds for each.
+If both have routes, `resolve` asks by IPv6 too once IPv4 has not answered for 50 ms, and uses that answer only if IPv4 gives `peer_failed`.
+To try each in turn would report a dead host after four seconds. To take the first answer would let a race choose between two nodes that have one port in different families.
 
-**Test.** `test_a_name_means_an_address_that_has_a_route` in bindings/python/tests/host_names_test.py.
-`test_a_name_with_routes_for_both_families_…` in bindings/python/tests/known_issues_test.py shows what is left.
+**Cost.** A node that is only on IPv6 is found after two seconds. A dead host with both is reported 50 ms later.
+
+**What is left.** Mooncake's engine turns the name into one address before it calls `resolve`, since it puts that address in place of the one that a peer on wildcards has guessed. `resolve` does not say which family answered, so this needs an addition to the API. It was not tried.
+
+**Test.** `test_a_name_means_an_address_that_has_a_route` and `test_a_name_with_routes_for_both_families_means_ipv6_only_if_ipv4_fails` in bindings/python/tests/host_names_test.py.
+`…_reaches_an_engine_on_ipv6` in bindings/python/tests/known_issues_test.py shows what is left.

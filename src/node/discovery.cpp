@@ -7,6 +7,7 @@
 #include "node/directory.hpp"
 #include "node/outbound/outbound.hpp"
 #include "stile/node.hpp"
+#include "values/host_lookup.hpp"
 #include "values/incarnation_text.hpp"
 
 namespace stile {
@@ -21,27 +22,70 @@ struct Answer {
   std::uint64_t incarnation = 0;  ///< As the handshake proved it, whatever the text says.
 };
 
-Result<Answer> read_directory(const std::shared_ptr<node::Context>& context, PeerLanes peer,
-                              std::size_t offset, std::size_t size_bytes) {
-  std::string text(size_bytes, '\0');
-  const auto queue = std::make_shared<node::Completions>(nullptr);
-  const auto outbound = node::Outbound::open(context, std::move(peer), queue);
-  Endpoint endpoint(outbound);
-  const auto close = [&] { endpoint.close(); };
-  const std::stop_callback if_the_node_stops(context->stopping.get_token(), close);
+/// One get, by an endpoint of its own. It is asked at once, and withdrawn when this ends.
+class Question {
+ public:
+  Question(const std::shared_ptr<node::Context>& context, PeerLanes peer, std::size_t offset,
+           std::size_t size_bytes)
+      : text_(size_bytes, '\0'),
+        outbound_(node::Outbound::open(context, std::move(peer), queue_)),
+        endpoint_(outbound_),
+        if_the_node_stops_(context->stopping.get_token(), Close{&endpoint_}),
+        issued_(endpoint_.get(std::as_writable_bytes(std::span(text_)), {Directory::kKey, offset},
+                              Tag{})) {}
 
-  const Status issued =
-      endpoint.get(std::as_writable_bytes(std::span(text)), {Directory::kKey, offset}, Tag{});
-  Completion done;
-  while (issued && queue->wait({&done, 1}, std::chrono::nanoseconds::max()) == 0) continue;
-  const std::uint64_t who = endpoint.peer_incarnation();
-  if (issued && done.ok())
-    return Answer{std::move(text), node::Outbound::Access(*outbound).peer_lanes(), who};
-  return tl::unexpected(issued ? endpoint.error().value_or(Error(done.code)) : issued.error());
-}
+  /// Whether it has been answered within that time.
+  bool succeeds_within(std::chrono::nanoseconds time) {
+    if (issued_ && !is_done_) is_done_ = queue_->wait({&done_, 1}, time) != 0;
+    return is_done_ && done_.ok();
+  }
 
-Result<Answer> ask_for_address(const std::shared_ptr<node::Context>& context, PeerLanes peer) {
-  return read_directory(context, std::move(peer), Directory::kBytes, Directory::kAddressBytes);
+  /// Once. It waits for the outcome.
+  Result<Answer> take_answer() {
+    while (issued_ && !is_done_) succeeds_within(std::chrono::nanoseconds::max());
+    if (!issued_) return tl::unexpected(issued_.error());
+    if (!done_.ok()) return tl::unexpected(endpoint_.error().value_or(Error(done_.code)));
+    const std::uint64_t who = endpoint_.peer_incarnation();
+    return Answer{std::move(text_), node::Outbound::Access(*outbound_).peer_lanes(), who};
+  }
+
+ private:
+  struct Close {
+    Endpoint* endpoint;
+    void operator()() const { endpoint->close(); }
+  };
+
+  std::string text_;  // It outlives the endpoint that writes to it.
+  const std::shared_ptr<node::Completions> queue_ = std::make_shared<node::Completions>(nullptr);
+  const std::shared_ptr<node::Outbound> outbound_;
+  Endpoint endpoint_;
+  const std::stop_callback<Close> if_the_node_stops_;
+  const Status issued_;
+  Completion done_;
+  bool is_done_ = false;
+};
+
+struct Ports {
+  Address preferred;
+  Address other_family;  ///< The same, unless a host's name has both IPv4 and IPv6.
+};
+
+// The two families may lead to different nodes, so IPv6 counts only if IPv4 has failed. It is asked
+// meanwhile, or a dead host would take two deadlines.
+Result<Answer> ask_for_address(const std::shared_ptr<node::Context>& context, const Ports& ports) {
+  constexpr std::chrono::milliseconds kHeadStart{50};
+  const auto ask = [&](const Address& at) {
+    return Question(context, PeerLanes(at, PeerLanes::Purpose::address), Directory::kBytes,
+                    Directory::kAddressBytes);
+  };
+  Question first = ask(ports.preferred);
+  if (ports.other_family == ports.preferred || first.succeeds_within(kHeadStart))
+    return first.take_answer();
+  Question second = ask(ports.other_family);
+  auto answer = first.take_answer();
+  if (answer || answer.error().code() != Errc::peer_failed) return answer;
+  if (auto other = second.take_answer()) return other;
+  return answer;
 }
 
 Result<Address> address_in(const Answer& answer) {
@@ -64,21 +108,23 @@ Address as_reset(const node::Context& context, Address peer) {
   return peer;
 }
 
-Result<Address> parse_ports(std::string_view host_ports) {
+Result<Ports> parse_ports(std::string_view host_ports) {
   if (!values::take_incarnation(host_ports))
     return fail(Errc::invalid_argument, fmt::format("bad address: {}", values::kBadIncarnation));
-  Address ports;
-  for (bool more = true; more && ports.lanes.size() <= kMaxLanes;) {
+  Ports ports;
+  for (bool more = true; more && ports.preferred.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    const auto socket = SocketAddress::resolve(lane.substr(lane.starts_with('+') ? 1 : 0));
-    if (!socket) return tl::unexpected(socket.error());
-    ports.lanes.push_back({*socket, lane.starts_with('+')});
+    const auto host = values::look_up_host(lane.substr(lane.starts_with('+') ? 1 : 0));
+    if (!host) return tl::unexpected(host.error());
+    ports.preferred.lanes.push_back({host->preferred, lane.starts_with('+')});
+    ports.other_family.lanes.push_back(
+        {host->other_family.value_or(host->preferred), lane.starts_with('+')});
     more = comma != std::string_view::npos;
     if (more) host_ports.remove_prefix(comma + 1);
   }
-  if (std::ranges::all_of(ports.lanes, &LaneAddress::fallback))
-    ports.lanes.front().fallback = false;
+  if (std::ranges::all_of(ports.preferred.lanes, &LaneAddress::fallback))
+    ports.preferred.lanes.front().fallback = ports.other_family.lanes.front().fallback = false;
   return ports;
 }
 
@@ -89,14 +135,13 @@ Result<Address> Node::resolve(std::string_view host_port) {
   const auto ports = parse_ports(host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
-    return ask_for_address(agent_->context, PeerLanes(*ports, PeerLanes::Purpose::address))
-        .and_then([](const Answer& answer) {
-          return address_in(answer).map([&](const Address& told) {
-            Address reachable = answer.peer.within_reach(told);
-            reachable.incarnation = answer.incarnation;
-            return reachable;
-          });
-        });
+    return ask_for_address(agent_->context, *ports).and_then([](const Answer& answer) {
+      return address_in(answer).map([&](const Address& told) {
+        Address reachable = answer.peer.within_reach(told);
+        reachable.incarnation = answer.incarnation;
+        return reachable;
+      });
+    });
   };
   auto address = ask();
   // Its successor will do as well.
@@ -108,10 +153,10 @@ Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
   // Another node may have come by a port of this address, even while the named one lives.
   const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
-  return read_directory(
-             agent_->context,
-             PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim), 0,
-             Directory::kBytes)
+  return Question(agent_->context,
+                  PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim),
+                  0, Directory::kBytes)
+      .take_answer()
       .map([](const Answer& answer) { return Directory::parse(answer.text); });
 }
 

@@ -10,6 +10,7 @@
 
 #include "values/file.hpp"
 #include "values/fork.hpp"
+#include "values/host_lookup.hpp"
 #include "values/incarnation_text.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
@@ -102,21 +103,25 @@ bool lacks_a_route(const SocketAddress& to) {
 
 /// Prefers what other hosts can reach, then what this one has a route to, and then IPv4, so that
 /// hosts whose resolvers sort differently agree on what a name means.
-std::optional<Ip> choose_ip(const addrinfo* found) {
+std::optional<values::HostSockets> choose(const addrinfo* found, std::uint16_t port) {
   std::vector<SocketAddress> all;
   for (; found != nullptr; found = found->ai_next) {
     if (found->ai_family == AF_INET) {
-      all.push_back({to_ip(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr)});
+      all.push_back({to_ip(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr), port});
     } else if (found->ai_family == AF_INET6) {
       const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6*>(found->ai_addr)->sin6_addr;
-      if (!IN6_IS_ADDR_LINKLOCAL(&ipv6)) all.push_back({to_ip(ipv6)});
+      if (!IN6_IS_ADDR_LINKLOCAL(&ipv6)) all.push_back({to_ip(ipv6), port});
     }
   }
   if (all.empty()) return std::nullopt;
   const auto rank = [](const SocketAddress& each) {
     return std::tuple(each.is_loopback(), lacks_a_route(each), !each.is_ipv4());
   };
-  return std::ranges::min_element(all, {}, rank)->ip;
+  values::HostSockets chosen{.preferred = *std::ranges::min_element(all, {}, rank)};
+  const auto other =
+      std::ranges::find(all, std::tuple(chosen.preferred.is_loopback(), false, true), rank);
+  if (chosen.preferred.is_ipv4() && other != all.end()) chosen.other_family = *other;
+  return chosen;
 }
 
 }  // namespace
@@ -132,12 +137,20 @@ Result<SocketAddress> SocketAddress::parse(std::string_view text) {
 }
 
 Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
+  return values::look_up_host(text).map(
+      [](const values::HostSockets& all) { return all.preferred; });
+}
+
+Result<values::HostSockets> values::look_up_host(std::string_view text) {
   const values::Uncancellable uncancellable;
   const auto parts = split(text);
   if (!parts) return tl::unexpected(parts.error());
   // The resolver would read a mistyped "10.0.1" as 10.0.0.1.
   const bool is_name = parts->host.find_first_not_of("0123456789.") != std::string::npos;
-  if (parts->is_ipv6 || !is_name) return parse(text);
+  if (parts->is_ipv6 || !is_name) {
+    return SocketAddress::parse(text).map(
+        [](const SocketAddress& only) { return HostSockets{.preferred = only}; });
+  }
 
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -145,10 +158,10 @@ Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
   if (const int error = ::getaddrinfo(parts->host.c_str(), nullptr, &hints, &found)) {
     return bad_address(text, ::gai_strerror(error));
   }
-  const auto ip = choose_ip(found);
+  const auto chosen = choose(found, parts->port);
   ::freeaddrinfo(found);
-  if (!ip) return bad_address(text, "the host has no IP address");
-  return SocketAddress{*ip, parts->port};
+  if (!chosen) return bad_address(text, "the host has no IP address");
+  return *chosen;
 }
 
 std::string SocketAddress::to_string() const {

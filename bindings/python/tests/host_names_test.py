@@ -142,3 +142,21 @@ def test_a_name_means_an_address_that_has_a_route(isolated, tmp_path):
     key = stile.ClusterKey.generate()
     with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
         assert node.resolve("decode:7000") == node.address
+
+
+def test_a_name_with_routes_for_both_families_means_ipv6_only_if_ipv4_fails(isolated, tmp_path):
+    if not isolated:
+        return
+    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    ip("addr add fd00::2/64 dev lo nodad")
+    ip("addr add 10.8.0.2/24 dev lo")
+    key = stile.ClusterKey.generate()
+    with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
+        assert node.resolve("decode:7000") == node.address
+        with stile.Node(stile.Config.on_host("10.8.0.2:7000", key=key)) as on_ipv4:
+            assert node.resolve("decode:7000") == on_ipv4.address
+        with pytest.raises(stile.PeerFailed, match="10.8.0.2:7100"):
+            node.resolve("decode:7100")

@@ -7,7 +7,7 @@ import pytest
 import stile
 from engines import PAGE, SIZE, Worker
 from stile import nixl
-from stile.mooncake import TransferEngine
+from stile.mooncake import TransferEngine, _names
 from support import MIB, PATIENCE_S, StillOpen, ip, private_host
 
 
@@ -82,7 +82,7 @@ def test_a_pools_page_outlasts_a_view_whose_key_was_given_out_before_the_pools(r
 
 
 @known_issue("host-name-gets-only-one-address")
-def test_a_name_with_routes_for_both_families_reaches_a_node_on_ipv6(isolated, tmp_path):
+def test_a_name_with_routes_for_both_families_reaches_an_engine_on_ipv6(isolated, tmp_path):
     if not isolated:
         raise StillOpen  # The run in the namespace has failed as expected, or we would not be here.
     hosts = "10.8.0.2 decode\nfd00::2 decode\n"
@@ -93,8 +93,8 @@ def test_a_name_with_routes_for_both_families_reaches_a_node_on_ipv6(isolated, t
     ip("addr add 10.8.0.2/24 dev lo")
     key = stile.ClusterKey.generate()
     with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
-        assert node.resolve("[fd00::2]:7000") == node.address
+        assert _names.locate(node, "[fd00::2]:7000") == node.address
         try:
-            node.resolve("decode:7000")
+            _names.locate(node, "decode:7000")
         except stile.PeerFailed as error:
             raise StillOpen from error
