@@ -116,6 +116,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
 - [A get of a node's clock borrowed lanes, and was answered by the node that had lost the address](clock-read-borrows-another-nodes-lanes.md)
 - [Work behind a reset failed less than two seconds after that had completed](completed-reset-is-no-progress.md)

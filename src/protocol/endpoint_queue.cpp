@@ -130,6 +130,18 @@ void EndpointQueue::release_resets(Instant now) {
   }
 }
 
+void EndpointQueue::clear_the_way(Sequence in_use) {
+  const Sequence end = std::min({floor_, in_use, unlanded().piece});
+  while (cut_end() < end && cut_end() + pieces(uncut_.front()) <= end) {
+    STILE_RARE("queue: failed work is set aside behind a held reset");
+    if (!set_aside_) set_aside_ = std::make_unique<Ring<SetAside>>();
+    for (; !operations_.empty(); operations_.pop()) set_aside_->push({operations_.front(), head()});
+    set_aside_->push({uncut_.front(), head()});
+    operations_.skip(pieces(uncut_.front()));
+    uncut_.pop();
+  }
+}
+
 // Any success from there on would say that nothing from before the reset can land.
 void EndpointQueue::cancel_held_resets() {
   if (std::exchange(held_until_, kNever) == kNever) return;
@@ -142,7 +154,12 @@ void EndpointQueue::cancel_held_resets() {
     if (std::exchange(marker.held_until, kNever) != kNever) from = std::min(from, marker.position);
     if (from != Sequence::none) cancel(marker.outcome);
   }
-  for (; from < cut_end(); ++from) cancel(operations_[raw(from)].outcome);
+  for (Sequence at = std::max(from, head()); at < cut_end(); ++at)
+    cancel(operations_[raw(at)].outcome);
+  if (!set_aside_) return;
+  for (auto at = set_aside_->head(); at != set_aside_->tail(); ++at) {
+    if (SetAside& each = (*set_aside_)[at]; each.first >= from) cancel(each.operation.outcome);
+  }
 }
 
 void EndpointQueue::mark_begun(Sequence sequence) {
@@ -315,6 +332,11 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
 }
 
 void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {
+  if (set_aside_) [[unlikely]] {
+    for (; !set_aside_->empty() && set_aside_->front().first < end; set_aside_->pop())
+      retire_operation(set_aside_->front().operation, completions);
+    if (set_aside_->empty()) set_aside_.reset();
+  }
   for (const Sequence last = std::min(end, cut_end()); operations_.head() < raw(last);
        operations_.pop()) {
     retire_operation(operations_.front(), completions);

@@ -135,6 +135,9 @@ class EndpointQueue {
   /// When the first reset that is held may complete, or never.
   [[nodiscard]] Instant held_until() const { return held_until_; }
   void release_resets(Instant now);
+  /// What failed before it was cut, and waits for such a reset, must not keep later work uncut.
+  /// `in_use` is as for retire(), which comes first.
+  void clear_the_way(Sequence in_use);
   /// After fail(). They and all that has succeeded behind them are `cancelled`, and wait no longer.
   void cancel_held_resets();
 
@@ -153,7 +156,7 @@ class EndpointQueue {
   [[nodiscard]] const Operation& operator[](Sequence sequence) const {
     return operations_[raw(sequence)];
   }
-  /// All below it has completed.
+  /// All below it has completed, or waits only for a reset that is held.
   [[nodiscard]] Sequence head() const { return Sequence{operations_.head()}; }
   [[nodiscard]] Sequence floor() const { return floor_; }
   [[nodiscard]] Sequence tail() const { return tail_; }
@@ -192,6 +195,12 @@ class EndpointQueue {
     Unlanded unlanded;
   };
 
+  /// It would have been retired, but for a reset that is held.
+  struct SetAside {
+    Operation operation;
+    Sequence first{};
+  };
+
   void give_place(Operation& piece);
   [[nodiscard]] bool may_end_in_a_call(Sequence piece) const;
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
@@ -208,6 +217,7 @@ class EndpointQueue {
   // below cut_end(), and an entry a request from there up to the tail.
   Ring<Operation> operations_{raw(Sequence::first)};
   Ring<Operation> uncut_;
+  std::unique_ptr<Ring<SetAside>> set_aside_;  // Or, rarely, in this. These are below head().
   Sequence tail_ = Sequence::first;
   Sequence last_refused_{};
   Sequence forgotten_refusal_{};            // The last of an earlier era.

@@ -340,6 +340,7 @@ void Origin::follow_up(OriginChannel* running) {
     retire();
   }
   if (queue_.waiting()) {
+    if (queue_.cut_end() < queue_.floor()) queue_.clear_the_way(in_use());
     invite_lanes(running);
   } else {
     deadline_ = kNever;

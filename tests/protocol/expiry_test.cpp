@@ -159,6 +159,38 @@ TEST_F(WriteInDoubt, HoldsUpASecondResetToo) {
   EXPECT_THAT(succeeded(), ElementsAre(2, 3, 4));
 }
 
+/// Behind the held reset, a put of several pieces has failed before any was cut.
+class FailureBehindIt : public WriteInDoubt {
+ protected:
+  FailureBehindIt() {
+    answer_as(kSuccessor);
+    origin.cancel();
+    put_block(0, 'a');
+    origin.reset(Tag{4});
+    add(5);
+    send();
+    tell(0, welcome_from(kSuccessor));
+  }
+};
+
+TEST_F(FailureBehindIt, HoldsUpNoLaterWork) {
+  ASSERT_THAT(lane(0).take().sequences(), ElementsAre(6));
+  tell(0, forge::ack(7_s));
+  advance(2s);
+  EXPECT_THAT(succeeded(), IsEmpty());
+  advance(100ms);
+  EXPECT_THAT(succeeded(), ElementsAre(2, 3, 4, 5));
+  EXPECT_EQ(origin.counters().errors, 2U);
+  EXPECT_TRUE(origin.idle());
+}
+
+TEST_F(FailureBehindIt, LetsClosingReportNoSuccessEither) {
+  tell(0, forge::ack(7_s));
+  origin.close();
+  EXPECT_THAT(outcomes(), testing::AllOf(SizeIs(5), testing::Each(Errc::cancelled)));
+  EXPECT_TRUE(origin.idle());
+}
+
 TEST_F(WriteInDoubt, DoesNotHoldUpClosingWhichReportsNoSuccess) {
   answer_as(kSuccessor);
   origin.close();
