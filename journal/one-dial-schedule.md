@@ -14,7 +14,7 @@ Independent tests showed it four ways, on real processes:
 
 A queue gives late answers, and an outage gives none. So the dialer waits as long as answers are *known* to take, and a silence never counts as such knowledge. There are two sources:
 
-- **The network** (`QueueGauge`): the least recent round trip of the node's TCP handshakes with other machines, if it is 10 ms and twice the least ever. One prompt handshake clears it.
+- **The network** (`QueueGauge`): the least recent round trip of the node's TCP handshakes with other machines, if it is 10 ms and twice the least ever. One prompt handshake clears it. It holds for the machines that showed it, and for all [once three have](bugs/far-peer-shortens-near-peers-deadline.md).
 - **The target** (`TargetLag`): how long small work is waiting for its thread. Each acknowledgement says so, as a count of spare threads below -1. An older origin reads that as "short of cores", so the wire needs no feature bit.
 
 `schedule.cpp` turns that into one answer to "when may this lane be dialled?", for first contacts, resets and bulk alike.
@@ -57,9 +57,9 @@ In the fourth, turns cut the dead dials to 1,300 a port, which still took 0.5 s.
 ## What it costs
 
 - A lone peer that comes back is found within about 150 ms if all its lanes return, and 400 ms if one does. That was 32 ms for one that refused, and 150 ms for a dark one.
-- Behind a queue, a dead lane is left after three times the queue's delay, for up to 8 s after the queue has gone unless a dial is prompt. A node that has lately dialled only far peers takes them for a queue.
+- Behind a queue, a dead lane is left after three times the queue's delay, for up to 8 s after the queue has gone unless a dial is prompt. A node that has lately dialled only far peers, and three or more, takes them for a queue.
 - There a cold train has one lane until its first answer. With no queue it is dialled as before.
-- After a target has lagged, the next failover can wait twice that lag, and at most 1.8 s.
+- While a target lags, a failover can wait up to six times that lag, and [nearly the whole two seconds](bugs/stale-lag-delays-failover.md).
 - Where a crowd's peer has been mute behind a relay for over 2 s, its return can be found up to 150 ms late.
 
 ## What is left

@@ -182,7 +182,7 @@ class OriginNode::Outbound final : public Task {
   void note_connected() {
     trace("has connected");
     node_.deadline_checker_.greeted();
-    node_.machine_.queue.observe(2 * world_.scenario.latencies[socket_->lane()],
+    node_.machine_.queue.observe({}, 2 * world_.scenario.latencies[socket_->lane()],
                                  node_.clock_.now());
     node_.heed_queue();
     node_.attempt([&] { origin_.handle_connected(channel_, node_.clock_.now()); });
@@ -364,8 +364,6 @@ void OriginNode::fence() {
 
 void OriginNode::reset(bool tagged) {
   const OptionalTag tag = ledger.reset(tagged);
-  // Large requests that failed behind a reset which is still held keep later ones in the queue.
-  if (origin_.held_until() != kNever) stalled_until_ = clock_.when(origin_.held_until());
   deadline_checker_.starts_afresh();
   if (!attempt([&] { origin_.reset(tag); })) origin_.flush(tag);
 }
@@ -440,7 +438,7 @@ void OriginNode::learn_lanes() {
 }
 
 void OriginNode::heed_queue() {
-  origin_.set_queue(machine_.queue.read(clock_.now()));
+  origin_.set_queue(machine_.queue.read({}, clock_.now()));
 }
 
 void OriginNode::handle_timeout() {

@@ -30,6 +30,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 The title is of the whole bug. The entry's first lines say what is left.
 
+- [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
+- [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
@@ -116,6 +118,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [A dial that had waited for ARP was taken for a queue of a second](arp-wait-is-taken-for-a-queue.md)
 - [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
 - [A get of a node's clock borrowed lanes, and was answered by the node that had lost the address](clock-read-borrows-another-nodes-lanes.md)

@@ -13,6 +13,6 @@ If it grows past about 300 ms, new endpoints cannot tell it from another outage.
 Once a fifth of the packets are lost, nearly every handshake stalls. Its endpoint cannot tell that from a dead lane, and must try the others once. With TCP's retransmissions that makes 32 packets a handoff, where 13 are usual.
 Leaving that round out would fail a peer whose other lanes work. A search that endpoints share would not help either, since here each has a peer of its own.
 
-The model's queue drops nothing. It drains at 70%, and not at 80%. From 30%, some endpoints that met the end of the split fail in its backlog.
+The model's queue drops nothing. It drains at 50%, and not at 60%; it did at 70% while [the last dials were left out](far-peer-shortens-near-peers-deadline.md). From 20%, some endpoints that met the end of the split fail in its backlog.
 
-**Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp. Its `KnownIssue` case shows what is left.
+**Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp. Its `KnownIssue` cases show what is left.

@@ -70,6 +70,7 @@ class Bottleneck {
     TargetRig to;
     std::deque<Connection> connections;  // One for each of from.ends.
     QueueGauge* gauge = nullptr;         // Its node's.
+    QueueGauge::Machine machine{};       // Its peer's.
     Instant began_at{};
     Instant timer = kNever;
     bool is_across = false;
@@ -88,11 +89,12 @@ class Bottleneck {
 
   void begin(Pair& pair) {
     pair.began_at = now_;
+    pair.machine = QueueGauge::Machine{pairs_.size()};
     pair.is_across = pairs_.size() % 2 == 0;
     pair.from.dials_every_lane = pair.from.challenged = false;
     pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
     at(now_, pair, [&pair, this] {
-      pair.from.origin.set_queue(pair.gauge->read(now_));
+      pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
       if (resets_) pair.from.origin.reset({});
       pair.from.add(1);
       pair.from.send();
@@ -110,8 +112,8 @@ class Bottleneck {
   void handle_syn_ack(Pair& pair, OriginEnd& near, Connection& connection) {
     if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
     connection.is_open = true;
-    pair.gauge->observe(now_ - connection.syn_at, now_);
-    pair.from.origin.set_queue(pair.gauge->read(now_));
+    pair.gauge->observe(pair.machine, now_ - connection.syn_at, now_);
+    pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
     pair.from.origin.handle_connected(*near.channel, now_);
     send(pair, Way::out, 2, [&, this] {
       send(pair, Way::back, 2, [&] {
@@ -132,7 +134,7 @@ class Bottleneck {
     pair.timer = pair.from.origin.deadline();
     at(pair.timer, pair, [&, this] {
       if (now_ >= pair.timer) pair.timer = kNever;
-      pair.from.origin.set_queue(pair.gauge->read(now_));
+      pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
       pair.from.origin.handle_timeout(now_);
     });
   }
@@ -206,6 +208,15 @@ TEST(ASplitThatHeals, NorIfAllBeginWithAReset) {
   Bottleneck link(50);
   link.reset_first();
   expect_to_drain(std::move(link));
+}
+
+// See journal/bugs/healed-split-overloads-a-link.md.
+TEST(ASplitThatHeals, KnownIssueOnABusyLinkSomeWhoMetItsEndFailInItsBacklog) {
+  Bottleneck link(40);
+  link.split(2s);
+  link.run(1s);
+  link.advance(3s);
+  EXPECT_GT(link.failed_with(100ms), 0);
 }
 
 // See journal/bugs/healed-split-overloads-a-link.md.

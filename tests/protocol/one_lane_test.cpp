@@ -86,7 +86,7 @@ TEST_F(AmongManyDeadPeers, OneThatRefusesIsSeldomDialledAndFailsOnTime) {
   EXPECT_FALSE(origin.failure());
   refuse_for(kStep);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
-  EXPECT_LT(ends.size(), 50U) << "with no budget it is over 300";
+  EXPECT_LT(ends.size(), 50U) << "if they took no turns it is over 300";
 }
 
 TEST_F(AmongManyDeadPeers, AShortOutageStaysShort) {

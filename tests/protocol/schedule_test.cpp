@@ -107,25 +107,76 @@ TEST(OneSchedule, AndAtTheLastMomentIfTheQueueMayHaveGone) {
     EXPECT_GT(rig.lane(lane).channel->dial.began_at(), rig.now - 10ms);
 }
 
+TEST(OneSchedule, NoLaneGoesUntriedHoweverLongTheQueueSeems) {
+  for (const Duration delay : {700ms, 1000ms, 2000ms}) {
+    BehindAQueue rig(delay);
+    rig.add(1);
+    rig.send();
+    rig.advance(kPeerDeadline - 1ms);
+    for (unsigned lane = 0; lane < 4; ++lane) EXPECT_GE(rig.dials(lane), 1U) << delay / 1ms;
+  }
+}
+
+constexpr QueueGauge::Machine kFar{1};
+constexpr QueueGauge::Machine kNear{2};
+
+class AGaugeThatWasPrompt : public testing::Test {
+ protected:
+  AGaugeThatWasPrompt() { gauge.observe(kNear, 100us, now - 1s); }
+  void reach_late(std::initializer_list<std::uint64_t> machines) {
+    for (const std::uint64_t each : machines) gauge.observe(QueueGauge::Machine{each}, 400ms, now);
+  }
+
+  const Instant now = Instant{} + 1h;
+  QueueGauge gauge;
+};
+
+TEST_F(AGaugeThatWasPrompt, DoesNotTakeAFarPeerForAQueueOnTheWayToOthers) {
+  reach_late({7, 7, 8, 7, 8});
+  EXPECT_EQ(gauge.read(kNear, now).delay, 0ms);
+}
+
+TEST_F(AGaugeThatWasPrompt, BelievesSeveralButLeavesOthersTheirLastMoment) {
+  reach_late({7, 8, 9});
+  EXPECT_EQ(gauge.read(kNear, now).delay, 400ms);
+  EXPECT_FALSE(gauge.read(kNear, now).is_fresh);
+}
+
+TEST_F(AGaugeThatWasPrompt, ForgetsAWaitThatTheNextRoundTripDoesNotHave) {
+  gauge.observe(kFar, 1s, now);
+  gauge.observe_at_most(200us);
+  EXPECT_EQ(gauge.read(kFar, now).delay, 0ms);
+}
+
+// See journal/bugs/far-peer-shortens-near-peers-deadline.md.
+TEST_F(AGaugeThatWasPrompt, KnownIssueThreeFarMachinesSlowAFailoverToANearOne) {
+  reach_late({7, 8, 9});
+  BehindAQueue rig(gauge.read(kNear, now).delay, /*is_fresh=*/false);
+  rig.add(1);
+  rig.send();
+  rig.advance(1s);
+  EXPECT_THAT(rig.ends, SizeIs(1));
+}
+
 TEST(TheQueueGauge, ShowsLateConnectsUntilOneIsPromptOrTheyAreOld) {
   QueueGauge gauge;
   const Instant now = Instant{} + 1h;
-  gauge.observe(100us, now);
-  gauge.observe(300ms, now + 1s);
-  EXPECT_EQ(gauge.read(now + 2s).delay, 300ms);
-  EXPECT_TRUE(gauge.read(now + 2s).is_fresh);
-  EXPECT_FALSE(gauge.read(now + 4s).is_fresh);
-  EXPECT_EQ(gauge.read(now + 10s).delay, 0ms);
-  gauge.observe(1ms, now + 1001ms);
-  EXPECT_EQ(gauge.read(now + 2s).delay, 0ms);
+  gauge.observe(kFar, 100us, now);
+  gauge.observe(kFar, 300ms, now + 1s);
+  EXPECT_EQ(gauge.read(kFar, now + 2s).delay, 300ms);
+  EXPECT_TRUE(gauge.read(kFar, now + 2s).is_fresh);
+  EXPECT_FALSE(gauge.read(kFar, now + 4s).is_fresh);
+  EXPECT_EQ(gauge.read(kFar, now + 10s).delay, 0ms);
+  gauge.observe(kFar, 1ms, now + 1001ms);
+  EXPECT_EQ(gauge.read(kFar, now + 2s).delay, 0ms);
 }
 
 TEST(TheQueueGauge, ShowsNoneOnAPathThatHasAlwaysBeenLong) {
   QueueGauge gauge;
   const Instant now = Instant{} + 1h;
-  gauge.observe(90ms, now);
-  gauge.observe(110ms, now + 1s);
-  EXPECT_EQ(gauge.read(now + 1s).delay, 0ms);
+  gauge.observe(kFar, 90ms, now);
+  gauge.observe(kFar, 110ms, now + 1s);
+  EXPECT_EQ(gauge.read(kFar, now + 1s).delay, 0ms);
 }
 
 class ATargetThatLags : public testing::Test, public OriginRig {
@@ -163,6 +214,20 @@ TEST_F(ATargetThatLags, IsAskedOnEveryLaneBeforeItIsFailed) {
   EXPECT_GT(dials(3), 0U);
   advance(1ms);
   EXPECT_TRUE(origin.failure());
+}
+
+TEST_F(ATargetThatLags, DoesNotKeepTheFallbackWaitingOnceItHasHadTimeToCatchUp) {
+  learn_of(800ms);
+  advance(800ms);
+  probes_within(900ms);
+  EXPECT_GT(dials(3), 0U);
+}
+
+// See journal/bugs/stale-lag-delays-failover.md.
+TEST_F(ATargetThatLags, KnownIssueUntilThenAFailoverTakesOverASecond) {
+  learn_of(400ms);
+  probes_within(1s);
+  EXPECT_EQ(dials(3), 0U);
 }
 
 TEST_F(ATargetThatLags, IsTakenForPromptAgainAfterAPause) {

@@ -175,7 +175,8 @@ protocol::Saturation Outbound::saturation(Instant now) const {
 // The queues between machines are not on the way to a peer on this one.
 void Outbound::heed_queue(Instant now) {
   const bool is_here = lanes_.socket(protocol::LaneId{}).is_loopback();
-  origin_.set_queue(is_here ? protocol::QueueGauge::Reading() : context_->delays.queue(now));
+  origin_.set_queue(is_here ? protocol::QueueGauge::Reading()
+                            : context_->delays.queue(lanes_.address(), now));
 }
 
 // What the node's other endpoints have found, before each timeout.

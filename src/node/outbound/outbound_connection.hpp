@@ -38,6 +38,8 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] Step establish(std::uint32_t events, Turn& turn);
   [[nodiscard]] bool is_held_back();
   void note_connected();
+  void note_opening(const Outbound::Access& origin, Instant now);
+  [[nodiscard]] bool leaves_the_machine();
   [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
   void knock_at_fallbacks();

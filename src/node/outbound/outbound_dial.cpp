@@ -153,13 +153,23 @@ void OutboundConnection::note_connected() {
   const lanes::Socket& socket = link_->stream().socket();
   const Duration round_trip = took < protocol::kFabricGrace ? took : socket.round_trip();
   // The kernel may have no measure of a dial that it had to repeat.
-  if (round_trip > Duration() && !dialled_.is_loopback() &&
-      socket.local_address().ip != dialled_.ip) {
-    context_.delays.observe_connect(round_trip, now);
-    origin->set_queue(context_.delays.queue(now));
+  if (round_trip > Duration() && leaves_the_machine()) {
+    const Address& peer = origin.peer_lanes().address();
+    context_.delays.observe_connect(peer, round_trip, now);
+    origin->set_queue(context_.delays.queue(peer, now));
   }
   origin->handle_connected(channel_, now, round_trip);
   origin.peer().ports().connected(dialled_, took, now);
+}
+
+void OutboundConnection::note_opening(const Outbound::Access& origin, Instant now) {
+  origin.peer().ports().heard(dialled_, now - channel_.dial.began_at(), now);
+  if (context_.delays.is_queued() && leaves_the_machine())
+    context_.delays.observe_opening(now - channel_.last_step());
+}
+
+bool OutboundConnection::leaves_the_machine() {
+  return !dialled_.is_loopback() && link_->stream().socket().local_address().ip != dialled_.ip;
 }
 
 // A fallback is dialled only in an outage, and the kernel asks for an unknown neighbour only once a

@@ -9,9 +9,11 @@
 #include <atomic>
 #include <mutex>
 
+#include "lanes/seal.hpp"
 #include "node/mutex.hpp"
 #include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"
+#include "stile/address.hpp"
 
 namespace stile::node {
 
@@ -32,24 +34,33 @@ class AnswerDelays {
   }
 
   /// TCP has connected to another machine.
-  void observe_connect(Duration round_trip, Instant now) {
+  void observe_connect(const Address& peer, Duration round_trip, Instant now) {
     const std::lock_guard lock(mutex_);
-    gauge_.observe(round_trip, now);
-    is_queued_.store(gauge_.read(now).delay > Duration(), std::memory_order_relaxed);
+    gauge_.observe(machine_of(peer), round_trip, now);
+    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
   }
-  /// It takes no lock while there is no queue.
-  [[nodiscard]] protocol::QueueGauge::Reading queue(Instant now) {
-    if (!is_queued_.load(std::memory_order_relaxed)) return {};
+  /// The peer has spoken so long after that.
+  void observe_opening(Duration took) {
     const std::lock_guard lock(mutex_);
-    const protocol::QueueGauge::Reading reading = gauge_.read(now);
-    is_queued_.store(reading.delay > Duration(), std::memory_order_relaxed);
-    return reading;
+    gauge_.observe_at_most(took);
+  }
+  [[nodiscard]] bool is_queued() const { return is_queued_.load(std::memory_order_relaxed); }
+  /// It takes no lock while there is no queue.
+  [[nodiscard]] protocol::QueueGauge::Reading queue(const Address& peer, Instant now) {
+    if (!is_queued()) return {};
+    const std::lock_guard lock(mutex_);
+    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
+    return gauge_.read(machine_of(peer), now);
   }
 
  private:
   /// No failover waits for longer.
   static constexpr Duration kLongest = protocol::kLapse / 2;
 
+  [[nodiscard]] static protocol::QueueGauge::Machine machine_of(const Address& peer) {
+    const auto& ip = peer.lanes.front().socket.ip;
+    return protocol::QueueGauge::Machine{lanes::checksum(std::as_bytes(std::span(ip)))};
+  }
   [[nodiscard]] bool is_stale(Instant now) const {
     return now - observed_at_.load(std::memory_order_relaxed) > protocol::kPeerDeadline;
   }

@@ -1,11 +1,12 @@
 // Whether a node's dials meet a queue, and how long it is (journal/one-dial-schedule.md).
 //
-// Only TCP's round trips on connections that were made count, as the kernel measured them, so an
-// outage or a slow thread shows none. The least of late is taken, so that a far peer does not slow
-// the search for a near one that is being dialled too.
+// Only TCP's round trips on connections that were made count, as the kernel measured them, so a
+// silence or a slow thread shows none. The least of late is taken. A delay on the way to one
+// machine says nothing of the way to another, until several in a row have shown it.
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/tuning.hpp"
 
@@ -13,31 +14,59 @@ namespace stile::protocol {
 
 class QueueGauge {
  public:
+  enum class Machine : std::uint64_t {};
   struct Reading {
     Duration delay{};       ///< The round trip by way of the queue, or zero if there is none.
-    bool is_fresh = false;  ///< A dial has met it in the last two seconds.
+    bool is_fresh = false;  ///< A dial to that very machine has met it in the last two seconds.
   };
 
-  void observe(Duration round_trip, Instant now) {
+  void observe(Machine to, Duration round_trip, Instant now) {
+    if (round_trip <= least_ || now - observed_at_ >= kLongestDoubt) {
+      least_ = round_trip;
+      observed_at_ = now;
+    }
     least_ever_ = std::min(least_ever_, round_trip);
-    if (round_trip > least_ && now - observed_at_ < kLongestDoubt) return;
-    least_ = round_trip;
-    observed_at_ = now;
+    observe_at_most(round_trip);
+    if (!is_queued(now)) return;
+    auto* place = std::ranges::find(witnesses_, to, &Witness::machine);
+    if (place == witnesses_.end()) place = std::ranges::min_element(witnesses_, {}, &Witness::at);
+    *place = {to, now};
   }
-  /// A path that has always been long has no queue.
-  [[nodiscard]] Reading read(Instant now) const {
-    const bool is_queued = least_ >= kFabricGrace && least_ / 2 >= least_ever_;
-    if (!is_queued || now - observed_at_ >= kRemembered) return {};
-    return {.delay = least_, .is_fresh = now - observed_at_ < kPeerDeadline};
+  /// A later round trip took no longer. The first may have had a wait for ARP in it.
+  void observe_at_most(Duration round_trip) {
+    least_ = std::min(least_, round_trip);
+    if (!is_long()) witnesses_ = {};
+  }
+
+  /// On the way to anywhere.
+  [[nodiscard]] bool is_queued(Instant now) const {
+    return is_long() && now - observed_at_ < kRemembered;
+  }
+  [[nodiscard]] Reading read(Machine to, Instant now) const {
+    if (!is_queued(now)) return {};
+    const auto is_remembered = [&](const Witness& each) { return now - each.at < kRemembered; };
+    const auto* const own = std::ranges::find(witnesses_, to, &Witness::machine);
+    if (own != witnesses_.end() && is_remembered(*own))
+      return {.delay = least_, .is_fresh = now - own->at < kPeerDeadline};
+    return {.delay = std::ranges::all_of(witnesses_, is_remembered) ? least_ : 0ns};
   }
 
  private:
   /// It outlasts a few searches in which every dial was lost.
   static constexpr Duration kRemembered = 4 * kPeerDeadline;
 
+  struct Witness {
+    Machine machine{};
+    Instant at = Instant{} - kRemembered;
+  };
+
+  /// A path that has always been long has no queue.
+  [[nodiscard]] bool is_long() const { return least_ >= kFabricGrace && least_ / 2 >= least_ever_; }
+
   Duration least_ever_ = kLongestTimeout / 2;  // A node may have begun behind a long queue.
   Duration least_{};                           // Of late.
   Instant observed_at_{};
+  std::array<Witness, 3> witnesses_{};  // The latest machines that were reached late.
 };
 
 }  // namespace stile::protocol

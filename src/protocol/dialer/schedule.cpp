@@ -223,16 +223,17 @@ Instant Dialer::in_time_for_the_queue() const {
   return clock_.due_at() - 2 * queue_delay() - kSlowestTick;
 }
 
-// One goes in time to get through, unless a handshake is doing so. If the queue may have gone,
-// another goes at the last moment.
+// One goes in time to get through, unless a handshake is doing so. If the queue may have gone, or
+// may not be on that lane's way, another goes at the last moment.
 Instant Dialer::last_call_behind_a_queue(const Path& lane) const {
   const Duration trip = queue_delay();
   const Instant in_time = in_time_for_the_queue();
   const Dials own = dials(lane);
-  const Instant again_at = queue_is_fresh_ ? kNever : last_moment(lane) - kCloseEnough / 2;
+  const bool is_settled = queue_is_fresh_ && own.dialled_at >= clock_.since();
+  const Instant again_at = is_settled ? kNever : last_moment(lane) - kCloseEnough / 2;
   if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - patience()) return again_at;
   const Instant at = std::max(in_time, last_advance() + with_margin(trip) + kSlowestTick);
-  return is_too_late(at) ? kNever : std::min(at, again_at);
+  return is_too_late(at) ? again_at : std::min(at, again_at);
 }
 
 Instant Dialer::next_last_call_at(const Path& lane) const {
