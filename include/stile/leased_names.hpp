@@ -47,7 +47,8 @@ class LeasedNames {
 
   /// Returns the lease's length and two renewals after the claim, when no transfer to an earlier
   /// holder can begin any more. Offer no memory before. The wait begins afresh if etcd loses
-  /// the claim. It fails if the name has been taken since, or if etcd then stays away for a lease.
+  /// the claim, or gets a new leader. It fails if the name has been taken since, or if etcd then
+  /// stays away for a lease, or keeps changing its leader.
   [[nodiscard]] Status outlast_predecessor(const std::stop_token& stop = {}) const;
 
   /// Asks etcd who has the name, asks that node, and takes a lease, which a thread then renews.

@@ -1,6 +1,6 @@
 # Two restores of etcd can let writes reach a replaced Mooncake engine
 
-**Status:** open.
+**Status:** fixed in part: unless etcd's lease checkpoints are on, which by default they are not.
 
 **Found by** reasoning about the fix for [short outages of etcd](x25-flapping-etcd-fails-transfers.md), which made it possible.
 
@@ -8,6 +8,10 @@
 
 **Cause.** The predecessor found its claim intact, so its name lease runs on past the successor's wait.
 
-**Fix.** None was tried. To count no renewal after an outage closes it, and [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps.
+**Fix.** A restored etcd has a new leader, and the age of a lease that nobody renews tells since when. The successor's wait now counts only from then. Checkpoints keep that age through a restore, and so hide it.
+To count no renewal after an outage would close that too, but [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps. Left to try: begin afresh whenever the successor itself has been out of touch.
 
-**Test.** tests/known/two-restores-hide-a-successor.
+**Cost.** Two more requests. An election during `initialize` makes its wait begin afresh, and it gives -1 if elections go on for five such waits.
+
+**Test.** `NewEtcd.MakesTheWaitForAPredecessorBeginAfresh` in tests/registry, and `test_a_replaced_engine_gets_no_write_after_two_restores` in bindings/python/tests/mooncake_restore_timed_test.py. Both fail without the fix.
+`Succession.KnownIssueARestore…` shows what is left, on an etcd that only seems old. None has run with real checkpoints.

@@ -26,6 +26,8 @@ static_assert(LeasedNames::Answer::extent == sizeof(Reading));
 /// A holder is sure again within three of its return, and may return within one of ours.
 constexpr int kRenewalsToRecover = 4;
 constexpr auto kPoll = 100ms;
+/// A successor gives up on an etcd that is still changing its leader after so many of its waits.
+constexpr int kMostWaits = 5;
 
 /// The holder read its clock after `asked_at`, so its renewal is at most so old.
 bool has_renewed_within(nanoseconds length, const Reading& reading, nanoseconds asked_at) {
@@ -75,16 +77,28 @@ LeasedNames::LeasedNames(const Registry& registry, NameClaim claim, milliseconds
 
 // If etcd loses our claim, an earlier holder can go on renewing, and be sure, for two intervals.
 // They also cover the drift between clocks. It can go on for as long as etcd is without our claim,
-// so only a look at the end shows that the wait has counted.
+// so only a look at the end shows that the wait has counted. And that speaks only for the time
+// since etcd got its leader: before, it may have been restored to an earlier claim, and then to
+// ours.
 Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
   const values::Uncancellable uncancellable;
   if (!claim_.keeper_.usable()) return claim_.status();
   const registry::Keeper& keeper = *claim_.keeper_;
   const auto renewals = registry::kRenewalsToMiss * registry::renewal_interval(registry_.lease_);
   const auto claimed_at = values::boot_time() - (Patience::Clock::now() - claimed_at_);
+  const nanoseconds wait = length_ + renewals;
+  const nanoseconds give_up_at = values::boot_time() + kMostWaits * wait;
+  nanoseconds elected_by{};
   const auto due_at = [&] {
-    return std::max(claimed_at, keeper.forgotten_at()) + length_ + renewals;
+    return std::max({claimed_at, keeper.forgotten_at(), elected_by}) + wait;
   };
+  registry::Etcd& etcd = *registry_.etcd_;
+  const auto note_uptime = [&] {
+    return etcd.uptime(etcd.within_timeout(stop)).map([&](nanoseconds uptime) {
+      elected_by = values::boot_time() - uptime;
+    });
+  };
+  std::ignore = note_uptime();  // We may be the first to ask, which starts the count.
   const Patience patience{stop};
   for (Status kept; true; patience.sleep(kPoll)) {
     patience.sleep(due_at() - values::boot_time());
@@ -93,8 +107,10 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
     if (!held && held.error().code() != Errc::system) return held;
     const nanoseconds asked_at = values::boot_time();
     if (!kept && asked_at > due_at() + length_) return kept;
-    kept = keeper.confirm(registry_.etcd_->within_timeout(stop));
+    kept = keeper.confirm(etcd.within_timeout(stop)).and_then(note_uptime);
     if (kept && asked_at >= due_at()) return {};
+    if (elected_by > give_up_at)
+      return fail(Errc::system, "cannot use etcd: its leader keeps changing");
   }
 }
 

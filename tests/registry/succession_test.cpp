@@ -216,5 +216,31 @@ TEST_F(Succession, AndFailsIfEtcdDoesNotReturn) {
   EXPECT_EQ(code_of(names.outlast_predecessor()), Errc::system);
 }
 
+// The claim is there before and after, but etcd may have had its predecessor's in between.
+TEST(NewEtcd, MakesTheWaitForAPredecessorBeginAfresh) {
+  EtcdServer etcd({.seems_old = false});
+  Node node = must(Node::start({}));
+  const LeasedNames names =
+      must(LeasedNames::claim(must(Registry::open(etcd.config())), node, "a", 3s));
+  std::this_thread::sleep_for(2s);
+  etcd.back_up();
+  const auto restored_at = Clock::now();
+  etcd.restore();
+  EXPECT_THAT(names.outlast_predecessor(), Succeeds());
+  EXPECT_GE(Clock::now() - restored_at, 5s);
+}
+
+// Passes only if it sees its bug: journal/bugs/two-restores-hide-a-successor.md. This etcd seems
+// old after a restore, as one with lease checkpoints does.
+TEST_F(Succession, KnownIssueARestoreThatKeepsLeasesAgesDoesNotRestartTheWait) {
+  const LeasedNames names = must(LeasedNames::claim(registry_, node_, "a", 8s));
+  std::this_thread::sleep_for(10s);
+  etcd_.back_up();
+  etcd_.restore();
+  const auto restored_at = Clock::now();
+  EXPECT_THAT(names.outlast_predecessor(), Succeeds());
+  EXPECT_LT(Clock::now() - restored_at, 8s);
+}
+
 }  // namespace
 }  // namespace stile::test

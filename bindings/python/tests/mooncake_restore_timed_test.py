@@ -1,6 +1,7 @@
 """A process loses its name unawares, or a backup of etcd leads to it after it has."""
 
 import contextlib
+import shutil
 import socket
 import threading
 import time
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import stile
-from engines import PAGE, SHORT_LEASE_S, Brief, BriefNear, BriefSuccessor, Far, Relay
+from engines import PAGE, SHORT_LEASE_S, Brief, BriefNear, BriefSuccessor, Far, Near, Patient, Relay
 from support import PATIENCE_S, eventually, private_host
 
 
@@ -185,3 +186,39 @@ def test_a_peer_and_its_sender_that_are_both_cut_off_from_etcd_stop_before_a_suc
     assert scene.old.read(0, PAGE) == scene.new.read(0, PAGE) == bytes(PAGE)
     assert scene.near.engine.send_probe(scene.name) == scene.near.write(scene.new) == 0
     assert scene.new.read(0, PAGE) == scene.near.read(0, PAGE)
+
+
+def test_a_replaced_engine_gets_no_write_after_two_restores(spawn, etcd_server, tmp_path):
+    etcd, name = etcd_server.address, private_host()
+    with Relay(etcd) as old_way, Relay(etcd) as new_way, ThreadPoolExecutor() as threads:
+        near = Near("127.0.0.1", old_way.address)
+        old = Far(spawn, name, old_way.address).register()
+        old.name = name
+        with_the_old_claim = etcd_server.back_up()
+        eventually(lambda: near.write(old) == 0)
+
+        def holder():
+            return stile.Registry([f"http://{etcd}"]).list().get(name)
+
+        old_holder = holder()
+        assert old_holder
+        old.process.freeze()
+        successor = threads.submit(Far, spawn, name, new_way.address, kind=Patient)
+        eventually(lambda: holder() not in (None, old_holder))
+        time.sleep(1)  # Until the successor has begun to wait.
+        old_way.refuse()
+        new_way.refuse()
+        etcd_server.stop()
+        with_the_new_claim = shutil.copytree(tmp_path / "etcd", tmp_path / "later")
+        etcd_server.start(with_the_old_claim)
+        old_way.refuse(False)
+        old.process.thaw()
+        for _ in range(20):
+            near.write(old)
+            time.sleep(0.2)
+        old_way.refuse()
+        etcd_server.restore(with_the_new_claim)
+        new_way.refuse(False)
+        assert successor.result()
+        assert near.write(old, PAGE) == -1
+        assert old.read(PAGE, PAGE) == bytes(PAGE)
