@@ -132,7 +132,8 @@ class Transfers {
 
   /// For a receiver that has no grant to revoke. From now on a push that fails or is cancelled is
   /// done only once none of it can begin to land: when the peer has confirmed that, or its writes
-  /// have expired, usually two seconds later. abandon() and close() still do not wait.
+  /// have expired, usually two seconds later. That holds after abandon() too, and quiesce() waits
+  /// for it. close() does not.
   void make_failures_final();
   /// From now on a longer deadline than two seconds is only for a peer that is silent. It is not
   /// for one whose lanes all refuse connections, as when its process has ended.

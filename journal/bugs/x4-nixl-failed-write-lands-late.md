@@ -8,6 +8,6 @@
 
 **Cause.** src/handoff/feeder.cpp:356-358 ends the transfer two seconds after its last progress. But its bytes were sent later than that, with a lease of two seconds from then.
 
-**Fix.** With `Transfers::make_failures_final()`, a push in doubt ends only after a reset or once its lease has expired. That costs about two seconds more when the peer is silent. A copy that has begun can still finish, and closing does not wait.
+**Fix.** With `Transfers::make_failures_final()`, a push in doubt ends only after a reset or once its lease has expired. That costs about two seconds more when the peer is silent. A copy that has begun can still finish.
 
 **Test.** `AFinalFailureTimed.IsNotReportedBeforeItsWritesHaveExpired` in tests/transfers/process_test.cpp. It checks the wait, and not the late bytes, which need a network with queues.

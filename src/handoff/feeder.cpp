@@ -114,8 +114,9 @@ void Feeder::open_gate(Job& job) noexcept {
 }
 
 void Feeder::abandon(Job& job, Instant now) noexcept {
-  if (job.is_expiring) return report(job);
-  job.abandoned = true;
+  // Once a push is over, the caller may tell its peer to use those bytes for something else.
+  job.abandoned |= !job.is_push() || !shared_.failures_are_final;
+  if (job.is_expiring) return;
   // In any other state, the endpoint is giving back what it has already.
   if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) {
     // The reset has two seconds of its own, but the other transfers' have begun.
@@ -133,9 +134,13 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
   for_each(jobs_, [&](Job& job) {
-    if (!job.is_barrier) abandon(job, now);
+    if (job.is_barrier) return;
+    job.abandoned = true;  // The barrier waits in its place.
+    abandon(job, now);
   });
-  report_expiring();
+  for_each(expiring_, [this](Job& job) {
+    if (!job.is_barrier) report(job);
+  });
   if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
   barrier->is_barrier = barrier->in_doubt = true;
   barrier->deadline = has_been_silent_ ? grace : TransferOptions::kLeastDeadline;
@@ -565,7 +570,7 @@ void Feeder::finish(Job& job) noexcept {
     recovery_.forget_attempts();
     stalled_bytes_ = 0;
   }
-  const bool may_land = job.in_doubt && job.is_push() && !job.has_landed();
+  const bool may_land = job.in_doubt && (job.is_barrier || (job.is_push() && !job.has_landed()));
   if (!may_land || !shared_.failures_are_final || job.abandoned) return report(job);
   job.is_expiring = true;
   expiring_.push_back(job);

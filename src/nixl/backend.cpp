@@ -300,6 +300,10 @@ Status Backend::close() {
     regions_.clear();
   }
   messenger_.flush(TransferOptions::kLeastDeadline);
+  // Closing would end a write that can still land, on whatever its receiver puts there next.
+  for (const Running& each : running_) {  // Nothing changes the list any more.
+    if (each.plan->operation == Operation::write) std::ignore = each.transfer.wait();
+  }
   transfers_.close();
   messenger_.close();
   const std::lock_guard lock(mutex_);

@@ -121,5 +121,14 @@ TEST_F(AFinalFailureTimed, IsNotReportedBeforeItsWritesHaveExpired) {
   EXPECT_GT(std::chrono::steady_clock::now() - failed_at, 20ms);
 }
 
+TEST_F(AFinalFailureTimed, NorDoesQuiescingEndBeforeThat) {
+  const auto began_at = std::chrono::steady_clock::now();
+  const Transfer transfer = push(8, 8, {.deadline = 600s});
+  await("the endpoint to fail", [&] { return transfer.state() == TransferState::retrying; });
+  transfers.quiesce({});
+  // A lease of two seconds, and its allowance for drift.
+  EXPECT_GT(std::chrono::steady_clock::now() - began_at, 2060ms);
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -12,6 +12,7 @@ from unittest import mock
 import numpy as np
 import pytest
 from engines import PAGE, SIZE, Far, HoldingRelay, Near, Relay
+from mooncake_interrupts_test import interrupted_once
 from stile import Direction, Fault
 from stile.mooncake import _running
 from support import MIB, PATIENCE_S, eventually, noise, private_host
@@ -122,6 +123,17 @@ def test_a_write_that_has_failed_never_lands_on_what_its_receiver_puts_there(hel
     assert far.process.call("write_bytes_to_buffer", far.base, bytes(PAGE), PAGE) == 0
     if relay.holds:  # Unless the machine was too busy to send it again in time.
         relay.deliver()
+    assert far.read(0, PAGE) == bytes(PAGE)
+
+
+def test_nor_does_one_that_was_interrupted(held, near):
+    far, relay = held
+    assert near.write(far) == 0
+    near.pool[:PAGE] = 1
+    with interrupted_once(lambda: relay.holds):
+        near.write(far)
+    assert far.process.call("write_bytes_to_buffer", far.base, bytes(PAGE), PAGE) == 0
+    relay.deliver()
     assert far.read(0, PAGE) == bytes(PAGE)
 
 

@@ -4,6 +4,7 @@ import os
 
 import pytest
 import stile
+from mooncake_senders_test import DeliveringRelay
 from stile import nixl
 from support import MIB, eventually, private_host, run_program
 
@@ -117,6 +118,22 @@ def test_closing_raises_for_a_notification_that_is_lost(ranks, capfd):
     with pytest.raises(nixl.nixlCancelledError, match="1 notification"):
         sender.agent.close()
     assert sender.agent.node.closed and capfd.readouterr().err.count("1 notification(s)") == 1
+
+
+def test_a_write_never_lands_once_its_agent_has_closed(rank, tmp_path, monkeypatch):
+    lane, settings = f"{private_host()}:7000", tmp_path / "stile.toml"
+    with DeliveringRelay(lane) as relay:
+        settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
+        sender = rank("sender")
+        monkeypatch.setenv("STILE_CONFIG", str(settings))
+        sender.meet(receiver := rank("receiver"))
+        sender.move("WRITE", [0], [0])
+        sender.pool[0] = 1
+        sender.start("WRITE", [0], [0])
+        eventually(lambda: relay.holds)
+        sender.agent.close()
+        relay.deliver()
+        assert not receiver.pool[0].any()
 
 
 def test_a_read_that_was_forgotten_does_not_land_over_the_next_into_its_pages(rank):
