@@ -4,10 +4,12 @@
 
 **Found by** an independent model that read the manual's limits against its promises.
 
-**How it shows.** vLLM 0.10.2 without the plugin gives wrong tokens after [an abort](../blocks-of-an-aborted-request.md). The plugin is absent if NIXL is kept with the backend `STILE`, or if `VLLM_PLUGINS` leaves it out. Versions up to 0.16 get only the guard for aborts, and later ones none. LMCache 0.4's P2P backend frees pages at its own timeout. All but the first are from reading.
+**How it shows.** vLLM 0.10.2 without the plugin gives wrong tokens after [an abort](../blocks-of-an-aborted-request.md). The plugin is absent if NIXL is kept with the backend `STILE`, or if `VLLM_PLUGINS` leaves it out. Versions up to 0.16 get only the guard for aborts, and later ones none. All but the first are from reading.
 
 **Cause.** The engine reuses pages under a running transfer, or uses those of a failed one. No transport is told.
 
 **Fix.** Each guard patches one version's classes. None has been written for these.
+
+**Attempts to refute it.** An independent model found none that a transport could make, since it sees the same calls whether or not the pages have changed hands. But more guards are possible: it wrote one for [LMCache's P2P backend](lmcache-p2p-frees-pages-under-a-request.md). Those for later vLLMs are left to write.
 
 **Test.** `./dev vllm` shows the abort without the plugin. It needs vLLM, so CI does not run it.

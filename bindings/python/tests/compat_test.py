@@ -1,6 +1,7 @@
 """What the folder of `stile.compat` does for Mooncake's modules, and for stand-in clients."""
 
 import asyncio
+import contextlib
 import os
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from types import SimpleNamespace as Record
 import pytest
 import stile.compat
 from engines import PAGE, SIZE, Worker
-from stile.compat import _lmcache, _lmcache_pd
+from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
 from stile.compat._vllm.scheduler import report
 from support import MIB, private_host
@@ -121,6 +122,66 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
     assert [bool(backend.data.get(key, None)) for key in "ab"] == [False, True]
     retry = backend._allocate_and_put(Record(keys="cab"))
     assert (retry.already_sent_indexes, retry.remote_indexes) == ([2], [2, 0])
+
+
+class CountedPage:
+    count = 1
+
+    def ref_count_up(self):
+        self.count += 1
+
+    def ref_count_down(self):
+        self.count -= 1
+
+
+@pytest.mark.parametrize("fate", ["times out", "is repeated", "is cancelled"])
+def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fate):
+    sent, written = [], []
+
+    class Backend:
+        def __init__(self):
+            self.transfer_channel = Record(get_local_mem_indices=list)
+            self.lookup_id_to_peer_mapping = {}
+
+        async def batched_get_non_blocking(self, lookup_id, keys, transfer_spec):
+            pages = self.transfer_channel.get_local_mem_indices([CountedPage() for _ in keys])
+            sent.append(Record(lookup_id=lookup_id, receiver_id="asker", keys=keys, pages=pages))
+            if transfer_spec == "is cancelled":
+                raise asyncio.CancelledError
+            if transfer_spec:
+                await self._ensure_peer_connection()
+            if transfer_spec == "times out":
+                return self._cleanup_memory_objects(pages) or []
+            return pages[: (await self._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks]
+
+        async def _ensure_peer_connection(self):
+            pass
+
+        def _cleanup_memory_objects(self, mem_objs):
+            pass  # So any count above one is the guard's.
+
+        async def _handle_batched_lookup_and_get(self, msg):
+            written.extend(msg.keys)
+            return Record(num_hit_chunks=len(msg.keys))
+
+    _lmcache_p2p.guard(Record(P2PBackend=Backend, BatchedLookupAndGetRetMsg=Record))
+    backend = Backend()
+
+    def get(key, its_fate=None):
+        backend.lookup_id_to_peer_mapping["id"] = "peer", "location"
+        with contextlib.suppress(asyncio.CancelledError):
+            return asyncio.run(backend.batched_get_non_blocking("id", [key], its_fate))
+
+    get("first", fate)
+    if fate != "is repeated":
+        assert get("unsent", "times out") == [] == sent[-1].pages
+    assert sent[0].pages[0].count == 2
+    assert [page.count for page in get("second") + sent[0].pages] == [1, 1]
+    assert asyncio.run(backend._handle_batched_lookup_and_get(sent[0])).num_hit_chunks == 0
+    assert written[-1] == "second"
+    successors = rank("successor").here
+    backend.transfer_channel.remote_xfer_handlers_dict = {"asker": successors}
+    assert asyncio.run(backend._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks == 0
 
 
 @pytest.mark.parametrize("port", [0, 7000])

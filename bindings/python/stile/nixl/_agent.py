@@ -183,7 +183,7 @@ class nixl_agent(Backends, Closing):
             if is_strided and not hasattr(xfer_list, "data_ptr"):
                 xfer_list = _core.Integers(xfer_list, _STRIDED_COLUMNS)
             rows = self.get_xfer_descs(xfer_list, mem_type)._rows
-            return nixl_prepped_dlist_handle(self, self._core.prepare(name, rows))
+            return nixl_prepped_dlist_handle(self, self._core.prepare(name, rows), name)
 
     def make_prepped_xfer(
         self,

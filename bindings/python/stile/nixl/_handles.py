@@ -24,6 +24,10 @@ class _Handle(Generic[_Core]):
 class nixl_prepped_dlist_handle(_Handle[_core.NixlList]):
     """Descriptors of one process's registered memory, to be chosen by index."""
 
+    def __init__(self, agent: object, core: _core.NixlList, owner: str | bytes):
+        super().__init__(agent, core)
+        self._owner = owner.decode(errors="replace") if isinstance(owner, bytes) else owner
+
     def release(self) -> None:
         """Frees it. Transfers that were made from it stay valid."""
         self._core = None
