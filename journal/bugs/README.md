@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 20 are open, 43 fixed in part and 560 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 18 are open, 45 fixed in part and 561 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -14,13 +14,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
-- [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
@@ -73,6 +71,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Puts, adds and notifications landed after a reset](x07-adds-and-notifications-land-after-a-reset.md)
 - [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
+- [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 
 ## Fixed
 
@@ -600,6 +600,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A retried request is decoded before its READ has landed](vllm-retry-runs-before-its-read.md)
 - [A request that reused an aborted request's id was answered from that one's cache](vllm-reused-id-gets-aborted-prompts-cache.md)
 - [X10: with a deadline above vLLM's timeout, one outage gives wrong tokens](x10-deadline-above-vllms-timeout.md)
+- [LMCache's P2P backend freed pages that a peer had yet to write](lmcache-p2p-frees-pages-under-a-request.md)
 
 ### NIXL
 

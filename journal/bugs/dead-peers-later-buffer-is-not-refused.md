@@ -12,5 +12,8 @@
 
 **What remains.** A buffer that was registered after the sender's last call cannot be known to it. To refuse every address until a probe would lock out all successors of senders that never probe, and would still not cover a sender that had never called the dead process. A name that belongs to one process has neither fault.
 
+**Attempts to refute it.** An independent model tried having a process tell its senders of each buffer before `register_memory` returns, and having it leave its table in a file for its successor. The first makes registering wait for a sender that is cut off, and misses one that has yet to call. The second misses a new container.
+Neither tells two runs apart. In both, each process registers address *a*, and the sender then writes there. In one its program had *a* from the dead process, and in the other from the successor. The engines see the same, so to refuse the first fails the second, which is correct and works today.
+
 **Test.** `test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too` in bindings/python/tests/mooncake_reuse_test.py, which fails without the fix.
 `test_a_mooncake_write_for_a_dead_processs_newest_buffer_…` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -10,4 +10,7 @@
 
 **Fix.** It belongs in Open MPI.
 
+**Attempts to refute it.** An independent model considered two, and ran neither. The provider already takes one call at a time, and cannot hold a lock across Open MPI's own steps. To stop offering `FI_THREAD_SAFE` would shut out correct programs.
+But the race has not been located, so that it is Open MPI's rests on the `sockets` control alone.
+
 **Test.** None for the race. `./dev mpi4py` shows the crashes.

@@ -13,4 +13,7 @@ another formula, `rank * hosts / ranks`, and so may read some other rank's entry
 **Fix.** None is possible in the provider. It is given a valid key and address, of another rank's window, and writes there as it must.
 Make the number of ranks a multiple of the number of hosts: the two formulas then agree, however the ranks are placed.
 
+**Attempts to refute it.** An independent model looked for something that the provider could notice. The read of the wrong entry, and the put that follows, are what a correct job sends to reach that other rank.
+To refuse uneven layouts by Open MPI's environment would also refuse correct versions and jobs that use no window. To mend the entry would take knowledge of Open MPI's private table.
+
 **Test.** tests/known/mpi-uneven-hosts-lose-puts, which is expected to fail. Its control has six ranks.

@@ -10,4 +10,7 @@
 
 **Fix.** None is possible short of destroying the application's context. Until the device has caught up, `revoke()` fails, Python keeps the tensor, and [a sender that was not told](x05-hung-copy-lands-after-a-reset.md) cannot reset.
 
+**Attempts to refute it.** An independent model considered three, and ran none. To withhold the error until the device wakes is to hang. A kernel that checks a flag before it copies can hang just after the check.
+To copy in a helper process, and kill that, needs memory that can be exported, which not all can. It also rests on the driver ending the work of a device that does not respond.
+
 **Test.** `DevicesKnownIssue` in tests/devices.

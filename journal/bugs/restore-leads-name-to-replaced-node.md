@@ -10,4 +10,7 @@
 
 **Fix.** [Several cases were closed](../what-etcd-forgets.md). In this one the old node and etcd see just what they would if there had been no successor, so to refuse would also refuse every holder after a restore. Stop a node that has been replaced.
 
+**Attempts to refute it.** An independent model tried three. A longer wait for the successor moves the bound, and nothing bounds a partition. The successor could keep telling the old node, and senders could remember the highest generation that they have seen.
+Each of those would close some runs, and neither has been written. Neither helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
+
 **Test.** `NamesKnownIssue.ARestoreLeads…` in tests/registry.

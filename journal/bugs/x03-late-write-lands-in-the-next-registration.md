@@ -12,5 +12,8 @@
 
 **The caller's own memory.** Take two runs in which the receiver unregisters address *a* and registers it again, and the sender then writes to *a*. In one the write is for the old request, and in the other for the new. Every call and message is the same in both, so the engine cannot refuse only the first.
 
+**Attempts to refute it.** An independent model tried three. To refuse a reused address until `send_probe` fails every healthy program that registers a buffer for each request, since `malloc` repeats addresses.
+To make `register_memory` wait helps only if the old call comes within the wait, and nothing bounds that. To tell senders of each removal adds nothing: they read it from the table already, and still cannot tell which request their caller means.
+
 **Test.** `test_a_late_write_to_a_freed_managed_buffer_does_not_land_in_the_next_ones` in bindings/python/tests/mooncake_reuse_test.py. `test_managed_buffers_that_come_and_go_keep_to_one_stretch` demanded the reuse that was the bug. It keeps its workload, seed and 16 MiB, beyond the bytes that may rest.
 `test_a_mooncake_write_for_an_abandoned_buffer_…` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -13,6 +13,10 @@ notifications.
 **Fix.** Each put and atomic in host memory is [a restartable sequence](../writes-that-cannot-be-late.md) that
 reads the clock first. The clock is also read before each call, notification and call to a GPU's driver.
 
+**Attempts to refute it.** An independent model found no fix for a call. A handler is the program's own code, so a pause can come after any check and before its effect. A reset that waited for the old process would never end if that were dead.
+A notification has a fix left to try: read the clock under the queue's lock, and have `poll()` take that lock while a push is under way. The protocol must then be able to hold a notification that the queue turns down.
+It gains little, since the program can still take, after the reset, any that were queued before the pause.
+
 **Test.** `StoppedTarget.*` in tests/protocol and `Timely.*` in tests/values. The device history now excuses
 only an unconfirmed put into a stopped and replaced process, whose copy the driver had before the reset completed, by
 the driver's own record. Each condition has a forgery. A first version excused any put from before the stop, and a

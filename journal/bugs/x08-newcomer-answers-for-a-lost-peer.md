@@ -10,4 +10,7 @@
 
 **Fix.** [None is possible by address](../../docs/internals/identity.md#what-no-design-can-tell), while a restarted peer is to be found again. A handle goes only to its owner, and a name in etcd tells a newcomer apart.
 
+**Attempts to refute it.** An independent model tried three. To pin an address to the first process that answered locks out every restart. To compare machine, user and program refuses an upgrade or a new container, and admits the likeliest newcomer, another replica.
+A secret on disk is a name that someone must give out, as etcd's is, and a clone copies it. A clone could learn of itself from the hypervisor's generation ID, where there is one, but only after it has begun to run.
+
 **Test.** `test_a_newcomer_on_a_lost_peers_ports_…` in bindings/python/tests/known_issues_test.py is expected to fail. The copy has none, since it takes a hypervisor.
