@@ -26,9 +26,14 @@ StrayCheck::Step StrayCheck::next(std::uint64_t process) noexcept {
   std::erase_if(claimed_, has_verdict(KeyTrial::Verdict::worked));
   if (std::ranges::any_of(claimed_, has_verdict(KeyTrial::Verdict::failed))) return Step::cancel;
   if (std::ranges::any_of(disowned_, has_met_it)) return Step::cancel;
+  // A silent relay's two seconds end in a pass. So the process is asked again meanwhile, or one
+  // that dies would get two more.
+  if (unasked_.empty() && std::ranges::any_of(disowned_, may_meet_it)) {
+    unasked_.push_back(std::move(disowned_.back()));  // It has had the room.
+    disowned_.pop_back();
+  }
   if (!unasked_.empty()) return Step::ask;
-  const bool waits = !claimed_.empty() || std::ranges::any_of(disowned_, may_meet_it);
-  return waits ? Step::await_verdict : Step::pass;
+  return claimed_.empty() ? Step::pass : Step::await_verdict;
 }
 
 std::span<const std::shared_ptr<KeyTrial>> StrayCheck::batch() const {
