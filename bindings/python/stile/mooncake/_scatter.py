@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 from .. import InvalidArgument, _core
 from ._batches import BatchCalls
 from ._codes import on_error
-from ._types import ScatterTransferTicket, TransferOpcode
+from ._ticket import ScatterTransferTicket
+from ._types import TransferOpcode
 
 _Lists = Sequence[Sequence[int]]
 _Result = TypeVar("_Result")

@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from .. import _core
 from ._codes import LastStep, on_error
 from ._streams import StreamCalls
+from ._ticket import ScatterTransferTicket
 from ._types import (
     CompletionNotificationFallback,
     InnerTransferEngine,
     ScatterTransferCompletionStatus,
-    ScatterTransferTicket,
     TransferNotify,
     TransferOpcode,
     TransferStatus,
