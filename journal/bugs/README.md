@@ -176,6 +176,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Security and bounds
 
+- [A worker that started while the key file was missing kept a withdrawn key for good](pickled-config-still-readmits-expelled-node.md)
 - [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
 - [Held puts of 16 KiB took four times the memory that they were charged for](held-puts-take-four-times-their-bound.md)
 - [`stile agent --insecure=false` listened with no key, if its file said `insecure = true`](insecure-false-is-passed-over.md)
@@ -520,6 +521,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### libfabric and MPI
 
+- [libfabric: a fenced write behind a silent relay's block could wait two seconds twice](fence-behind-a-relay-waits-twice.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
 - [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)

@@ -60,13 +60,13 @@ Sighting::Digest digest_of(const ClusterKey& key, const std::filesystem::path& f
   return digest;
 }
 
-void note_read(const ClusterKey& key, const std::filesystem::path& file) {
+}  // namespace
+
+void values::note_read(const ClusterKey& key, const std::filesystem::path& file) {
   if (values::was_read_from(key, file)) return;
   auto* const sighting = new Sighting{digest_of(key, file), last_sighting.load()};
   while (!last_sighting.compare_exchange_weak(sighting->earlier, sighting)) continue;
 }
-
-}  // namespace
 
 bool values::was_read_from(const ClusterKey& key, const std::filesystem::path& file) {
   const Sighting::Digest digest = digest_of(key, file);

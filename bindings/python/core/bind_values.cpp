@@ -8,6 +8,7 @@
 #include "bindings.hpp"
 #include "stile/device.hpp"
 #include "storage_lock.hpp"
+#include "values/cluster_key.hpp"
 
 namespace stile::python {
 namespace {
@@ -64,6 +65,10 @@ void bind_config(py::module_& module) {
       .def_readwrite("encrypt", &Config::encrypt)
       .def_readwrite("ports", &Config::ports)
       .def_readwrite("cards", &Config::cards)
+      .def("note_key_is_from_file",
+           [](const Config& self) {
+             if (self.key) values::note_read(*self.key, self.key_file);
+           })
       .def_property(
           "key_file",
           [](const Config& self) {

@@ -166,10 +166,6 @@ def key_to_core(key: ClusterKey) -> _core.Key:
     return _core.Key(expect(bytes, expect(ClusterKey, key).secret))
 
 
-def _can_be_read_again(key: ClusterKey, file: Path | None) -> bool:
-    return file is not None and expect(ClusterKey, key)._file == file and os.access(file, os.R_OK)
-
-
 def to_core(config: Config) -> _core.Config:
     expect(Config, config)
     result = _core.Config()
@@ -178,10 +174,12 @@ def to_core(config: Config) -> _core.Config:
         _core.Lane(at.listen, at.advertise, at.fallback, at.cores, at.rdma) for at in lanes
     ]
     result.zero_copy = expect(ZeroCopy, config.zero_copy).value
-    if config.key is not None and not _can_be_read_again(config.key, config.key_file):
+    if config.key is not None:
         result.key = expect(bytes, expect(ClusterKey, config.key).secret)
     if config.key_file is not None:
         result.key_file = config.key_file
+        if config.key is not None and config.key._file == config.key_file:
+            result.note_key_is_from_file()  # Perhaps by the process that pickled it.
     for name in _PLAIN_SETTINGS:
         setattr(result, name, getattr(config, name))
     return result

@@ -39,3 +39,19 @@ def test_settings_from_before_a_rotation_give_another_process_the_new_key(tmp_pa
     (tmp_path / "key").write_text(new.secret.hex())
     program = f"import pickle, stile\nprint(*stile.Node(pickle.loads({config!r})).snapshot().keys)"
     assert run_program(program).split() == [new.id]
+
+
+def test_also_if_the_file_is_missing_when_that_process_starts(tmp_path: Path) -> None:
+    ClusterKey.generate().save(tmp_path / "key")
+    config = pickle.dumps(Config.parse("key_file = 'key'", tmp_path))
+    (tmp_path / "key").unlink()
+    program = f"""
+import pickle, time, stile
+config, new = pickle.loads({config!r}), stile.ClusterKey.generate()
+node, began = stile.Node(config), time.monotonic()
+new.save(config.key_file)
+while node.snapshot().keys != (new.id,) and time.monotonic() < began + 30:
+    time.sleep(0.05)
+print(node.snapshot().keys == (new.id,))
+"""
+    assert run_program(program).split() == ["True"]
