@@ -74,10 +74,10 @@ struct TargetChannel {
   Instant welcomed_at{};
 
   // The bundle being received.
-  ByteQueue table;  ///< Its body, which inline puts point into.
+  [[no_unique_address]] ByteQueue table;  ///< Its body, which inline puts point into.
+  std::uint32_t next = 0;                 ///< The arrivals before this are dealt with.
   std::vector<wire::Arrival> arrivals;
-  std::size_t next = 0;             ///< The arrivals before this are dealt with.
-  std::size_t received_bytes = 0;   ///< Of that one's payload.
+  std::size_t received_bytes = 0;   ///< Of the next one's payload.
   HeldOperations::Payload staging;  ///< Where that payload is going, if it is early.
   Sequence composed_at{};           ///< The origin's floor when it composed the bundle.
   Instant parked_until = kNever;    ///< When a wait for a barrier is thought over.
@@ -95,7 +95,8 @@ struct TargetChannel {
   /// It is parked, but not first in line: another channel waits for an earlier barrier. It is woken
   /// when that changes, and so one turn ahead of its own. Only where there are extra streams.
   bool queued = false;
-  Range writing;  ///< The puts whose places in memory it has been given.
+  bool is_answering = false;  ///< The answer to a probe is in `output`.
+  Range writing;              ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   Instant delivered_at{};
   /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
@@ -120,8 +121,7 @@ struct TargetChannel {
   /// The same for news that its own bytes did not cause, and which says nothing of its health.
   bool news_due = false;
   bool report_due = false;
-  bool is_answering = false;  ///< The answer to a probe is in `output`.
-  /// When its socket last took some of one. A wait for our thread is no silence of the lane's.
+  /// When its socket last took some of a probe's answer. A wait for our thread is no silence.
   Instant answered_at{};
   std::unique_ptr<Gets> gets;  ///< Apart, since most of a node's channels are idle.
   Instant acknowledged_at{};

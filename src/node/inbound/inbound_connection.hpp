@@ -86,7 +86,7 @@ class InboundConnection final : public Connection {
 
   std::shared_ptr<Session> session_;
   protocol::TargetChannel* channel_ = nullptr;
-  OriginWatch watch_;
+  [[no_unique_address]] OriginWatch watch_;
   std::uint32_t untold_bytes_ = 0;
   std::uint32_t charged_bytes_ = 0;  // To the session's budget, for the channel's output.
   Untold untold_ = Untold::nothing;
