@@ -28,7 +28,8 @@ class UnreadAnswers : public Victim {
 TEST_F(UnreadAnswers, BeyondTheNodesRoomTheyCostTheirConnection) {
   EXPECT_LE(taken_bytes, 768U << 20);
   std::vector gets(1000, wire::Descriptor{wire::Opcode::get, {}, 0, 65'536, bait.handle().key});
-  for (std::uint16_t at = 0; at < gets.size(); ++at) gets[at].barrier_distance = at;
+  for (std::uint16_t at = 0; at < static_cast<std::uint16_t>(gets.size()); ++at)
+    gets[at].barrier_distance = at;
   ByteQueue frames;
   append_bundle(frames, {Sequence::first, Sequence::first}, gets);
   RawPeer peer = insider();

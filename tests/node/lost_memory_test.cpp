@@ -26,7 +26,7 @@ class LostMemory : public testing::TestWithParam<Loss> {
     }
   }
   ~LostMemory() override {
-    must(region.revoke());
+    EXPECT_TRUE(region.revoke());
     ::munmap(memory.data(), GetParam() == Loss::truncated ? 2 * kHalf : kHalf);
     ::close(file);
   }

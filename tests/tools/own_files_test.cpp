@@ -59,7 +59,10 @@ TEST(DefaultFiles, ThatAnotherUserHasTakenDoNotKeepTheAgentFromStarting) {
 TEST(KeyFileThatHangs, DoesNotKeepItsNodeFromStopping) {
   const ScratchDirectory directory;
   ASSERT_THAT(ClusterKey::generate().save(directory / "key"), Succeeds());
-  RunningAgent agent(agent_in(directory, {"--key-file", directory / "key"}));
+  // The leak check would wait for the thread that hangs.
+  Arguments command = agent_in(directory, {"--key-file", directory / "key"});
+  command.insert(command.begin(), {"LSAN_OPTIONS=detect_leaks=0", stile_command()});
+  RunningAgent agent(command, "/usr/bin/env");
   const values::File gate(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
   if (!gate || ::fanotify_mark(gate.get(), FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD,
                                (directory / "key").c_str()) != 0) {
