@@ -198,6 +198,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A spare card that was routed by source address did not take over](spare-card-routed-by-source-is-not-used.md)
 - [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
 - [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
 - [A card that was set down and up moved its lane to its other IPv6 address, and back](bounced-card-takes-its-other-ipv6-address.md)

@@ -8,6 +8,6 @@
 
 **Cause.** A lane with no address is left out of the node's address, so the later ones move up, and lanes were paired by order. The peer dialled rail 1 from its address on rail 0.
 
-**Fix.** [Routes come before order](different-cards-cross-routed-rails.md). A port on another rail is no longer taken for a spare, either.
+**Fix.** [Routes come before order](different-cards-cross-routed-rails.md).
 
 **Test.** `RoutedRails.APeerWhoseFirstCardHasNoAddressIsReachedByItsSecond` and `Pairing.RoutesComeBeforeOrder` in tests/ports, which fail without the fix.

@@ -165,8 +165,12 @@ TEST(Pairing, NoRouteThatOurFallbackMayShareTakesThePeersFromIt) {
   }
 }
 
-TEST(Pairing, APortOnAnotherRailIsNoSpare) {
-  EXPECT_EQ(paired("!10.0.1.1/24 10.1.1.1/24", "10.0.2.1", "10.0.0.0/16=0 10.1.0.0/16=1"), "0");
+TEST(Pairing, ASpareNeedsNoRouteInTheMainTableButOneThatHasItComesFirst) {
+  for (const char* routes : {"0.0.0.0/0=0", "10.0.0.0/8=0", "10.0.0.0/16=0 10.1.0.0/16=1"})
+    EXPECT_EQ(paired("!10.0.1.1/24 10.1.1.1/24", "10.0.2.1", routes), "1") << routes;
+  EXPECT_EQ(paired("!10.0.1.1/24 10.1.1.1/24 10.0.3.1/24", "10.0.2.1",
+                   "10.0.0.0/16=0 10.1.0.0/16=1 10.0.0.0/16=2"),
+            "2");
 }
 
 TEST(Pairing, CardsThatThePeerDoesNotPreferAreDialledFromTheirRails) {

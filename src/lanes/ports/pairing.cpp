@@ -104,9 +104,13 @@ class Pairing {
         if (theirs_[lane].fallback && !ports_[lane]) ports_[lane] = ours_.size();
       }
     }
-    for (Index lane = 0; lane < theirs_.size(); ++lane) {
-      const Partner port = ports_[lane];
-      if (port && *port < ours_.size() && !ours_[*port].is_up()) turn_to_a_spare(lane, *port);
+    // A spare that the main table does not single out may still be routed by its source address.
+    for (const bool only_routed : {true, false}) {
+      for (Index lane = 0; lane < theirs_.size(); ++lane) {
+        const Partner port = ports_[lane];
+        if (port && *port < ours_.size() && !ours_[*port].is_up())
+          turn_to_a_spare(lane, *port, only_routed);
+      }
     }
     return std::move(ports_);
   }
@@ -165,12 +169,11 @@ class Pairing {
     }
   }
 
-  void turn_to_a_spare(Index lane, Index down) {
+  void turn_to_a_spare(Index lane, Index down, bool only_routed) {
     const bool near = holds(down, lane);
-    const bool routed = routed_[lane][down];
     const auto spare = best(lane, [&](Index port, Index /*lane*/) {
       return is_akin(port, lane) && uses_[port] == 0 && ours_[port].is_up() &&
-             holds(port, lane) == near && (near || !routed || routed_[lane][port]);
+             holds(port, lane) == near && (near || !only_routed || routed_[lane][port]);
     });
     if (!spare) return;
     ports_[lane] = spare;
