@@ -12,7 +12,17 @@
 With 1,024 descriptors none failed, and they took 0.5 to 0.75 s. With 128, one of sixteen did.
 
 **What is left.** A stranger gets at least a millisecond, and in practice three, so 16 places pass some 4,000 a second. Less would turn away near members before their round trip is over.
-To drop at once a connection that has been silent all through the backlog was considered, and not built. A member of wire version 4 or 5 waits to be spoken to, so it looks just the same, and would never get in.
+
+**Tried, and not kept.** Members now speak first, so `TCP_DEFER_ACCEPT` of 3 s can leave silent connections to the kernel. A first add in the scene below took this long, in two runs each on three cores:
+
+| | Median of five |
+|---|---|
+| As it is | 0.93 and 0.95 s |
+| Deferred | under 0.01 s |
+| Deferred, and each stranger sends one byte | 0.57 and 0.58 s |
+
+So one byte takes the wait beyond the 0.4 s again. And five of the flood tests in tests/hostile failed with it, probably since they wait for silent strangers to be accepted. That was not looked into.
+The next thing to try is the option together with closing, in a flood, whatever comes without a whole voucher.
 
 **Cost.** A flood of few places takes more CPU time.
 
