@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
+- [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
@@ -676,6 +677,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A million transfers that waited for one peer stalled those to all others](retrying-transfers-stall-other-peers.md)
 - [Going back to 0.3.0 deleted the blocks that waited](rollback-deletes-waiting-blocks.md)
 - [`flush()` succeeded though a block that it waited for had failed](second-flush-succeeds-for-a-lost-block.md)
+- [An exit cancelled work that was only waiting its turn](exit-cancels-work-that-is-moving.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)

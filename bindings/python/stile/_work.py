@@ -59,14 +59,6 @@ class Work(abc.ABC):
 
         return wait
 
-    def standstill(self) -> Hashable:
-        """While it is held, and so runs no deadline, a mark of how far it has got. Or else None."""
-        return None
-
-    def give_up(self) -> None:
-        """Cancels what is held, and no other work."""
-        self.abandon()
-
     @abc.abstractmethod
     def report(self) -> None:
         """Logs, once, any failure that no caller has been told of. A caller may yet be."""
@@ -109,11 +101,13 @@ class DroppableWork(Work):
         return self.wait
 
     def standstill(self) -> Hashable:
+        """While it is held, and so runs no deadline, a mark of how far it has got. Or else None."""
         if isinstance(self.core, _core.PageTransfer) and self.core.state() == _HELD:
             return self.core.landed_bytes()
         return None
 
     def give_up(self) -> None:
+        """Cancels what is held, and no other work."""
         if isinstance(self.core, _core.PageTransfer):  # Abandoning one ends all of its node's.
             self.core.cancel()
         else:
@@ -235,33 +229,67 @@ def start_thread(call: Callable[[], None]) -> int | None:
     return started
 
 
-class _Standstills:
-    """Cancels work that stays held. It watches all at once, so that their times do not add up."""
+class _Watch:
+    """How far one piece of work has got, and since when it has been held there."""
 
-    def __init__(self, works: list[Work]):
-        self._works = works
-        self._marks: dict[int, tuple[Hashable, float]] = {}
+    def __init__(self, work: DroppableWork):
+        self.work = work
+        self.held_since = time.monotonic()
+        self.is_done = False
+        self.is_given_up = False
+        self._wait = work.end_waiter()  # So other threads cannot keep it moving for ever.
+        self._mark: Hashable = None
+
+    def has_advanced(self, now: float) -> bool:
+        """Since the last call."""
+        self.is_done = self._wait(0)
+        before, mark = self._mark, None if self.is_done else self.work.standstill()
+        if mark is None or mark != before:
+            self.held_since = now
+        if mark is not None:
+            self._mark = mark
+        return not self.is_given_up and (self.is_done or before not in (None, self._mark))
+
+
+class _Standstills:
+    """Cancels work that stays held, while no other work to its peer gets any further either.
+
+    Otherwise it may only be waiting its turn. All is watched at once, so that times do not add up.
+    """
+
+    def __init__(self, cancellable: list[Work]):
+        self._cancellable = set(cancellable)
+        self._advanced_at: dict[str, float] = {}  # By a peer's lane.
         self._looked_at = time.monotonic()
+        self._watches: list[_Watch] | None = None
 
     def wait(self, waiter: Callable[[float], bool], seconds: float) -> bool:
         if waiter(seconds):
             return True
-        if time.monotonic() - self._looked_at >= _LOOK_FOR_STANDSTILLS_EVERY_S:
-            for work in self._works:
-                with contextlib.suppress(Closed):
-                    self._look_at(work)
+        is_due = time.monotonic() - self._looked_at >= _LOOK_FOR_STANDSTILLS_EVERY_S
+        if is_due and self._cancellable:
+            self._look(time.monotonic())
             self._looked_at = time.monotonic()
         return False
 
-    def _look_at(self, work: Work) -> None:
-        mark, now = work.standstill(), time.monotonic()
-        known, since = self._marks.get(id(work), (None, now))
-        if mark is None or mark != known:
-            self._marks[id(work)] = mark, now
-        elif now - since >= _LONGEST_STANDSTILL_S:
-            line = "the process is ending, so it cancels %s: held for %d s with no progress"
-            _log.error(line, str(work), now - since)
-            work.give_up()
+    def _look(self, now: float) -> None:
+        if self._watches is None:
+            works = dict.fromkeys([*of(None), *self._cancellable])
+            self._watches = [_Watch(work) for work in works if isinstance(work, DroppableWork)]
+        for watch in self._watches:
+            with contextlib.suppress(Closed):
+                if watch.has_advanced(now):
+                    self._advanced_at.update(dict.fromkeys(watch.work.peer.lanes, now))
+        self._watches = [watch for watch in self._watches if not watch.is_done]
+        for watch in self._watches:
+            advances = (self._advanced_at.get(lane, 0) for lane in watch.work.peer.lanes)
+            still_s = now - max(watch.held_since, *advances)
+            if still_s >= _LONGEST_STANDSTILL_S and watch.work in self._cancellable:
+                line = "the process is ending, so it cancels %s: held for %d s with no progress"
+                _log.error(line, str(watch.work), still_s)
+                watch.is_given_up = True
+                with contextlib.suppress(Closed):
+                    watch.work.give_up()
 
 
 def _end(works: list[Work], *, may_cancel: bool = True) -> None:

@@ -154,6 +154,41 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
     run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
 
 
+@pytest.mark.parametrize(
+    "work, count, take",
+    [
+        ("stile.Outbox(node, peer.address, deadline=600).send(b'1')", 100, "inbox.receive().release()"),
+        (
+            "node.push(peer.address, [], notify=bytes(4096), deadline=600)",
+            6000,
+            "peer.notifications.receive()",
+        ),
+    ],
+)
+def test_an_exit_waits_for_work_that_awaits_its_turn(work: str, count: int, take: str) -> None:
+    # The exit's clock moves only as the receiver takes, so a busy machine makes no standstill.
+    source = f"""
+        import stile, threading, time, types
+        node, peer, taken = stile.Node(), stile.Node(), 0
+        inbox = stile.Inbox(peer, 1, 8)
+        stile._work.time = types.SimpleNamespace(monotonic=lambda: taken * 60 / {count}, sleep=time.sleep)
+        def receive():
+            global taken
+            while not stile._work.is_exiting():
+                time.sleep(0.01)
+            try:
+                while True:
+                    {take}
+                    taken += 1
+                    time.sleep(0 if taken * 50 % {count} else 0.1)
+            except stile.Closed:
+                pass
+        all = [{work} for _ in range({count})]
+        threading.Thread(target=receive, daemon=True).start()
+    """
+    run_program(source)
+
+
 def test_the_end_of_a_pools_task_cancels_nothing_that_is_held() -> None:
     source = """
         import multiprocessing, stile, time
