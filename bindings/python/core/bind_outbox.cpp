@@ -1,37 +1,12 @@
 #include <deque>
-#include <map>
 
 #include "bindings.hpp"
+#include "losses.hpp"
 #include "memory.hpp"
 #include "stile/outbox.hpp"
 
 namespace stile::python {
 namespace {
-
-/// The failures of one outbox that no caller has been told of.
-struct Losses {
-  [[nodiscard]] std::uint64_t oldest() const { return errors.begin()->first; }
-  [[nodiscard]] const Error& first() const { return errors.begin()->second; }
-
-  /// Nobody can wait for that one any more, so no later one will ever be the first.
-  void orphan(std::uint64_t number) {
-    const auto found = errors.find(number);
-    if (found != errors.end()) errors.erase(std::next(found), errors.end());
-    is_orphaned = true;
-  }
-
-  std::size_t count = 0;
-  /// Of those that may yet be the first, by how many blocks were sent before each.
-  std::map<std::uint64_t, Error> errors;
-  std::uint64_t newest = 0;
-  bool is_orphaned = false;  ///< One of them has no Delivery left to tell of it.
-};
-
-/// A flush that has begun.
-struct Flush {
-  std::uint64_t count = 0;     ///< It speaks for so many of the oldest blocks.
-  std::optional<Error> error;  ///< Of one of those, which another flush has raised meanwhile.
-};
 
 /// One block. The caller makes it, so that nothing is left to allocate once it has been sent.
 struct Sent {
@@ -56,16 +31,21 @@ struct Sent {
     return true;
   }
 
+  /// Once it is done.
+  void note_outcome() {
+    if (is_noted || !delivery) return;
+    if (const Status outcome = delivery->wait({}); !outcome) among->add(number, outcome.error());
+    is_noted = true;
+  }
+
   void hear() {
-    is_heard = true;
-    if (!among) return;
-    among->errors.erase(number);
-    --std::exchange(among, nullptr)->count;
+    is_noted = true;
+    if (among) among->hear(number);
   }
 
   Result<Delivery> delivery = fail(Errc::invalid_argument);
   Memory memory;
-  bool is_heard = false;
+  bool is_noted = false;
   std::shared_ptr<Losses> among;
   std::uint64_t number = 0;  ///< There.
 };
@@ -83,6 +63,8 @@ class OwnedOutbox {
     unreaped_.push_back(sent);
     sent->delivery = must(outbox_.send(memory.bytes, id));
     sent->memory = memory;
+    sent->among = losses_;
+    sent->number = this->sent() - 1;
     reap();
   }
 
@@ -105,13 +87,7 @@ class OwnedOutbox {
     for (int left = kMostAtOnce; left > 0 && !unreaped_.empty(); --left) {
       if (!unreaped_.front()->is_done()) return false;
       const std::shared_ptr<Sent> sent = unreaped_.front();
-      const Status outcome = sent->is_heard || !sent->delivery ? Status() : sent->get().wait({});
-      if (!outcome) {
-        if (!losses_->is_orphaned) losses_->errors.emplace(reaped_, outcome.error());
-        ++losses_->count;
-        sent->number = losses_->newest = reaped_;
-        sent->among = losses_;
-      }
+      sent->note_outcome();
       unreaped_.pop_front();
       ++reaped_;
       sent->wait(0);
@@ -119,40 +95,26 @@ class OwnedOutbox {
     return !unreaped_.empty();
   }
 
-  [[nodiscard]] std::shared_ptr<Flush> begin_flush() {
-    std::erase_if(flushes_, [](const auto& flush) { return flush.expired(); });
-    auto flush = std::make_shared<Flush>(Flush{sent(), {}});
-    flushes_.push_back(flush);
-    return flush;
-  }
+  [[nodiscard]] std::shared_ptr<Flush> begin_flush() { return losses_->begin_flush(sent()); }
 
-  /// Once its blocks are done. Every flush that waits for a block hears of its failure.
+  /// Once its blocks are done.
   void raise_loss(const Flush& flush) {
     if (bell_.inherited()) must(Status(Birth::refusal()));
-    for (const Losses* losses : {&logged_, losses_.get()}) {
-      for (const auto& each : flushes_) {
-        const auto begun = each.lock();
-        if (begun && !begun->error && losses->count > 0 && losses->oldest() < begun->count) {
-          begun->error = losses->first();
-        }
-      }
-    }
-    // A later block's failure is for a later flush.
-    if (logged_.newest < flush.count) logged_ = {};
-    if (losses_->newest < flush.count) std::ignore = take_losses();
+    losses_->end_flush(flush);
     if (flush.error) throw Failure(*flush.error);
   }
 
+  /// In a forked child they are the parent's.
   [[nodiscard]] std::optional<Complaint> loss_to_log() {
-    const Losses losses = take_losses();
-    if (losses.count == 0) return std::nullopt;
-    if (logged_.count == 0) logged_ = losses;
-    logged_.newest = losses.newest;
-    return Complaint{losses.count, name(losses.first().code()), to_text(losses.first().message())};
+    if (losses_->unlogged() == 0 || bell_.inherited()) return std::nullopt;
+    const Error first = losses_->first_unlogged();
+    Complaint complaint{losses_->unlogged(), name(first.code()), to_text(first.message())};
+    losses_->mark_logged();
+    return complaint;
   }
 
-  [[nodiscard]] bool has_orphaned_loss() const { return losses_->is_orphaned; }
-  [[nodiscard]] bool is_settled() const { return unreaped_.empty() && losses_->count == 0; }
+  [[nodiscard]] bool has_orphaned_loss() const { return losses_->has_unlogged_orphan(); }
+  [[nodiscard]] bool is_settled() const { return unreaped_.empty() && losses_->unlogged() == 0; }
   [[nodiscard]] int state() const { return static_cast<int>(outbox_.state()); }
   [[nodiscard]] std::size_t pending() const { return outbox_.pending(); }
 
@@ -167,18 +129,10 @@ class OwnedOutbox {
     return from_seconds(seconds > 0 ? std::min(seconds, kCenturyS) : 0);
   }
 
-  /// In a forked child they are the parent's.
-  [[nodiscard]] Losses take_losses() {
-    if (losses_->count == 0 || bell_.inherited()) return {};
-    return *std::exchange(losses_, std::make_shared<Losses>());
-  }
-
   Owned<Bell> bell_;
   std::deque<std::shared_ptr<Sent>> unreaped_;
   std::uint64_t reaped_ = 0;
   std::shared_ptr<Losses> losses_ = std::make_shared<Losses>();
-  std::vector<std::weak_ptr<Flush>> flushes_;
-  Losses logged_;  // A line in the log does not make the next flush a success.
   Outbox outbox_;  // Last, so that it is closed before any memory is let go.
 };
 
@@ -191,6 +145,7 @@ void bind_outbox(py::module_& module) {
       .def("wait", &Sent::wait)
       .def("raise_error",
            [](Sent& self) {
+             self.note_outcome();
              self.hear();
              must(self.get().wait({}));
            })
