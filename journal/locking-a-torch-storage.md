@@ -11,7 +11,11 @@ borrowers, so DLPack does not stop them. The manual only forbade them, and a que
   deleter, by which torch recognizes shared memory and its CUDA allocator's blocks.
 - Compare `data_ptr()` at each use. That serves pools, but a peer's put asks nobody.
 - Clear that same flag ourselves, and set it again when the last borrower has gone. Refuse sharing by two attributes
-  on the storage's Python object, of which it has one for life. Chosen.
+  on the storage's Python object, of which it has one for life. That missed
+  [a share that had begun](bugs/torch-share-races-the-storage-lock.md).
+- The same flag, with the two sharing methods wrapped on their class. A share lists itself and then looks for a lock. A
+  borrower locks and then waits for listed shares. With no mutex, neither a signal nor a fork can leave one held. Shares
+  from before the wrapping are found once, on the threads' stacks. Chosen.
 
 No call sets the flag, so it is written in place. Its offset is found once, in a storage of our own: the byte that
 differs from a fixed storage's, and that changes the answer of the public `resizable()`. If there is none, nothing is
@@ -21,5 +25,4 @@ written, and only sharing is refused.
 idle `PagePool` now gets an error, where it had freed memory sent.
 
 **What remains.** If `.numpy()` is first called during a loan, its own clearing of the flag cannot be seen, and is undone.
-C++ code and private calls can still replace a storage's bytes. Older versions of torch make a new Python object for a
-storage at each request, and there sharing is not refused.
+C++ code and private calls can still replace a storage's bytes.

@@ -152,9 +152,11 @@ void bind_memory(py::module_& module) {
       .def("add", &Batch::add)
       .def("add_parts", &Batch::add_parts);
 
-  module.def("lock_storage", [](py::handle storage, std::uintptr_t flag, const py::dict& shadows) {
-    return lock_storage(storage.ptr(), std::bit_cast<bool*>(flag), shadows.ptr());
+  module.def("lock_storage", [](py::handle storage, std::uintptr_t id, std::uintptr_t flag) {
+    return lock_storage(storage.ptr(), id, std::bit_cast<bool*>(flag));
   });
+  module.def("is_storage_locked", &is_storage_locked);
+  module.def("unlock_all_storages", &unlock_all_storages);
   module.def("device_has_hung",
              [](int device) { return DeviceWatch::since_start(device).may_still_be_copying(); });
 }

@@ -17,16 +17,16 @@ namespace py = pybind11;
 class StorageLock;
 
 /// Under the interpreter's lock, and never destroyed.
-std::map<PyObject*, std::weak_ptr<StorageLock>>& locks() {
-  static auto& all = *new std::map<PyObject*, std::weak_ptr<StorageLock>>;
+std::map<std::uintptr_t, std::weak_ptr<StorageLock>>& locks() {
+  static auto& all = *new std::map<std::uintptr_t, std::weak_ptr<StorageLock>>;
   return all;
 }
 
 class StorageLock {
  public:
-  StorageLock(PyObject* storage, bool* resizable, PyObject* attributes)
+  StorageLock(PyObject* storage, std::uintptr_t id, bool* resizable)
       : storage_(Py_NewRef(storage)),
-        attributes_(Py_NewRef(attributes)),
+        id_(id),
         turned_off_(resizable != nullptr && std::exchange(*resizable, false) ? resizable
                                                                              : nullptr) {}
   StorageLock(const StorageLock&) = delete;
@@ -34,36 +34,40 @@ class StorageLock {
 
   ~StorageLock() {
     const py::error_scope pending;
-    locks().erase(storage_);
+    undo();
+    park_if_exiting([this] { Py_DECREF(storage_); });
+  }
+
+  void undo() {
+    if (std::exchange(is_undone_, true)) return;
+    locks().erase(id_);
     if (turned_off_ != nullptr) *turned_off_ = true;
-    PyObject* name = nullptr;
-    for (Py_ssize_t at = 0; PyDict_Next(attributes_, &at, &name, nullptr) != 0;) {
-      if (PyObject_GenericSetAttr(storage_, name, nullptr) != 0) PyErr_Clear();
-    }
-    park_if_exiting([this] {
-      Py_DECREF(attributes_);
-      Py_DECREF(storage_);
-    });
   }
 
  private:
   PyObject* const storage_;
-  PyObject* const attributes_;
+  const std::uintptr_t id_;
   bool* const turned_off_;
+  bool is_undone_ = false;
 };
 
 }  // namespace
 
-Memory lock_storage(PyObject* storage, bool* resizable, PyObject* attributes) {
-  std::weak_ptr<StorageLock>& known = locks()[storage];
-  if (auto lock = known.lock()) return {.owner = std::move(lock)};
-  const auto lock = std::make_shared<StorageLock>(storage, resizable, attributes);
-  known = lock;
-  for (const auto& [name, value] : py::reinterpret_borrow<py::dict>(attributes)) {
-    if (PyObject_GenericSetAttr(storage, name.ptr(), value.ptr()) != 0)
-      throw py::error_already_set();
-  }
-  return {.owner = lock};
+Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable) {
+  if (is_storage_locked(id)) return {.owner = locks().at(id).lock()};
+  auto lock = std::make_shared<StorageLock>(storage, id, resizable);
+  locks().emplace(id, lock);
+  return {.owner = std::move(lock)};
+}
+
+bool is_storage_locked(std::uintptr_t id) {
+  return locks().contains(id);
+}
+
+bool unlock_all_storages() {
+  const bool had_any = !locks().empty();
+  while (!locks().empty()) locks().begin()->second.lock()->undo();
+  return had_any;
 }
 
 }  // namespace stile::python

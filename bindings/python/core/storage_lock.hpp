@@ -7,8 +7,11 @@
 
 namespace stile::python {
 
-/// Has no bytes. For as long as any result for this storage lives, its flag `resizable` is off, and
-/// it has the `attributes` (a dict) that the first was given. The flag may be null.
-[[nodiscard]] Memory lock_storage(PyObject* storage, bool* resizable, PyObject* attributes);
+/// Has no bytes. For as long as any result for this `id` lives, the storage is kept, and its flag
+/// `resizable` is off. The flag may be null.
+[[nodiscard]] Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable);
+[[nodiscard]] bool is_storage_locked(std::uintptr_t id);
+/// For a forked child, where no borrower runs. False if there was no lock.
+bool unlock_all_storages();
 
 }  // namespace stile::python

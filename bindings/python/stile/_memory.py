@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import operator
 import sys
+from collections.abc import Sequence
 from typing import Any, TypeAlias
 
 from . import _core, _cuda, _storages, _tensors
@@ -71,6 +72,8 @@ def _find(buffer: Buffer, any_order: bool) -> _core.Memory:
         return _borrow_buffer(buffer, any_order)
     if _is_cuda_array(buffer):
         return _on_its_device(_cuda.memory_of(buffer, any_order), buffer)
+    if _tensors.is_torch_memory(buffer):
+        return _borrow_from_torch(buffer, any_order)
     if _tensors.is_tensor(buffer):
         return _borrow_tensor(buffer, any_order)
     raise TypeError(
@@ -133,6 +136,8 @@ def _with_its_owners(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
             raise InvalidArgument("the mapping that this is a view of has been closed")
         if _tensors.is_of_torch(buffer):  # As under `tensor.numpy()`.
             memory = memory.keeping(_storages.lock(buffer))
+            if not _storages.holds(buffer, memory):
+                raise InvalidArgument("the tensor that this is a view of has moved its bytes")
         elif not isinstance(buffer, memoryview) and not _is_of_numpy(buffer):
             with contextlib.suppress(InvalidArgument):  # It may be a link that lends nothing.
                 memory = memory.keeping(_core.Memory.of_buffer(buffer, True))
@@ -193,14 +198,25 @@ def _on_its_device(memory: _core.Memory, buffer: Buffer) -> _core.Memory:
     return memory
 
 
-def _borrow_tensor(tensor: Any, any_order: bool) -> _core.Memory:
+def _borrow_from_torch(tensor: Any, any_order: bool) -> _core.Memory:
+    try:
+        locks = [_storages.lock(tensor)]
+    except RuntimeError as refusal:  # It has no storage.
+        raise _tensors.will_not_lend(refusal) from refusal
+    try:
+        return _borrow_tensor(tensor, any_order, locks)
+    finally:
+        locks.clear()  # A traceback must not keep the caller from moving it.
+
+
+def _borrow_tensor(tensor: Any, any_order: bool, locks: Sequence[_core.Memory] = ()) -> _core.Memory:
     capsule, is_cuda = _tensors.export(tensor)
     of_torch = _tensors.is_torch_memory(tensor)
     array = None if of_torch or is_cuda else _array_behind(capsule)
     # torch has no read-only tensors, and NumPy puts none in a capsule that cannot say so.
     memory = _core.Memory.of_tensor(capsule, any_order, of_torch or array is not None)
-    if of_torch:
-        memory = memory.keeping(_storages.lock(tensor))
+    for lock in locks:
+        memory = memory.keeping(lock)
     if is_cuda:
         return _on_its_device(memory, tensor)
     return _with_its_mapping(memory) if array is None else _with_its_owners(memory, array)

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, SupportsIndex
 
-from . import _core
+from . import _core, _storages
 from ._errors import InvalidArgument
 from ._memory import Buffer, borrow, lends_buffer
 from ._values import RegionHandle
@@ -21,15 +21,34 @@ _INTEGER_FORMATS = frozenset("bBhHiIlLqQnN")
 _CHUNK = 4096
 
 
+class _Loan:
+    """A local pool's memory. Unlike any other loan, it may be used in a forked child."""
+
+    __slots__ = ("source", "_memory", "_epoch")
+
+    def __init__(self, source: Buffer, memory: _core.Memory):
+        self.source = source
+        self._memory = memory
+        self._epoch = _storages.epoch
+
+    def memory(self) -> _core.Memory:
+        if self._epoch != _storages.epoch and self._memory.device is None:
+            again = borrow(self.source, writable=False, any_order=True, wait=False)
+            if (again.address, again.size_bytes) != (self._memory.address, self._memory.size_bytes):
+                del again  # A traceback must not keep the caller from closing it.
+                raise InvalidArgument("the pool's tensor has moved since the fork; make a new pool")
+            self._memory, self._epoch = again, _storages.epoch
+        return self._memory
+
+
 class Pages:
     """Some of a pool's pages, as `pool[indices]` gives them. Any number of transfers may use it."""
 
-    __slots__ = ("_pages", "_memory", "_array")
+    __slots__ = ("_pages", "_loan")
 
-    def __init__(self, pages: _core.Pages, memory: _core.Memory | None, source: Buffer):
+    def __init__(self, pages: _core.Pages, loan: _Loan | None):
         self._pages = pages
-        self._memory = memory
-        self._array = source
+        self._loan = loan
 
     @property
     def size_bytes(self) -> int:
@@ -47,7 +66,7 @@ class PagePool:
     and there are as many as fit. A tensor's bytes count in the order that they have in memory.
     """
 
-    __slots__ = ("_pool", "_memory", "_array")
+    __slots__ = ("_pool", "_loan")
 
     def __init__(
         self,
@@ -72,9 +91,7 @@ class PagePool:
                 self._pool = _core.PagePool.remote(whole.at(offset), size, page, stride)
             else:
                 self._pool = _core.PagePool.local(whole, offset, size, page, stride)
-            self._memory = None if isinstance(whole, RegionHandle) else whole
-            # Each transfer asks it for its stream.
-            self._array = memory if getattr(whole, "device", None) is not None else None
+            self._loan = None if isinstance(whole, RegionHandle) else _Loan(memory, whole)
         finally:
             del whole  # A traceback must not keep the caller from closing it.
 
@@ -99,7 +116,7 @@ class PagePool:
     def __getitem__(self, indices: Iterable[SupportsIndex] | SupportsIndex) -> Pages:
         """Takes one integer or any number, of any type. Each is from 0 to `len(pool) - 1`."""
         with _as_array(indices) as view:
-            return Pages(self._pool.pages(view, view.format.islower()), self._memory, self._array)
+            return Pages(self._pool.pages(view, view.format.islower()), self._loan)
 
     def __repr__(self) -> str:
         return f"<stile.PagePool of {self._pool.size()} pages>"

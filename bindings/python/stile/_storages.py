@@ -5,25 +5,106 @@ torch counts no borrowers, and frees the old bytes. See journal/locking-a-torch-
 
 import ctypes
 import functools
+import os
 import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any
 
-from . import _core
+from . import _core, _work
 
 # Each moves the bytes into shared memory of its kind, unless they are there already.
 _BY_DESCRIPTOR, _BY_NAME = "_share_fd_cpu_", "_share_filename_cpu_"
 # Every version's StorageImpl is longer than this.
 _SEARCHED_BYTES = 64
+_NAP_S = 0.001
+# For how long a queue's thread waits for a loan to end: in all, and while no work is outstanding.
+# Unlike a clock, a count leaves out the time for which the process is paused.
+_MOST_NAPS, _MOST_IDLE_NAPS = 30_000, 1_000
+
+epoch = 0
+"""A lock from an earlier one is void. Each fork that undoes any locks begins another."""
+_shares: dict[object, tuple[int, int]] = {}  # The storage and the thread of each that is running.
 
 
 def lock(tensor: Any) -> _core.Memory:
-    """For a tensor or a storage of torch's. It stays where it is for as long as the result lives."""
+    """For a tensor or a storage of torch's. It stays where it is for as long as the result lives.
+
+    Another thread may move it until this returns, so take its address afterwards.
+    """
     storage = tensor.untyped_storage() if hasattr(tensor, "untyped_storage") else tensor
     if not hasattr(storage, "resizable") or not hasattr(storage, "_cdata"):
         return _core.Memory.at(0, 0, False)
-    offset = _offset_of_resizable()
-    flag = 0 if offset is None else storage._cdata + offset
-    return _core.lock_storage(storage, flag, dict.fromkeys(_movers_of(storage), _refuse))
+    _guard_sharing()
+    key, offset, us = storage._cdata, _offset_of_resizable(), threading.get_ident()
+    locked = _core.lock_storage(storage, key, 0 if offset is None else key + offset)
+    # A share lists itself before it looks for a lock, so one of the two sees the other.
+    while any(shared == key and thread != us for shared, thread in _shares.copy().values()):
+        time.sleep(_NAP_S)
+    return locked
+
+
+def holds(tensor: Any, memory: _core.Memory) -> bool:
+    """Whether its storage still has those bytes, which it had before it was locked."""
+    if memory.size_bytes == 0 or not hasattr(tensor, "untyped_storage"):
+        return True
+    storage = tensor.untyped_storage()
+    return bool(0 <= memory.address - storage.data_ptr() < storage.nbytes())
+
+
+@functools.cache
+def _guard_sharing() -> None:
+    kind = sys.modules["torch"].UntypedStorage
+    for name in _BY_DESCRIPTOR, _BY_NAME:
+        if not hasattr(share := getattr(kind, name), "_heeds_stile"):
+            setattr(kind, name, _guarded(name, share))
+    unguarded = _calls_that_share()
+    while unguarded:
+        time.sleep(_NAP_S)
+        unguarded &= _calls_that_share()
+
+
+def _calls_that_share() -> set[FrameType]:
+    """Those of other threads. torch puts a `wrapper` around each of its ways to share."""
+    names, module = ("wrapper", _BY_DESCRIPTOR, _BY_NAME), vars(sys.modules["torch"].storage)
+    stacks = sys._current_frames()
+    del stacks[threading.get_ident()]
+    frames = (frame for top in stacks.values() for frame, _ in traceback.walk_stack(top))
+    return {it for it in frames if it.f_globals is module and it.f_code.co_name in names}
+
+
+def _guarded(name: str, share: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(share)
+    def share_unless_lent(storage: Any, *arguments: Any, **keywords: Any) -> Any:
+        token = object()
+        for _ in _tries():
+            try:
+                _shares[token] = storage._cdata, threading.get_ident()
+                if not _core.is_storage_locked(storage._cdata) or name not in _movers_of(storage):
+                    return share(storage, *arguments, **keywords)
+            finally:
+                _shares.pop(token, None)
+        raise BufferError("Stile is using this tensor's memory; share it before giving it to Stile")
+
+    setattr(share_unless_lent, "_heeds_stile", True)
+    return share_unless_lent
+
+
+def _tries() -> Iterator[None]:
+    """A queue shares on its own thread, after `put` has returned, and drops what it cannot share.
+
+    So that thread waits for operations to end. Any other has a caller to refuse.
+    """
+    yield
+    is_a_queues = threading.current_thread().name == "QueueFeederThread"
+    naps = idle_naps = 0
+    while is_a_queues and naps < _MOST_NAPS and idle_naps < _MOST_IDLE_NAPS:
+        time.sleep(_NAP_S)
+        naps, idle_naps = naps + 1, idle_naps + 1 if _work.let_go_of_buffers() else 0
+        yield
 
 
 def _movers_of(storage: Any) -> tuple[str, ...]:
@@ -36,10 +117,6 @@ def _movers_of(storage: Any) -> tuple[str, ...]:
     except RuntimeError:
         return (_BY_DESCRIPTOR,)
     return (_BY_NAME,)
-
-
-def _refuse(*_: object) -> None:
-    raise BufferError("Stile is using this tensor's memory; share it before giving it to Stile")
 
 
 @functools.cache
@@ -58,3 +135,12 @@ def _offset_of_resizable() -> int | None:
             finally:
                 ours[offset] = 1
     return None
+
+
+def _forget_the_parents() -> None:
+    global epoch
+    _shares.clear()
+    epoch += _core.unlock_all_storages()
+
+
+os.register_at_fork(after_in_child=_forget_the_parents)

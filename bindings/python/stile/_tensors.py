@@ -38,7 +38,7 @@ def export(tensor: Any) -> tuple[object, bool]:
             tensor = _plain(tensor)
             return _cuda_capsule(tensor) if is_cuda else newest_capsule(tensor), is_cuda
     except (BufferError, RuntimeError, ValueError) as refusal:
-        raise InvalidArgument(f"the tensor will not lend its memory: {refusal}") from refusal
+        raise will_not_lend(refusal) from refusal
     raise on_device(tensor)
 
 
@@ -74,6 +74,10 @@ def _plain(tensor: Any) -> Any:
 
 def _is_broadcast(tensor: Any) -> bool:
     return any(step == 0 and size > 1 for step, size in zip(tensor.stride(), tensor.shape))
+
+
+def will_not_lend(refusal: Exception) -> InvalidArgument:
+    return InvalidArgument(f"the tensor will not lend its memory: {refusal}")
 
 
 def on_device(buffer: object) -> NotHostMemory:

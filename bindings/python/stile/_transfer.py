@@ -180,7 +180,7 @@ def start(
         for local, remote in _after_adding_plain_ones(pages, pairs, work, writable=pull):
             there = remote._pages if isinstance(remote, Pages) else expect(RemoteAddress, remote)
             if isinstance(local, Pages):
-                work.held.append(memory := local._memory)
+                work.held.append(memory := local._loan.memory() if local._loan else None)
                 pairs.add(local._pages, there)
             else:
                 work.held.append(memory := borrow(local, writable=pull, wait=False))
@@ -188,8 +188,8 @@ def start(
             if memory is not None and (device := memory.device) is not None:
                 if not isinstance(local, Pages):
                     arrays[id(local)] = local, device
-                elif local.size_bytes > 0:
-                    arrays[id(local._array)] = local._array, device
+                elif local._loan and local.size_bytes > 0:
+                    arrays[id(local._loan.source)] = local._loan.source, device
         if is_own := after is None and bool(arrays):
             after = _event_after_kernels(list(arrays.values()))
         work.held.append(after)

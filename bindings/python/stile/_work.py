@@ -194,11 +194,9 @@ def of(node: object | None) -> list[Work]:
     return [work for work in alive if work and (node is None or work.node is node)]
 
 
-def let_go_of_buffers() -> None:
-    """Of work that is done. Otherwise that waits for its owner's next call."""
-    for work in of(None):
-        if isinstance(work, DroppableWork):
-            work.wait(0)
+def let_go_of_buffers() -> bool:
+    """Of work that is done. Otherwise that waits for its owner's next call. True if all is done."""
+    return all([work.wait(0) for work in of(None) if isinstance(work, DroppableWork)])
 
 
 def is_exiting() -> bool:

@@ -1,0 +1,85 @@
+"""Tensors that other threads, and forked children, move into shared memory."""
+
+import time
+from typing import Any
+
+import pytest
+import stile
+import torch
+import torch.multiprocessing
+from support import MIB, PATIENCE_S, run_program
+
+
+@pytest.mark.parametrize("is_the_first_loan", [False, True])
+def test_a_loan_waits_for_a_share_that_has_begun(is_the_first_loan: bool) -> None:
+    source = f"""
+        import stile, threading, torch
+        node, tensor = stile.Node(), torch.zeros(1 << 20, dtype=torch.uint8)
+        if not {is_the_first_loan}:
+            stile.PagePool(torch.zeros(8), 8)
+        has_begun, is_lent = threading.Event(), threading.Event()
+        class Gate:
+            def __enter__(self):
+                has_begun.set()
+                is_lent.wait(0.5)
+            def __exit__(self, *_):
+                pass
+        torch.storage._share_memory_lock = Gate()
+        sharer = threading.Thread(target=lambda: tensor.untyped_storage()._share_fd_cpu_())
+        sharer.start()
+        has_begun.wait()
+        region = node.register(tensor)
+        is_lent.set()
+        sharer.join()
+        node.connect(node.address).put(b"7", region.handle.at(4096)).wait()
+        assert tensor.is_shared() and tensor[4096] == ord("7")
+    """
+    run_program(source)
+
+
+def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> None:
+    tensor, queue = torch.full((MIB,), 7, dtype=torch.uint8), torch.multiprocessing.Queue()
+    pair.origin.inject(stile.Fault.STALL)
+    put = pair.peer.put(tensor, pair.at(0))
+    queue.put(tensor)
+    time.sleep(0.1)  # If the queue's thread is later than that, the test only shows less.
+    pair.origin.clear_faults()
+    assert torch.equal(queue.get(timeout=PATIENCE_S), tensor)
+    put.wait()
+    assert set(pair.memory[:MIB].tobytes()) == {7}
+
+
+def in_a_child(steps: str) -> None:
+    source = f"""
+        import os, pytest, stile, torch, warnings
+        warnings.simplefilter("ignore")
+        tensor, node = torch.full((64,), 7, dtype=torch.uint8), stile.Node()
+        region, pages = node.register(tensor), stile.PagePool(tensor, 8)[1]
+        def push():
+            with stile.Node() as own:
+                at = own.register(there := bytearray(8)).handle.at(0)
+                own.push(own.address, [(pages, at)], deadline=60).wait()
+                assert set(there) == {{7}}
+        def is_locked():
+            try:
+                tensor.share_memory_()
+            except BufferError:
+                return True
+        if os.fork() == 0:
+            {steps}
+            os._exit(0)
+        assert os.wait()[1] == 0 and is_locked()
+    """
+    run_program(source)
+
+
+def test_a_forked_child_may_move_what_its_parent_has_lent() -> None:
+    in_a_child("tensor.resize_(4096); assert not is_locked()")
+
+
+def test_a_pool_that_a_forked_child_uses_locks_its_tensor_again() -> None:
+    in_a_child("push(); assert is_locked()")
+
+
+def test_a_pool_whose_tensor_a_forked_child_has_moved_is_refused() -> None:
+    in_a_child("tensor.share_memory_(); pytest.raises(stile.InvalidArgument, push)")
