@@ -1,26 +1,14 @@
 #include "bell.hpp"
 
-#include <fcntl.h>
 #include <sys/eventfd.h>
-#include <unistd.h>
 
-#include <system_error>
-
-#include "failure.hpp"
+#include "readiness.hpp"
 #include "thread.hpp"
 
 namespace stile::python {
 
 int Alarms::open() {
-  int descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  if (const int low = descriptor; low >= 0 && low <= STDERR_FILENO) {
-    // That standard descriptor is closed, and the program may still print to it.
-    descriptor = fcntl(low, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
-    close(low);
-  }
-  if (descriptor >= 0) return descriptor;
-  throw Failure(Errc::system,
-                "cannot make a descriptor to wait on: " + std::generic_category().message(errno));
+  return checked_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
 }
 
 void Alarms::raise() const {

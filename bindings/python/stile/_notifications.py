@@ -31,34 +31,29 @@ class Notifications(Owner):
     they are not taken, their senders wait. `async for` gives them until the node is closed.
     """
 
-    __slots__ = ("_core", "_node", "_put_back", "_readers")
+    __slots__ = ("_core", "_node", "_readers")
 
     def __init__(self, node: _core.Node):
         self._core = _core.Notifications(node)
         self._node = node
-        self._put_back: list[list[Any]] = []
         # For each loop in which tasks wait: its descriptor, and an event for each task.
         self._readers: dict[asyncio.AbstractEventLoop, tuple[int, set[asyncio.Event]]] = {}
 
     @property
     def waiting(self) -> int:
         """How many are there to be taken."""
-        return self._core.size() + len(self._put_back)
+        return self._core.size()
 
     def poll(self) -> Notification | None:
         """Takes the oldest, if there is one."""
         taken: list[Any] = [None, None]
-        # A signal handler can raise only at a call, so none may come between taking and `try`.
-        if self._put_back:
-            taken = self._put_back[0]
-            del self._put_back[0]
         try:
-            if taken[1] is None and not self._core.take(taken):
+            if not self._core.take(taken):
                 return None
             return Notification(Address(taken[0]), taken[1])
         except BaseException:
             if taken[1] is not None:
-                self._put_back.insert(0, taken)
+                self._core.put_back(taken)
             raise
 
     def receive(self, timeout: float | None = None) -> Notification:
@@ -68,14 +63,14 @@ class Notifications(Owner):
         """
         patience = _waiting.Patience(timeout)
         while (note := self.poll()) is None:
-            if not patience.block(self._wait):
+            if not patience.block(self._core.wait):
                 raise Timeout(f"no notification came in {timeout} s")
         return note
 
     async def receive_async(self) -> Notification:
         """As `receive()`, for a task. One that is cancelled has taken nothing."""
         while (note := self.poll()) is None:
-            if not self._wait(0):
+            if not self._core.wait(0):
                 await self._readable()
         return note
 
@@ -87,9 +82,6 @@ class Notifications(Owner):
     def fileno(self) -> int:
         """For `select`: readable while `receive()` would not sleep. Do not read or close it."""
         return self._core.descriptor()
-
-    def _wait(self, seconds: float) -> bool:
-        return bool(self._put_back) or self._core.wait(seconds)
 
     async def _readable(self) -> None:
         loop, ready = asyncio.get_running_loop(), asyncio.Event()

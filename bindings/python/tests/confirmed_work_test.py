@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import os
+import select
 from collections.abc import Iterator
 
 import pytest
@@ -82,6 +83,20 @@ def test_an_interrupted_receive_loses_no_notification(node: stile.Node) -> None:
     for _ in at_every_step(lambda: got.append(queue.receive()), interrupt):
         assert len(got) + queue.waiting == 1
         assert (got.pop() if got else queue.receive(0)).data == b"note"
+        peer.notify(b"note").wait()
+
+
+def test_a_notification_that_was_put_back_makes_the_descriptor_readable(node: stile.Node) -> None:
+    peer, queue = node.connect(node.address), node.notifications
+    got: list[stile.Notification] = []
+    watched = [queue.fileno()]
+    peer.notify(b"note").wait()
+    for _ in at_every_step(lambda: got.append(queue.receive()), interrupt):
+        if not got:
+            assert select.select(watched, [], [], 0)[0]
+            queue.receive(0)
+        assert not select.select(watched, [], [], 0)[0]
+        got.clear()
         peer.notify(b"note").wait()
 
 
