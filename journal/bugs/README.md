@@ -677,6 +677,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A million transfers that waited for one peer stalled those to all others](retrying-transfers-stall-other-peers.md)
 - [Going back to 0.3.0 deleted the blocks that waited](rollback-deletes-waiting-blocks.md)
 - [`flush()` succeeded though a block that it waited for had failed](second-flush-succeeds-for-a-lost-block.md)
+- [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
 - [`select` did not see a notification that an interrupt had put back](put-back-notification-is-hidden-from-select.md)
 - [A DataLoader hung on a tensor that its parent had registered](forked-child-inherits-torch-lock.md)
 - [A put sent freed memory if a queue was sharing its tensor](torch-share-races-the-storage-lock.md)

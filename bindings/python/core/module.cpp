@@ -138,6 +138,28 @@ void before_exec(py::object call) {
   if (PySys_AddAuditHook(hook, call.release().ptr()) != 0) throw py::error_already_set();
 }
 
+/// Has `call` made after each `faulthandler.disable()`, even by whoever has imported that already.
+/// It puts back the signal handlers from before `enable()`, and so removes any that came later.
+void after_faulthandler_ends(py::object call) {
+  static PyInterpreterState* const ours = PyInterpreterState_Get();
+  static PyObject* callable = nullptr;
+  callable = call.release().ptr();
+  const py::object function = py::module_::import("faulthandler").attr("disable");
+  if (PyCFunction_Check(function.ptr()) == 0) return;
+  PyMethodDef& entry = *reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml;
+  if (entry.ml_flags != METH_NOARGS) return;
+  static const PyCFunction disable = entry.ml_meth;
+  entry.ml_meth = [](PyObject* module, PyObject* unused) {
+    PyObject* was_enabled = disable(module, unused);
+    if (was_enabled != Py_True || Py_IsInitialized() == 0 || PyInterpreterState_Get() != ours)
+      return was_enabled;
+    PyObject* result = nullptr;
+    park_if_exiting([&] { result = PyObject_CallNoArgs(callable); });
+    Py_DecRef(result == nullptr ? std::exchange(was_enabled, nullptr) : result);
+    return was_enabled;
+  };
+}
+
 }  // namespace
 
 py::str to_text(std::string_view bytes) {
@@ -161,6 +183,7 @@ PYBIND11_MODULE(_core, module) {
   module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
   module.def("before_exec", &before_exec);
+  module.def("after_faulthandler_ends", &after_faulthandler_ends);
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));

@@ -15,7 +15,7 @@ from . import _config, _core, _exit, _snapshot, _transfer, _work
 from ._closing import Closing
 from ._config import ClusterKey, Config
 from ._endpoint import Endpoint
-from ._errors import Closed
+from ._errors import Closed, Error
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
@@ -61,6 +61,7 @@ class Node(Parent):
         self._transfers = _core.Transfers(self._core)
         self._dependents: set[Closing] = set()
         _nodes.add(self)
+        _listed_nodes[id(self)] = self
         if _closing_thread not in (None, threading.get_ident()):  # Or the exit might never end.
             self.close()
             raise Closed("the interpreter is exiting")
@@ -229,6 +230,14 @@ def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
             members.pop().close()
 
 
+def _restore_fault_handlers() -> None:
+    """Any registration installs them, if the process has none. With no node, none is needed."""
+    for node in _listed_nodes.valuerefs():
+        with contextlib.suppress(Error):
+            if (alive := node()) is not None:
+                return alive.register(bytes(1), Rights.READ).close()
+
+
 def _at_exit() -> None:
     global _closing_thread
     try:
@@ -264,6 +273,9 @@ def _register_exit_handlers() -> None:
 _registered_in: int | None = None
 _register_exit_handlers()
 _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
+# Unlike a WeakSet, it can be listed while other threads change it.
+_listed_nodes: weakref.WeakValueDictionary[int, Node] = weakref.WeakValueDictionary()
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.
 _core.before_exec(_work.before_a_sudden_end)
+_core.after_faulthandler_ends(_restore_fault_handlers)

@@ -7,17 +7,20 @@ import sys
 import pytest
 
 _SCRIPT = """
+from faulthandler import disable
 import ctypes, faulthandler, mmap, os, resource, signal, sys, stile
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 for each in signal.SIGSEGV, signal.SIGBUS:
     signal.signal(each, signal.SIG_DFL)
-if sys.argv[1] == "faulthandler":
+if sys.argv[1] != "none":
     faulthandler.enable()
 file = os.memfd_create("region")
 os.truncate(file, 4096)
 node, mapping = stile.Node(), mmap.mmap(file, 0)
 at = node.register(mapping).handle.at(0)
 os.truncate(file, 0)
+if sys.argv[1] == "disabled":
+    assert disable()
 try:
     node.connect(node.address).get(bytearray(8), at).wait(60)
 except stile.OutOfBounds:
@@ -26,7 +29,7 @@ exec(sys.argv[2])
 """
 
 
-@pytest.mark.parametrize("handler", ["none", "faulthandler"])
+@pytest.mark.parametrize("handler", ["none", "faulthandler", "disabled"])
 @pytest.mark.parametrize(
     "cause, number",
     [

@@ -1,0 +1,15 @@
+# After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`
+
+**Status:** fixed.
+
+**Found by** an independent model that read the handling of page faults.
+
+**How it showed.** `faulthandler` was enabled before the first registration, and disabled after it. A get from a
+truncated file then killed the target.
+
+**Cause.** `disable()` puts back the handlers that it had found, over Stile's.
+
+**Fix.** The package follows each `disable()` with a registration, which installs them again. C code that does the same,
+or a handler from before `enable()`, still displaces them.
+
+**Test.** The cases named `disabled` in page_faults_test.py.
