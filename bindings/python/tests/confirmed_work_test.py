@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import os
+import select
 from collections.abc import Iterator
 
 import pytest
@@ -85,6 +86,20 @@ def test_an_interrupted_receive_loses_no_notification(node: stile.Node) -> None:
         peer.notify(b"note").wait()
 
 
+def test_a_notification_that_was_put_back_makes_the_descriptor_readable(node: stile.Node) -> None:
+    peer, queue = node.connect(node.address), node.notifications
+    got: list[stile.Notification] = []
+    watched = [queue.fileno()]
+    peer.notify(b"note").wait()
+    for _ in at_every_step(lambda: got.append(queue.receive()), interrupt):
+        if not got:
+            assert select.select(watched, [], [], 0)[0]
+            queue.receive(0)
+        assert not select.select(watched, [], [], 0)[0]
+        got.clear()
+        peer.notify(b"note").wait()
+
+
 def test_an_interrupted_get_notifies_loses_none(node: stile.Node) -> None:
     engine = TransferEngine()
     assert engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == 0
@@ -152,6 +167,41 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
         {work}
     """
     run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
+
+
+@pytest.mark.parametrize(
+    "work, count, take",
+    [
+        ("stile.Outbox(node, peer.address, deadline=600).send(b'1')", 100, "inbox.receive().release()"),
+        (
+            "node.push(peer.address, [], notify=bytes(4096), deadline=600)",
+            6000,
+            "peer.notifications.receive()",
+        ),
+    ],
+)
+def test_an_exit_waits_for_work_that_awaits_its_turn(work: str, count: int, take: str) -> None:
+    # The exit's clock moves only as the receiver takes, so a busy machine makes no standstill.
+    source = f"""
+        import stile, threading, time, types
+        node, peer, taken = stile.Node(), stile.Node(), 0
+        inbox = stile.Inbox(peer, 1, 8)
+        stile._work.time = types.SimpleNamespace(monotonic=lambda: taken * 60 / {count}, sleep=time.sleep)
+        def receive():
+            global taken
+            while not stile._work.is_exiting():
+                time.sleep(0.01)
+            try:
+                while True:
+                    {take}
+                    taken += 1
+                    time.sleep(0 if taken * 50 % {count} else 0.1)
+            except stile.Closed:
+                pass
+        all = [{work} for _ in range({count})]
+        threading.Thread(target=receive, daemon=True).start()
+    """
+    run_program(source)
 
 
 def test_the_end_of_a_pools_task_cancels_nothing_that_is_held() -> None:
