@@ -41,7 +41,7 @@ class BlockLender {
     auto store = file_.inherited().and_then([&](std::vector<handoff::Arrival>&& blocks) {
       return handoff::open_store(
           node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
-          {std::move(blocks), [this](const handoff::Arrival& block) { file_.add(block); }});
+          {std::move(blocks), [this](const handoff::Arrival& block) { return file_.add(block); }});
     });
     if (!store) return tl::unexpected(store.error());
     store_ = std::move(*store);

@@ -9,9 +9,11 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <tuple>
 
 #include "stile/endpoint.hpp"
 #include "values/file.hpp"
+#include "values/page_faults.hpp"
 #include "values/region_label.hpp"
 #include "values/uncancellable.hpp"
 
@@ -216,7 +218,7 @@ Status SlotsFile::copy_from(const SlotsFile& old) const {
     if (!block) return tl::unexpected(block.error());
     const std::size_t from = std::exchange(block->offset, slot * block_bytes_);
     std::memcpy(&memory()[block->offset], &old.memory()[from], block->size_bytes);
-    add(*block);
+    if (!add(*block)) return damaged(path_);
   }
   return {};
 }
@@ -231,17 +233,19 @@ Result<std::vector<Arrival>> SlotsFile::inherited() const {
   return blocks;
 }
 
-void SlotsFile::add(const Arrival& arrival) const {
+bool SlotsFile::add(const Arrival& arrival) const {
   const std::string sender = arrival.sender->to_string();
   const std::size_t slot = arrival.offset / block_bytes_;
-  const std::uint64_t ordinal = header().arrived;
-  Record& record = records()[slot];
-  record.id = arrival.id;
-  record.size_bytes = arrival.size_bytes;
-  record.sender[sender.copy(record.sender.data(), kSenderBytes - 1)] = '\0';
-  records()[ordinal % slots_].queued_slot = slot;
-  record.state = state(Phase::ready, ordinal);
-  header().arrived = ordinal + 1;
+  return values::try_access(region_.memory(), [&] {
+    const std::uint64_t ordinal = header().arrived;
+    Record& record = records()[slot];
+    record.id = arrival.id;
+    record.size_bytes = arrival.size_bytes;
+    record.sender[sender.copy(record.sender.data(), kSenderBytes - 1)] = '\0';
+    records()[ordinal % slots_].queued_slot = slot;
+    record.state = state(Phase::ready, ordinal);
+    header().arrived = ordinal + 1;
+  });
 }
 
 std::size_t SlotsFile::slot_of(std::uint64_t ordinal) const {
@@ -274,26 +278,31 @@ Result<Arrival> SlotsFile::take(std::uint64_t program) const {
 }
 
 std::uint64_t SlotsFile::taker_of(std::uint64_t ordinal) const {
-  if (ordinal >= header().arrived) return 0;
-  const std::uint64_t seen = records()[slot_of(ordinal)].state;
+  std::uint64_t seen = state(Phase::empty, 0);
+  std::ignore = values::try_access(region_.memory(), [&] {
+    if (ordinal < header().arrived) seen = records()[slot_of(ordinal)].state;
+  });
   return phase_of(seen) == Phase::taken ? number_of(seen) : 0;
 }
 
 void SlotsFile::clear(std::size_t slot) const {
-  records()[slot].state = state(Phase::empty, 0);
+  std::ignore =
+      values::try_access(region_.memory(), [&] { records()[slot].state = state(Phase::empty, 0); });
 }
 
 bool SlotsFile::seal() const {
   const BootId boot = this_boot();
-  if (header().boot != boot && header().boot != BootId{} && boot != BootId{}) return false;
   bool any_waits = false;
-  for (Record& record : records()) {
-    if (std::uint64_t seen = record.state; phase_of(seen) == Phase::ready) {
-      record.state.compare_exchange_strong(seen, state(Phase::sealed, number_of(seen)));
+  const bool is_whole = values::try_access(region_.memory(), [&] {
+    if (header().boot != boot && header().boot != BootId{} && boot != BootId{}) return;
+    for (Record& record : records()) {
+      if (std::uint64_t seen = record.state; phase_of(seen) == Phase::ready) {
+        record.state.compare_exchange_strong(seen, state(Phase::sealed, number_of(seen)));
+      }
+      any_waits |= phase_of(record.state) == Phase::sealed;
     }
-    any_waits |= phase_of(record.state) == Phase::sealed;
-  }
-  return any_waits;
+  });
+  return any_waits || !is_whole;
 }
 
 void SlotsFile::retire() const {
@@ -306,8 +315,7 @@ void SlotsFile::retire() const {
   }
   const File file(::open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (!file || ::fsync(file.get()) != 0) return;
-  header().boot = {};
-  ::fsync(file.get());
+  if (values::try_access(region_.memory(), [&] { header().boot = {}; })) ::fsync(file.get());
 }
 
 }  // namespace stile::control

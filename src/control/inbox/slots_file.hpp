@@ -17,6 +17,7 @@ namespace stile::control {
 ///
 /// Each step is one atomic write, so any process may be killed anywhere. Programs take, and the
 /// server does the rest. No server uses another's file, since programs may still hold its blocks.
+/// A server outlives the truncation of its file, so its steps go through values::try_access().
 class SlotsFile {
  public:
   /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.
@@ -34,8 +35,9 @@ class SlotsFile {
 
   /// What create() began with, oldest first. Ask before the first add().
   [[nodiscard]] Result<std::vector<handoff::Arrival>> inherited() const;
-  /// One thread at a time. If it throws bad_alloc, nothing has changed.
-  void add(const handoff::Arrival& arrival) const;
+  /// One thread at a time. If it throws bad_alloc, nothing has changed. False if the file has been
+  /// truncated.
+  [[nodiscard]] bool add(const handoff::Arrival& arrival) const;
   /// The program that has the block which arrived after so many others, or 0. It must not have
   /// been cleared.
   [[nodiscard]] std::uint64_t taker_of(std::uint64_t ordinal) const;
@@ -60,7 +62,7 @@ class SlotsFile {
   [[nodiscard]] std::span<Record> records() const;
   [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
   [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot) const;
-  /// True if any block waits.
+  /// True if any block waits, or may: a truncated file cannot tell.
   [[nodiscard]] bool seal() const;
   [[nodiscard]] Status copy_from(const SlotsFile& old) const;
 

@@ -29,6 +29,9 @@ std::string_view meaning(Errc code) {
     case Errc::peer_restarted:
       return "its process or its inbox has been replaced, or has forgotten us, and the block may "
              "or may not have reached the old one; for a new process, get a fresh address";
+    case Errc::out_of_bounds:
+      return "its inbox's memory is missing, as when a file has been truncated or its file system "
+             "is full, and the block may or may not have arrived";
     case Errc::origin_failed:
       return "this node ran out of memory, and the block may or may not have arrived";
     default:
@@ -226,7 +229,6 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
   must_recover_ = true;
   switch (status) {
     case Errc::bad_key:
-    case Errc::out_of_bounds:
       break;
     case Errc::try_again:
       ask_again_at_ = now + Recovery::kTick;
@@ -237,6 +239,7 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
       is_unknown_ = true;
       if (is_in_doubt_) verdict_ = explain(Errc::peer_restarted);
       break;
+    case Errc::out_of_bounds:  // A stale key gives bad_key, so to resume would not help.
     case Errc::device_failed:
       verdict_ = explain(status);
       break;

@@ -43,8 +43,9 @@ class BlockStore {
 struct Persistence {
   /// Those that it begins with: the oldest in the first slot, and so on.
   std::vector<Arrival> inherited;
-  /// Called before a block's sender is told that it has arrived. It may throw bad_alloc.
-  std::function<void(const Arrival&)> record;
+  /// Called before a block's sender is told that it has arrived. It may throw bad_alloc, and
+  /// gives false if the record's memory is missing.
+  std::function<bool(const Arrival&)> record;
 };
 
 /// Opens the node's inbox. Close it before dropping it.

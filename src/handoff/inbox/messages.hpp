@@ -56,6 +56,7 @@ static_assert(sizeof(InboxRequest) == 48 && std::has_unique_object_representatio
 ///     peer_restarted   The stream is unknown.
 ///     try_again        There is no room just now, or the inbox is starting or stopping.
 ///     not_found        There is no inbox.
+///     out_of_bounds    The memory of the slot, or of its record, is missing.
 struct InboxAnswer {
   static constexpr std::size_t kKeys = 4;
 

@@ -121,7 +121,7 @@ Errc SlotTable::commit(Stream& stream, const InboxRequest& request) {
 
   Arrival arrival{request.id, stream.sender, slot.arrival.offset, request.size_bytes};
   try {
-    if (record_) record_(arrival);
+    if (record_ && !record_(arrival)) return Errc::out_of_bounds;
   } catch (const std::bad_alloc&) {
     return Errc::try_again;
   }

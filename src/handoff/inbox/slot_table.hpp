@@ -105,7 +105,7 @@ class SlotTable {
   const Region& region_;
   const std::size_t block_bytes_;
   const std::size_t most_streams_;
-  std::function<void(const Arrival&)> record_;
+  std::function<bool(const Arrival&)> record_;
 
   std::vector<Slot> slots_;
   Slots free_;  // The latest is used first, since it may still be in the cache.

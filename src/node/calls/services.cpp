@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "node/regions/ring.hpp"
 #include "values/uncancellable.hpp"
 
 namespace stile {
@@ -49,7 +50,7 @@ CallResult Services::handle(Service service, const Caller& caller, Bytes request
 }
 
 void Services::Ring::operator()(Doorbell* doorbell) const noexcept {
-  doorbell->ring();
+  ring_unless_missing(*doorbell);
   running->fetch_sub(1, std::memory_order_release);
 }
 

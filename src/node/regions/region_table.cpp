@@ -8,6 +8,7 @@
 #include "node/devices/copy_pump.hpp"
 #include "node/devices/landing_copies.hpp"
 #include "node/grants/granted_ranges.hpp"
+#include "node/regions/ring.hpp"
 #include "node/tickets/ticketed_view.hpp"
 #include "values/boot_time.hpp"
 
@@ -41,11 +42,11 @@ Status Registration::is_quiet() const {
 }
 
 void Registration::announce_revocation() {
-  if (pins_.revoke()) doorbell_.ring();
+  if (pins_.revoke()) ring_unless_missing(doorbell_);
 }
 
 void Registration::unpin(bool signalled) {
-  if (signalled) doorbell_.ring();
+  if (signalled) ring_unless_missing(doorbell_);
   pins_.unpin();
 }
 
@@ -155,7 +156,7 @@ void RegionTable::ring_others(Registration& region, const std::byte* word) {
     if (&each.doorbell_ == &region.doorbell_ || !each.pin()) return false;
     lock.unlock();
     turn.unlock();
-    each.doorbell_.ring();
+    ring_unless_missing(each.doorbell_);
     turn.lock();
     lock.lock();
     const bool has_left = !each.among_listeners_.is_linked();

@@ -1,0 +1,18 @@
+// How a node rings a doorbell that a program has given it along with memory.
+#pragma once
+
+#include <span>
+#include <tuple>
+
+#include "stile/doorbell.hpp"
+#include "values/page_faults.hpp"
+
+namespace stile::node {
+
+/// It may be in the same file as that memory, and have gone with it.
+inline void ring_unless_missing(Doorbell& doorbell) noexcept {
+  std::ignore =
+      values::try_access(std::as_bytes(std::span(&doorbell, 1)), [&] { doorbell.ring(); });
+}
+
+}  // namespace stile::node

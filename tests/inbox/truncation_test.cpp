@@ -1,0 +1,55 @@
+// An agent's files are truncated while it runs.
+#include <csignal>
+
+#include "inbox/boxes.hpp"
+#include "support/running_agent.hpp"
+
+namespace stile::test {
+namespace {
+
+struct Truncation : Boxes {
+  void truncate(const char* name, std::size_t size_bytes) const {
+    std::filesystem::resize_file(directory / name, size_bytes);
+  }
+  void expect_a_clean_stop() {
+    agent.program.signal(SIGTERM);
+    EXPECT_THAT(agent.program.finish(), ExitedCleanly());
+  }
+
+  ScratchDirectory directory;
+  RunningAgent agent{agent_in(directory, {"--inbox", directory / "inbox", "--inbox-slots", "2",
+                                          "--inbox-block-size", "64KiB"})};
+  Outbox outbox = must(Outbox::open(sender, agent.address, kPatient));
+};
+
+TEST_F(Truncation, OfTheSlotsFailsBlocksUntilTheMemoryIsBack) {
+  const std::size_t whole = std::filesystem::file_size(directory / "inbox.slots");
+  truncate("inbox.slots", whole - (128U << 10U));
+  ASSERT_EQ(outcome_of(send(outbox, 1, 64U << 10U)), Errc::out_of_bounds);
+  ASSERT_EQ(outcome_of(send(outbox, 2, 8)), Errc::out_of_bounds);
+  truncate("inbox.slots", whole);
+  EXPECT_EQ(outcome_of(send(outbox, 3)), Errc::ok);
+  EXPECT_EQ(next(must(Inbox::attach(directory / "inbox"))).id(), 3);
+}
+
+TEST_F(Truncation, OfTheTableOfSlotsFailsAnEmptyBlockAndSparesTheAgent) {
+  const Inbox inbox = must(Inbox::attach(directory / "inbox"));
+  ASSERT_EQ(outcome_of(send(outbox, 1)), Errc::ok);
+  std::optional<Block> held = next(inbox);
+  truncate("inbox.slots", 0);
+  held.reset();
+  await("the release", [&] { return must(inbox.status()).taken == 0; });
+  EXPECT_EQ(outcome_of(send(outbox, 2, 0)), Errc::out_of_bounds);
+  expect_a_clean_stop();
+  truncate("inbox.slots", 4096);  // This program rings the doorbell there as it closes.
+}
+
+TEST_F(Truncation, OfTheRegionAndItsDoorbellFailsAnAddAndSparesTheAgent) {
+  truncate("region", 0);
+  Endpoint endpoint = sender.connect(agent.address);
+  EXPECT_EQ(add_one(sender, endpoint, agent.handle.at(0)), Errc::out_of_bounds);
+  expect_a_clean_stop();
+}
+
+}  // namespace
+}  // namespace stile::test
