@@ -6,7 +6,10 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <random>
 #include <utility>
+
+#include "stile/shared_region.hpp"
 
 namespace stile::tools {
 namespace {
@@ -41,6 +44,12 @@ std::optional<Path> refuge_of(const Path& path) {
                                   path.extension().native());
 }
 
+/// If not, the file system is full, read-only or missing, and the name is not to blame.
+bool takes_another_name(const Path& path) {
+  return SharedRegion::create(fmt::format("{}.{:x}", path.native(), std::random_device()()), 1)
+      .has_value();
+}
+
 }  // namespace
 
 Path default_control_socket() {
@@ -56,7 +65,9 @@ std::optional<Path> refuge_from(const Path& path) {
   const auto start_lock =
       path == default_control_socket() ? status_of(path.native() + ".starting") : std::nullopt;
   const bool is_own_doing = start_lock ? is_ours(start_lock) : is_ours(status_of(path));
-  return is_own_doing ? std::nullopt : refuge_of(path);
+  std::optional<Path> refuge = refuge_of(path);
+  if (!refuge || is_own_doing || !takes_another_name(path)) return std::nullopt;
+  return refuge;
 }
 
 Path find_control_socket(const Path& socket) {

@@ -11,8 +11,8 @@ namespace stile::tools {
 [[nodiscard]] std::filesystem::path default_control_socket();
 [[nodiscard]] std::filesystem::path default_region_file();
 
-/// Where to make a file that could not be made at `path`. Nowhere, unless that is a default and
-/// no agent of this user's is in the way.
+/// Where to make a file that could not be made at `path`. Nowhere, unless that is a default,
+/// no agent of this user's is in the way, and a file of another name can be made beside it.
 [[nodiscard]] std::optional<std::filesystem::path> refuge_from(const std::filesystem::path& path);
 
 /// `socket`, or its refuge if this user's latest agent has gone there.

@@ -41,19 +41,34 @@ void start_among_squatters() {
   EXPECT_THAT(run_stile(arguments), Complained(1, "is in use"));
 }
 
-// On a thread that has those two directories to itself.
-TEST(DefaultFiles, ThatAnotherUserHasTakenDoNotKeepTheAgentFromStarting) {
-  const auto try_alone = [] {
+/// Runs it on a thread that has /dev/shm and /run to itself.
+void with_own_directories(void (*scene)()) {
+  const auto try_alone = [scene] {
     if (::geteuid() != 0 || ::unshare(CLONE_NEWNS) != 0 ||
         ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
         ::mount("test", "/dev/shm", "tmpfs", 0, "mode=1777") != 0 ||
         ::mount("test", "/run", "tmpfs", 0, "mode=755") != 0) {
       return false;
     }
-    start_among_squatters();
+    scene();
     return true;
   };
   if (!std::async(std::launch::async, try_alone).get()) GTEST_SKIP() << "only root can mount";
+}
+
+TEST(DefaultFiles, ThatAnotherUserHasTakenDoNotKeepTheAgentFromStarting) {
+  with_own_directories(start_among_squatters);
+}
+
+TEST(DefaultFiles, DoNotMoveBecauseTheirFileSystemIsFullOrReadOnly) {
+  with_own_directories([] {
+    const auto start = [] { const RunningAgent agent({"agent", "--region-size", "4KiB"}); };
+    ASSERT_EQ(::mount("test", "/dev/shm", "tmpfs", 0, "size=64k"), 0);
+    std::ofstream("/dev/shm/other") << std::string(64U << 10U, 'x');
+    EXPECT_THAT(start, testing::ThrowsMessage<std::runtime_error>(HasSubstr("No space left")));
+    ASSERT_EQ(::mount("test", "/dev/shm", "tmpfs", MS_RDONLY, nullptr), 0);
+    EXPECT_THAT(start, testing::ThrowsMessage<std::runtime_error>(HasSubstr("Read-only")));
+  });
 }
 
 TEST(KeyFileThatHangs, DoesNotKeepItsNodeFromStopping) {
