@@ -210,11 +210,12 @@ Status Tenure::renew(Patience patience) {
     if (!renewed) return tl::unexpected(renewed.error());
     standing_->note_answer(asked_at);
     if (!*renewed) claim_.lease = LeaseId::none;
-    has_looked_dead_ |=
-        values::boot_time() - std::exchange(renewed_at_, asked_at) >= looks_dead_after;
+    if (values::boot_time() - std::exchange(renewed_at_, asked_at) >= looks_dead_after) {
+      rebuttal_.make_due();
+    }
   }
   const bool has_moved = address_().to_string() != claim_.address;
-  if (asked_at >= look_due_at_ || has_moved || has_looked_dead_ || !standing_->is_sure()) {
+  if (asked_at >= look_due_at_ || has_moved || rebuttal_.is_due() || !standing_->is_sure()) {
     look_due_at_ = {};
     if (Status held = check_entry(patience); !held) return held;
     // The successor to a leased name allows for our staying sure for only so long.
@@ -223,6 +224,7 @@ Status Tenure::renew(Patience patience) {
   }
   standing_->note_renewal(std::max(asked_at, looked_at_));
   if (asked_at >= record_due_at_) std::ignore = keep_record_lease(patience);
+  rebuttal_.wait(asked_at + pace() - values::boot_time(), patience.stop);
   return {};
 }
 
@@ -237,12 +239,7 @@ Status Tenure::check_entry(const Patience& patience) {
       return ousted_;
     }
     if (is_current(*holding)) {
-      if (!has_looked_dead_) return {};
-      // A claimant may have judged us, and have yet to write. If etcd takes no write, nor can it.
-      const auto written =
-          etcd_->apply({{holding->entry, holding->record}, {holding->record}}, patience);
-      if (written && !*written) continue;
-      has_looked_dead_ = !written;
+      rebuttal_.pursue(etcd_, *holding, patience);
       return {};
     }
     // Otherwise only the node's address has changed.
@@ -324,7 +321,7 @@ Result<bool> Tenure::write_over(const Holding& holding, const Patience& patience
   const auto written = etcd_->apply(change, patience);
   if (!written) return tl::unexpected(written.error());
   if (!*written) return false;
-  has_looked_dead_ = false;
+  rebuttal_.note_write();
   if (holding.record.lease == record_lease_) return true;
   if (holding.entry.lease != claim_.lease) etcd_->revoke(holding.entry.lease, patience);
   etcd_->revoke(holding.record.lease, patience);
@@ -356,6 +353,7 @@ void Tenure::withdraw(const Patience& patience) {
   const bool is_left = std::exchange(holds_, false) && ousted_ && leave_record(patience);
   const LeaseId lease = std::exchange(record_lease_, LeaseId::none);
   if (!is_left) etcd_->revoke(lease, patience);
+  rebuttal_.abandon();
 }
 
 // An earlier claim's node may be asleep, even one that etcd had forgotten when we came. Gives

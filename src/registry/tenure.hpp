@@ -11,6 +11,7 @@
 
 #include "node/context.hpp"
 #include "registry/holding.hpp"
+#include "registry/rebuttal.hpp"
 #include "registry/standing.hpp"
 #include "stile/node.hpp"
 
@@ -77,10 +78,10 @@ class Tenure {
   Claim claim_;
   RegionKey id_{};  // The claim's standing, for other threads.
   Replaced replaced_;
-  Status ousted_;                 // An error, once a later claim has been met.
-  bool answers_to_it_ = false;    // The node counts it among its claimed names.
-  bool holds_ = false;            // From begin() until it is released or ousted.
-  bool has_looked_dead_ = false;  // To any claimant, since it last wrote its record.
+  Status ousted_;               // An error, once a later claim has been met.
+  bool answers_to_it_ = false;  // The node counts it among its claimed names.
+  bool holds_ = false;          // From begin() until it is released or ousted.
+  Rebuttal rebuttal_;
   // We choose the id, so that grants whose answers are lost do not pile up for a day.
   LeaseId record_lease_ = LeaseId::none;
   // By values::boot_time().

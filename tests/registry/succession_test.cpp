@@ -106,6 +106,31 @@ TEST_F(Succession, AVerdictLapsesOnceTheHolderHasRenewed) {
   EXPECT_THAT(holder.renew(), Succeeds());
 }
 
+TEST_F(Succession, AHolderThatHasLookedDeadIsSureAgainThoughItsWritesGetNoAnswer) {
+  std::atomic<bool> loses_writes = false;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (loses_writes && text_of(passage).starts_with("POST /v3/kv/txn")) passage.instead.emplace();
+  });
+  Tenure holder(client_of(member), {"/stile/", "a", 10s});
+  must(holder.begin(node_));
+  const registry::Holding before = holding_of("a");
+  loses_writes = true;
+  // It must miss its renewals, and its entry must not expire.
+  for (int second = 0; second < 3; ++second) {
+    std::this_thread::sleep_for(1s);
+    must(by_hand_.renew(before.entry.lease));
+  }
+  await("the holder to be sure", [&] {
+    must(holder.renew());
+    return standing_of_the_holder().is_sure();
+  });
+  loses_writes = false;
+  await("its write", [&] {
+    must(holder.renew());
+    return holding_of("a").record.revision > before.record.revision;
+  });
+}
+
 TEST_F(Succession, ASuccessorRenewsAsOftenAsAnyNodeThatWasReplacedThatDay) {
   must(tenure_with(10s).begin(node_));
   must(first_.begin(node_));
