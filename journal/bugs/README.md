@@ -113,6 +113,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
+- [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
+- [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
+- [A full /dev/shm sent an agent's region to another directory](full-shm-sends-agent-to-its-refuge.md)
+- [An empty block killed an agent whose slots file had been emptied](agent-dies-on-truncated-slot-table.md)
+- [An add killed an agent whose region's file had been emptied](add-to-emptied-region-kills-agent.md)
+- [An outbox sent a block for ever to a slot that had no memory](outbox-retries-missing-slots-for-ever.md)
 
 ### Deadlines and failover
 
