@@ -590,11 +590,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
 - [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
+- [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
 - [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
 - [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
+- [With Mooncake's connector, requests for several completions filled prefill's cache for good](vllm-mooncake-n-completions-hang-prefill.md)
+- [With Mooncake's connector, a restarted prefill sent another prompt's cache of the same id](vllm-mooncake-restart-reuses-id.md)
 - [An outage of 3 s failed a Mooncake write, and so hung a vLLM request](vllm-mooncake-short-outage-hangs-request.md)
 - [Under vLLM's MultiConnector, the plugin turned a failed READ into wrong tokens](vllm-multiconnector-serves-failed-read.md)
+- [With `--async-scheduling`, the plugin raised in prefill's scheduler at the first handoff](vllm-plugin-ends-async-prefill.md)
 - [Stile's vLLM plugin ends the decode server when an aborted request is tried again](vllm-plugin-ends-decode-on-retry.md)
 - [Stile's vLLM plugin lets an aborted READ poison the prefix cache when a request id is used again](vllm-plugin-lends-kept-blocks-to-same-id.md)
 - [vLLM answers from another user's cache, with the settings that the manual calls safe](vllm-reads-expired-blocks.md)

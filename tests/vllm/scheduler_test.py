@@ -21,7 +21,10 @@ from vllm import SamplingParams, config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1 import nixl_connector
 from vllm.v1 import kv_cache_interface as caches
+from vllm.v1.core.sched.async_scheduler import AsyncScheduler
+from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.core.sched.scheduler import Scheduler
+from vllm.v1.engine import EngineCoreOutput
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.output_processor import RequestOutputCollector
 from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
@@ -34,7 +37,7 @@ _vllm.register()
 
 
 class Scheduling(unittest.TestCase):
-    connector, policy = "NixlConnector", "fcfs"
+    connector, policy, kind = "NixlConnector", "fcfs", Scheduler
 
     def setUp(self) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
@@ -52,7 +55,7 @@ class Scheduling(unittest.TestCase):
         whole.cache_config.num_gpu_blocks = BLOCKS
         spec = caches.FullAttentionSpec(BLOCK, 1, 1, torch.float32, False)
         cache = caches.KVCacheConfig(BLOCKS, [], [caches.KVCacheGroupSpec(["layer"], spec)])
-        self.scheduler = Scheduler(whole, cache, StructuredOutputManager(whole))
+        self.scheduler = self.kind(whole, cache, StructuredOutputManager(whole))
         self.reads: list[str] = []
 
     def add(self, name: str, blocks: int, tokens: int = 40, **params: object) -> None:
@@ -65,7 +68,11 @@ class Scheduling(unittest.TestCase):
 
     def step(self, filled: set[str] | None = None, sent: set[str] | None = None) -> list[str]:
         """The clients' ids that got a token."""
-        step = self.scheduler.schedule()
+        return [each.request_id for each in self.execute(self.scheduler.schedule(), filled, sent)]
+
+    def execute(
+        self, step: SchedulerOutput, filled: set[str] | None = None, sent: set[str] | None = None
+    ) -> list[EngineCoreOutput]:
         whole = step.kv_connector_metadata
         self.reads += getattr(whole, "metadata", [whole])[0].reqs_to_recv
         self.computed, names = step.total_num_scheduled_tokens, list(step.num_scheduled_tokens)
@@ -73,7 +80,7 @@ class Scheduling(unittest.TestCase):
         output = ModelRunnerOutput(names, places, [[1] for _ in names], None, {}, [])
         output.kv_connector_output = KVConnectorOutput(sent, filled)
         batches = self.scheduler.update_from_output(step, output).values()
-        return [each.request_id for batch in batches for each in batch.outputs]
+        return [each for batch in batches for each in batch.outputs]
 
     def in_use(self) -> int:
         return BLOCKS - 1 - self.scheduler.kv_cache_manager.block_pool.get_num_free_blocks()
@@ -123,6 +130,28 @@ class SchedulingByPriority(Scheduling):
 
 class SchedulingInAMultiConnector(Scheduling):
     connector = "MultiConnector"
+
+
+class SchedulingAhead(Scheduling):
+    """With --async-scheduling, a step is scheduled before the last one's output is seen."""
+
+    kind = AsyncScheduler
+
+    def prefill(self, prompt_tokens: int) -> list[SchedulerOutput]:
+        extra = {"kv_transfer_params": {"do_remote_decode": True}}
+        sampling = SamplingParams(max_tokens=1, extra_args=extra)
+        self.scheduler.add_request(Request("a", [1] * prompt_tokens, sampling, None, None))
+        return [self.scheduler.schedule(), self.scheduler.schedule()]
+
+    def test_a_handoff_ends_once(self) -> None:
+        self.assertEqual([len(self.execute(step)) for step in self.prefill(BLOCK + 1)], [1, 0])
+        self.assertEqual(self.in_use(), 2)
+        self.assertEqual((self.step(sent={"a"}), self.in_use()), ([], 0))
+
+    def test_a_handoff_has_no_block_beyond_its_prompt(self) -> None:
+        [output] = self.execute(self.prefill(2 * BLOCK)[0])
+        self.assertEqual(self.in_use(), 3)
+        self.assertEqual(output.kv_transfer_params["remote_block_ids"], [1, 2])
 
 
 class Serving(unittest.IsolatedAsyncioTestCase):

@@ -14,7 +14,7 @@ import stile.compat
 from engines import PAGE, SIZE, Worker
 from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
-from stile.compat._vllm.scheduler import report
+from stile.compat._vllm.scheduler import BY_ID, report
 from support import MIB, private_host
 
 
@@ -184,6 +184,42 @@ def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fa
     assert asyncio.run(backend._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks == 0
 
 
+def guard_mooncakes_connector(worker):
+    module = Record(MooncakeConnectorWorker=worker, RecvReqMeta=Record(remote_request_id=None))
+    module.MooncakeConnector = Record()
+    vllm_mooncake.guard(module)
+    assert hasattr(module.MooncakeConnector, BY_ID)
+
+
+def test_vllms_prefill_frees_a_handoff_once_however_often_it_is_asked_for(near):
+    class Prefill:
+        engine = near.engine
+
+        def register_kv_caches(self, caches):
+            self.reqs_need_send.update(dict.fromkeys("abc"))
+
+        async def send_kv_to_decode(self, meta):
+            await self._build_transfer_params(None, meta)
+            for name in meta.request_ids:
+                del self.reqs_need_send[name]
+
+        async def _build_transfer_params(self, *_):
+            await asyncio.sleep(0)
+
+        fetch_finished_sending_reqs = get_finished = receive_kv = _build_transfer_params
+
+    async def sent_and_freed(*batches):
+        sends = [prefill.send_kv_to_decode(Record(request_ids=list(each))) for each in batches]
+        errors = await asyncio.gather(*sends, return_exceptions=True)
+        return [error is None for error in errors], await prefill.fetch_finished_sending_reqs()
+
+    guard_mooncakes_connector(Prefill)
+    (prefill := Prefill()).register_kv_caches(None)
+    assert asyncio.run(sent_and_freed("aaa")) == ([True], {"a"})
+    assert asyncio.run(sent_and_freed("b", "cb")) == ([True, False], {"b", "c"})
+    assert asyncio.run(sent_and_freed("a")) == ([False], set())
+
+
 @pytest.mark.parametrize("port", [0, 7000])
 def test_vllms_blocks_are_free_once_an_unanswered_write_cannot_land(near, monkeypatch, port):
     class Decode(Worker):
@@ -206,10 +242,9 @@ def test_vllms_blocks_are_free_once_an_unanswered_write_cannot_land(near, monkey
         async def receive_kv(self, path, requests):
             pass
 
-        send_kv_to_decode = receive_kv
+        send_kv_to_decode = fetch_finished_sending_reqs = _build_transfer_params = receive_kv
 
-    module = Record(MooncakeConnectorWorker=Decode, RecvReqMeta=Record(remote_request_id=None))
-    vllm_mooncake.guard(module)
+    guard_mooncakes_connector(Decode)
     monkeypatch.setattr(vllm_mooncake, "_ANSWERED_WITHIN_S", 0)
     asked_by = (decode := Decode()).session()
     asyncio.run(decode.receive_kv("prefill", [("request", "", [0]), ("cached", "", [])]))

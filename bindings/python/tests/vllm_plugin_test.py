@@ -9,7 +9,7 @@ from types import SimpleNamespace as Record
 
 import pytest
 import stile.compat
-from stile.compat._vllm import scheduler
+from stile.compat._vllm import nixl, scheduler
 
 
 class Connector:
@@ -76,7 +76,7 @@ def test_other_versions_are_left_alone(connector_in, version):
 def guarded(monkeypatch):
     """A scheduler of 0.10.2, after the plugin has been loaded as vLLM loads it."""
 
-    class NixlConnector:
+    class NixlConnector(Connector):
         pass
 
     class Scheduler:
@@ -100,10 +100,12 @@ def guarded(monkeypatch):
                     self._free_blocks(request)
 
         def _connector_finished(self, request):
-            return False, None
+            return bool(request.kv_transfer_params), None
 
         def _update_from_kv_xfer_finished(self, output):
             self.finished_recving_kv_req_ids |= output.finished_recving
+            for name in output.finished_sending or ():
+                self._free_blocks(self.requests[name])
 
         def _free_blocks(self, request):
             self.freed.append(request)
@@ -119,6 +121,7 @@ def guarded(monkeypatch):
         "vllm.v1.request": Record(RequestStatus=Record(WAITING="waiting")),
     }.items():
         monkeypatch.setitem(sys.modules, name, module)
+    assert stile.compat._vllm._GUARDS["NixlConnector"] is nixl.guard
     monkeypatch.setitem(stile.compat._vllm._GUARDS, "NixlConnector", lambda _: None)
     monkeypatch.syspath_prepend(stile.compat.folder())
     scheduler.guard.cache_clear()
@@ -126,12 +129,18 @@ def guarded(monkeypatch):
     return Scheduler()
 
 
-def test_with_0_10_2_blocks_are_kept_while_a_read_may_fill_them_and_no_longer(guarded):
-    def add(name, blocks):
-        request = Record(request_id=name, kv_transfer_params=None, blocks=blocks, is_finished=bool)
+@pytest.fixture
+def add(guarded):
+    def add_request(name, blocks, **params):
+        request = Record(request_id=name, blocks=blocks, is_finished=bool)
+        request.kv_transfer_params = params or None
         guarded.add_request(request)
         return request
 
+    return add_request
+
+
+def test_with_0_10_2_blocks_are_kept_while_a_read_may_fill_them_and_no_longer(guarded, add):
     aborted, wanted, failed = (add(name, [1]) for name in ("aborted", "wanted", "failed"))
     cached = add("cached", [])
     guarded.schedule()
@@ -144,3 +153,32 @@ def test_with_0_10_2_blocks_are_kept_while_a_read_may_fill_them_and_no_longer(gu
     guarded._update_from_kv_xfer_finished(Record(finished_recving=ended, finished_sending=None))
     assert guarded.freed[2:] == [failed] and failed.status == "waiting"
     assert guarded.finished_recving_kv_req_ids == {wanted.request_id}
+
+
+def test_with_0_10_2_an_abort_after_the_read_has_ended_frees_at_once(guarded, add):
+    filled = add("filled", [1])
+    guarded.schedule()
+    ended = scheduler.report({filled.request_id}, set())
+    guarded._update_from_kv_xfer_finished(Record(finished_recving=ended, finished_sending=None))
+    assert guarded.freed == []
+    guarded.finish_requests("filled", None)
+    assert guarded.freed == [filled] and not guarded.finished_recving_kv_req_ids
+
+
+def test_with_0_10_2_a_handoff_that_has_been_sent_is_freed_beside_an_aborted_read(guarded, add):
+    aborted, prefilled = add("aborted", [1]), add("prefilled", [], do_remote_decode=True)
+    guarded.schedule()
+    guarded.finish_requests(["aborted", "prefilled"], None)
+    assert guarded.freed == []
+    ended, sent = scheduler.report({aborted.request_id}, set()), {"prefilled"}
+    guarded._update_from_kv_xfer_finished(Record(finished_recving=ended, finished_sending=sent))
+    assert guarded.freed == [aborted, prefilled]
+
+
+def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guarded):
+    setattr(type(guarded.connector), scheduler.BY_ID, True)
+    names = set()
+    for prefill in (guarded, type(guarded)()):
+        prefill.add_request(Record(request_id="a", kv_transfer_params={"do_remote_decode": True}))
+        names.update(prefill.requests)
+    assert len(names) == 2

@@ -39,6 +39,6 @@ def _guarded(connector: Any) -> Any:
     guard = _GUARDS.get(connector.__name__)
     if guard is not None and not hasattr(connector, scheduler.GUARDED):
         guard(import_module(connector.__module__))
-        setattr(connector, scheduler.GUARDED, True)
+        scheduler.guard_connector(connector)
         scheduler.guard()
     return connector

@@ -13,10 +13,26 @@ from typing import Any
 
 from ...mooncake import _names
 from .._patching import around
-from .scheduler import report
+from .scheduler import BY_ID, report
 
 _ANSWERED_WITHIN_S = 59
 _Call = Callable[..., Any]
+
+
+class _Handoffs(dict[str, Any]):
+    """Prefill's, by id. The connector forgets those that it deletes just before an exception."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._deleted: set[str] = set()
+
+    def __delitem__(self, name: str) -> None:
+        super().__delitem__(name)
+        self._deleted.add(name)
+
+    def take_deleted(self) -> set[str]:
+        deleted, self._deleted = self._deleted, set()
+        return deleted
 
 
 class _Rank:
@@ -52,11 +68,23 @@ def guard(module: Any) -> None:
     # Older connectors have other private calls.
     if not hasattr(getattr(module, "RecvReqMeta", None), "remote_request_id"):
         raise RuntimeError("Stile's plugin needs a Mooncake connector that has remote_request_id")
+    setattr(module.MooncakeConnector, BY_ID, True)
 
     @around(owner)
     def register_kv_caches(self: Any, old: _Call, caches: Any) -> None:
-        self._stile = _Rank(self)
+        self._stile, self.reqs_need_send = _Rank(self), _Handoffs()
         old(caches)
+
+    @around(owner)
+    async def fetch_finished_sending_reqs(self: Any, old: _Call) -> Any:
+        await old()
+        return self.reqs_need_send.take_deleted()
+
+    @around(owner)
+    def _build_transfer_params(self: Any, old: _Call, requests: Any, meta: Any) -> Any:
+        """Each of a request's `n` completions asks for the handoff, which is deleted only once."""
+        meta.request_ids = list(dict.fromkeys(meta.request_ids))
+        return old(requests, meta)
 
     @around(owner)
     def get_finished(self: Any, old: _Call) -> tuple[Any, Any]:

@@ -4,6 +4,7 @@ An id names one request. Blocks are not freed while a transfer may fill them, an
 unless every rank vouches for that transfer.
 """
 
+import copy
 import functools
 import logging
 import math
@@ -15,6 +16,8 @@ from typing import Any
 from .._patching import around
 
 GUARDED = "_is_guarded_by_stile"
+# Marks a connector in which nothing but the request's id tells one handoff from another.
+BY_ID = "_finds_handoffs_by_id"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
 
@@ -41,9 +44,10 @@ class _Guard:
         name, params = request.request_id, request.kv_transfer_params or {}
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
             params["remote_request_id"] = name
-        # Prefill keeps an id that is free, since a proxy need not pass `remote_request_id` on.
+        # If it can, prefill keeps the id, by which a decode without this plugin frees the blocks.
         is_taken = name in self._scheduler.requests or name in self._scheduler.finished_req_ids
-        if is_taken or not params.get("do_remote_decode"):
+        may_keep = params.get("do_remote_decode") and not _has(self._scheduler.connector, BY_ID)
+        if is_taken or not may_keep:
             request.request_id = f"{name}-{uuid.uuid4().hex}"
         self._ours[name], self._clients[request.request_id] = request.request_id, name
         add(request)
@@ -109,6 +113,9 @@ class _Guard:
         update(output)
 
     def update_from_output(self, update: _Call, step: Any, output: Any) -> Any:
+        # A step may have been scheduled before its request ended. vLLM would end a handoff again.
+        counts, step = step.num_scheduled_tokens, copy.copy(step)
+        step.num_scheduled_tokens = {name: counts[name] for name in counts if name in self._clients}
         batches = update(step, output)
         for batch in batches.values():
             for each in batch.outputs:
@@ -122,18 +129,28 @@ class _Guard:
         return self._clients[name] if name in self._clients else self._just_finished[name]
 
 
-def _is_guarded(connector: Any) -> bool:
+def _has(connector: Any, mark: str) -> bool:
     inner = getattr(connector, "_connectors", ())  # A MultiConnector's.
-    return hasattr(connector, GUARDED) or any(map(_is_guarded, inner))
+    return hasattr(connector, mark) or any(_has(each, mark) for each in inner)
 
 
 def _to_fill(connector: Any, step: Any) -> Iterator[str]:
     """The requests whose blocks a guarded connector begins to fill in this step."""
     if hasattr(connector, GUARDED):
         yield from (name for name, it in step.reqs_to_recv.items() if it.local_block_ids)
-    elif _is_guarded(connector):
+    elif _has(connector, GUARDED):
         for inner, its_step in zip(connector._connectors, step.metadata, strict=True):
             yield from _to_fill(inner, its_step)
+
+
+def guard_connector(owner: Any) -> None:
+    setattr(owner, GUARDED, True)
+
+    @around(owner)
+    def request_finished(self: Any, old: _Call, request: Any, blocks: list[int]) -> Any:
+        """Decode takes the last blocks for the prompt's last, so none beyond it is offered."""
+        block_tokens = self.connector_scheduler.vllm_config.cache_config.block_size
+        return old(request, blocks[: math.ceil(request.num_prompt_tokens / block_tokens)])
 
 
 @functools.cache
@@ -147,7 +164,7 @@ def guard() -> None:
 
 def _forwarding(name: str) -> _Call:
     def method(self: Any, old: _Call, *arguments: Any) -> Any:
-        if not _is_guarded(self.connector):
+        if not _has(self.connector, GUARDED):
             return old(*arguments)
         if not hasattr(self, "_stile"):
             self._stile = _Guard(self)
