@@ -586,6 +586,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`stile.compat` hides Mooncake's own vLLM connector](compat-hides-mooncakes-vllm-connector.md)
 - [SIGTERM crashed an LMCache server from which a peer was reading](lmcache-crashes-on-sigterm-under-a-read.md)
 - [Stile's LMCache guard accepted a load that had outlasted the owner's lock](lmcache-guard-accepts-read-after-lock-expired.md)
+- [The guard for LMCache's PD backend let a second sender write into another prompt's slot](lmcache-pd-second-sender-overwrites-reused-slot.md)
 - [After decode is paused for 12 s, LMCache 0.4 serves chunks that never arrived](lmcache-pd-serves-failed-write-after-a-pause.md)
 - [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
 - [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)

@@ -85,12 +85,26 @@ def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
     assert far.read(SIZE - MIB, PAGE) == bytes(PAGE)
 
 
-def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
+class CountedPage:
+    count, parent_allocator = 1, None
+
+    def ref_count_up(self):
+        self.count += 1
+
+    def ref_count_down(self):
+        self.count -= 1
+        if self.count == 0 and self.parent_allocator:
+            self.parent_allocator.free(self)
+
+
+@pytest.fixture
+def backend():
+    """LMCache's PD backend, as both sender and receiver."""
     notes = []
 
     class Backend:
         def __init__(self):
-            self.data, self.data_lock = {}, threading.Lock()
+            self.data, self.data_lock, self._freed = {}, threading.Lock(), []
             agent = Record(make_prepped_xfer=lambda *arguments: notes.append(arguments[5]))
             agent.get_new_notifs = lambda: {"prefill": [notes.pop() for _ in list(notes)]}
             self.transfer_channel = Record(nixl_agent=agent, batched_write=self._write)
@@ -105,6 +119,9 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
             agent = self.transfer_channel.nixl_agent
             agent.make_prepped_xfer("WRITE", None, objects, None, spec["remote_indexes"])
 
+        def allocate(self):
+            return self._freed.pop() if self._freed else None
+
         def _allocate_and_put(self, request):
             answer = Record(already_sent_indexes=[], remote_indexes=[])
             for at, key in enumerate(request.keys):
@@ -112,11 +129,16 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
                     answer.already_sent_indexes.append(at)
                 else:
                     answer.remote_indexes.append(slot := len(self.data))
-                    self.data[key] = Record(meta=Record(address=slot))
+                    (chunk := CountedPage()).meta = Record(address=slot)
+                    chunk.parent_allocator = Record(free=self._freed.append)
+                    self.data[key] = chunk
             return answer
 
     _lmcache_pd.guard(Record(PDBackend=Backend, CacheEngineKey=Record(from_string=str)))
-    backend = Backend()
+    return Backend()
+
+
+def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written(backend):
     assert backend._allocate_and_put(Record(keys="ab")).remote_indexes == [0, 1]
     backend.transfer_channel.batched_write(objects=["b"], transfer_spec={"remote_indexes": [1]})
     assert [bool(backend.data.get(key, None)) for key in "ab"] == [False, True]
@@ -124,14 +146,16 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
     assert (retry.already_sent_indexes, retry.remote_indexes) == ([2], [2, 0])
 
 
-class CountedPage:
-    count = 1
-
-    def ref_count_up(self):
-        self.count += 1
-
-    def ref_count_down(self):
-        self.count -= 1
+def test_lmcaches_decode_keeps_a_slot_until_each_of_its_senders_has_written(backend):
+    for _ in range(2):
+        assert backend._allocate_and_put(Record(keys="a")).remote_indexes == [0]
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    chunk = backend.data.get("a")
+    del backend.data["a"]
+    chunk.ref_count_down()
+    assert backend.allocate() is None
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    assert [backend.allocate(), backend.allocate()] == [chunk, None]
 
 
 @pytest.mark.parametrize("fate", ["times out", "is repeated", "is cancelled"])
