@@ -79,7 +79,7 @@ void Target::end_filling(TargetChannel& channel, Landing& landing, std::size_t c
   if (whole == 0) return landings_->drop(landing);
 
   channel.input.consume(early_bytes);
-  channel.next += whole;
+  channel.next += static_cast<std::uint32_t>(whole);
   for (; landing.pieces.size() > whole; landing.pieces.pop_back())
     landing.used_bytes -= landing.pieces.back().place.size();
   const Range puts{landing.pieces.front().sequence, landing.pieces.front().sequence + whole};

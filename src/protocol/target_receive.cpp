@@ -337,7 +337,7 @@ void Target::mark_written(TargetChannel& channel) {
   applied_.insert(puts);
   counters_.applied_operations += count;
   counters_.applied_bytes += std::exchange(channel.received_bytes, left_bytes) - left_bytes;
-  channel.next += count;
+  channel.next += static_cast<std::uint32_t>(count);
 }
 
 void Target::refuse(TargetChannel& channel) {
