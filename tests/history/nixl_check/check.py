@@ -65,6 +65,9 @@ def _unfounded_raises(history: History, taken: set) -> Iterator[SimpleNamespace]
         namesakes = (doubtful[each.life, life] for life in node if node[life] == node[each.target])
         if losses := next((it for it in namesakes if it and it[0] < each.at), None):
             losses.popleft()
+            # Two calls tell of them all: one of those that were lost, and one of those that wait.
+            while len(losses) > 1 and losses[1] < each.at:
+                losses.popleft()
         else:
             yield each
 
@@ -92,7 +95,7 @@ def all_forgeries(history: History) -> list[tuple]:
     ours = [(rule, taken, []), *((rule, sent, [sent, lie]) for lie in lies)]
     heir = next(e for e in history.of["notify"] if e.target == history.of["start"][-1].life)
     raised = SimpleNamespace(**vars(heir) | {"kind": "raised"})
-    ours.append((rule, heir, [heir, *[raised] * len(history.sent)]))
+    ours.append((rule, heir, [heir, *[raised] * 5]))
     theirs = [*forgeries.of_transfers(history), *forgeries.of_the_rest(history)]
     return [*theirs, *ours, *_poor_carriers(history)]
 
