@@ -56,16 +56,24 @@ def test_no_pages_of_a_pool_need_no_event(pair, monkeypatch):
 
 def test_the_default_stream_is_that_of_the_arrays_own_device(pair, monkeypatch):
     array = CudaArray(first := Gpu(), np.zeros(SIZE), version=3, stream=_cuda.LEGACY_STREAM)
-    second, cuda, waited_on = Gpu(), ctypes.CDLL(STAND_IN), []
+    second, cuda, calls = Gpu(), ctypes.CDLL(STAND_IN), set()
 
     def current():
         cuda.cuCtxGetDevice(ctypes.byref(device := ctypes.c_int()))
         return device.value
 
-    cuda.cuStreamQuery = lambda _: waited_on.append(current()) or 0
+    def spy(name, call):
+        setattr(cuda, name, lambda *arguments: calls.add((name, current())) or call(*arguments))
+
+    names = "cuStreamQuery", "cuEventCreate", "cuEventRecord", "cuEventQuery"
+    cuda.cuStreamQuery = lambda _: _cuda._NOT_READY
+    record = cuda.cuEventRecord  # The stand-in records on no default stream.
+    cuda.cuEventRecord = lambda event, _: record(event, first.stream)
+    for name in names:
+        spy(name, getattr(cuda, name))
     monkeypatch.setattr(_cuda, "driver", lambda: cuda)
     pair.peer.put(array, pair.at(0)).wait(60)
-    assert (waited_on, current()) == ([first.ordinal], second.ordinal)
+    assert (calls, current()) == ({(name, first.ordinal) for name in names}, second.ordinal)
 
 
 def test_an_older_interface_with_no_stream_is_waited_for_through_dlpack(pair):
