@@ -172,7 +172,11 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
 @pytest.mark.parametrize(
     "work, count, take",
     [
-        ("stile.Outbox(node, peer.address, deadline=600).send(b'1')", 100, "inbox.receive().release()"),
+        (
+            "stile.Outbox(node, peer.address, deadline=600).send(b'1')",
+            100,
+            "inbox.receive().release()",
+        ),
         (
             "node.push(peer.address, [], notify=bytes(4096), deadline=600)",
             6000,
@@ -186,7 +190,8 @@ def test_an_exit_waits_for_work_that_awaits_its_turn(work: str, count: int, take
         import stile, threading, time, types
         node, peer, taken = stile.Node(), stile.Node(), 0
         inbox = stile.Inbox(peer, 1, 8)
-        stile._work.time = types.SimpleNamespace(monotonic=lambda: taken * 60 / {count}, sleep=time.sleep)
+        clock = lambda: taken * 60 / {count}
+        stile._work.time = types.SimpleNamespace(monotonic=clock, sleep=time.sleep)
         def receive():
             global taken
             while not stile._work.is_exiting():
