@@ -106,6 +106,31 @@ TEST_F(Succession, AVerdictLapsesOnceTheHolderHasRenewed) {
   EXPECT_THAT(holder.renew(), Succeeds());
 }
 
+TEST_F(Succession, AHolderThatHasLookedDeadIsSureAgainThoughItsWritesGetNoAnswer) {
+  std::atomic<bool> loses_writes = false;
+  const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](const auto& passage) {
+    if (loses_writes && text_of(passage).starts_with("POST /v3/kv/txn")) passage.instead.emplace();
+  });
+  Tenure holder(client_of(member), {"/stile/", "a", 10s});
+  must(holder.begin(node_));
+  const registry::Holding before = holding_of("a");
+  loses_writes = true;
+  // It must miss its renewals, and its entry must not expire.
+  for (int second = 0; second < 3; ++second) {
+    std::this_thread::sleep_for(1s);
+    must(by_hand_.renew(before.entry.lease));
+  }
+  await("the holder to be sure", [&] {
+    must(holder.renew());
+    return standing_of_the_holder().is_sure();
+  });
+  loses_writes = false;
+  await("its write", [&] {
+    must(holder.renew());
+    return holding_of("a").record.revision > before.record.revision;
+  });
+}
+
 TEST_F(Succession, ASuccessorRenewsAsOftenAsAnyNodeThatWasReplacedThatDay) {
   must(tenure_with(10s).begin(node_));
   must(first_.begin(node_));
@@ -214,6 +239,32 @@ TEST_F(Succession, AndFailsIfEtcdDoesNotReturn) {
   const LeasedNames names = must(LeasedNames::claim(open_with_lease(2s), node_, "a", 1s));
   etcd_.kill();
   EXPECT_EQ(code_of(names.outlast_predecessor()), Errc::system);
+}
+
+// The claim is there before and after, but etcd may have had its predecessor's in between.
+TEST(NewEtcd, MakesTheWaitForAPredecessorBeginAfresh) {
+  EtcdServer etcd({.seems_old = false});
+  Node node = must(Node::start({}));
+  const LeasedNames names =
+      must(LeasedNames::claim(must(Registry::open(etcd.config())), node, "a", 3s));
+  std::this_thread::sleep_for(2s);
+  etcd.back_up();
+  const auto restored_at = Clock::now();
+  etcd.restore();
+  EXPECT_THAT(names.outlast_predecessor(), Succeeds());
+  EXPECT_GE(Clock::now() - restored_at, 5s);
+}
+
+// Passes only if it sees its bug: journal/bugs/two-restores-hide-a-successor.md. This etcd seems
+// old after a restore, as one with lease checkpoints does.
+TEST_F(Succession, KnownIssueARestoreThatKeepsLeasesAgesDoesNotRestartTheWait) {
+  const LeasedNames names = must(LeasedNames::claim(registry_, node_, "a", 8s));
+  std::this_thread::sleep_for(10s);
+  etcd_.back_up();
+  etcd_.restore();
+  const auto restored_at = Clock::now();
+  EXPECT_THAT(names.outlast_predecessor(), Succeeds());
+  EXPECT_LT(Clock::now() - restored_at, 8s);
 }
 
 }  // namespace
