@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
+- [NIXL registers freed memory if another thread is sharing the tensor](nixl-registers-a-tensor-that-is-being-shared.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)

@@ -1,5 +1,6 @@
 """Tensors that other threads, and forked children, move into shared memory."""
 
+import threading
 import time
 from typing import Any
 
@@ -7,7 +8,8 @@ import pytest
 import stile
 import torch
 import torch.multiprocessing
-from support import MIB, PATIENCE_S, run_program
+from stile import nixl
+from support import MIB, PATIENCE_S, StillOpen, run_program
 
 
 @pytest.mark.parametrize("is_the_first_loan", [False, True])
@@ -47,6 +49,33 @@ def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> N
     assert torch.equal(queue.get(timeout=PATIENCE_S), tensor)
     put.wait()
     assert set(pair.memory[:MIB].tobytes()) == {7}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=StillOpen,
+    reason="journal/bugs/nixl-registers-a-tensor-that-is-being-shared.md",
+)
+def test_nixl_registers_a_tensor_where_a_share_leaves_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    tensor, has_begun = torch.zeros(MIB), threading.Event()
+
+    class Gate:
+        def __enter__(self) -> None:
+            has_begun.set()
+            time.sleep(2)
+
+        def __exit__(self, *_: object) -> None:
+            pass
+
+    monkeypatch.setattr(torch.storage, "_share_memory_lock", Gate())
+    sharer = threading.Thread(target=lambda: tensor.untyped_storage()._share_fd_cpu_())
+    with nixl.nixl_agent("owner") as agent:
+        sharer.start()
+        has_begun.wait()
+        address = agent.register_memory([tensor])[0][0]
+        sharer.join()
+    if address != tensor.data_ptr():
+        raise StillOpen
 
 
 def in_a_child(steps: str) -> None:
