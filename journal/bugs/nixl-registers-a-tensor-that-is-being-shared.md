@@ -1,6 +1,6 @@
 # NIXL registers freed memory if another thread is sharing the tensor
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that fixed [the same race](torch-share-races-the-storage-lock.md) for puts and
 regions.
@@ -9,7 +9,7 @@ regions.
 
 **Cause.** `stile.nixl` makes its descriptors before it locks the storage.
 
-**Fix.** None yet. It should lock first, and refuse a list whose tensor has moved since it was made.
+**Fix.** A descriptor is made once any running share has ended. Registration locks the storage, and refuses a tensor that has moved since.
 
-**Test.** `test_nixl_registers_a_tensor_where_a_share_leaves_it` in bindings/python/tests/tensors/sharing_test.py is
-expected to fail.
+**Test.** `test_nixl_registers_a_tensor_where_a_share_leaves_it` in bindings/python/tests/tensors/sharing_test.py,
+and the test after it.

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from .. import _core
+from .. import _core, _storages
 from ._errors import (
     nixlInvalidParamError,
     nixlMismatchError,
@@ -108,4 +108,5 @@ def deserialize(data: bytes) -> Descriptors:
 def _describe(tensor: Any) -> tuple[int, int, int]:
     if not tensor.is_contiguous():
         raise nixlInvalidParamError("a tensor is not contiguous")
+    _storages.lock(tensor)  # Only to wait for a share that has begun.
     return tensor.data_ptr(), tensor.numel() * tensor.element_size(), max(tensor.get_device(), 0)

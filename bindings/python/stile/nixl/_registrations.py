@@ -8,6 +8,7 @@ from .. import _core, _storages
 from .._errors import Error
 from .._mappings import mapping_under
 from ._descriptors import Descriptors
+from ._errors import nixlInvalidParamError
 
 Place = tuple[int, int]  # An address and a size.
 
@@ -26,8 +27,9 @@ class Registrations:
 
     def add(self, descs: Descriptors, register: Callable[[_core.Integers], None]) -> None:
         """It keeps them first, so that an interrupt cannot leave freed memory registered."""
+        of_tensors = list(map(_owners, descs._tensors or (), _places(descs)))
         for index, place in enumerate(_places(descs)):
-            owners = _owners(descs._tensors[index], place) if descs._tensors else []
+            owners = of_tensors[index] if of_tensors else []
             fresh = _Kept()
             kept = self.kept.setdefault(place, fresh)
             kept.times += 1
@@ -54,6 +56,9 @@ def _places(descs: Descriptors) -> Iterator[Place]:
 
 def _owners(tensor: Any, place: Place) -> list[object]:
     """A tensor does not borrow the mapping that it lies in, so that could be closed under it."""
-    mapping = mapping_under(_core.Memory.at(*place, True)) if tensor.get_device() < 0 else None
     owners: list[object] = [tensor, _storages.lock(tensor)]
+    if tensor.data_ptr() != place[0]:
+        owners.clear()  # A traceback must not keep it locked.
+        raise nixlInvalidParamError("a tensor has moved since its descriptor was made")
+    mapping = mapping_under(_core.Memory.at(*place, True)) if tensor.get_device() < 0 else None
     return owners if mapping is None else [*owners, _core.Memory.of_buffer(mapping)]

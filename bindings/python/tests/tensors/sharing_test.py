@@ -9,7 +9,7 @@ import stile
 import torch
 import torch.multiprocessing
 from stile import nixl
-from support import MIB, PATIENCE_S, StillOpen, run_program
+from support import MIB, PATIENCE_S, run_program
 
 
 @pytest.mark.parametrize("is_the_first_loan", [False, True])
@@ -51,11 +51,6 @@ def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> N
     assert set(pair.memory[:MIB].tobytes()) == {7}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=StillOpen,
-    reason="journal/bugs/nixl-registers-a-tensor-that-is-being-shared.md",
-)
 def test_nixl_registers_a_tensor_where_a_share_leaves_it(monkeypatch: pytest.MonkeyPatch) -> None:
     tensor, has_begun = torch.zeros(MIB), threading.Event()
 
@@ -74,8 +69,15 @@ def test_nixl_registers_a_tensor_where_a_share_leaves_it(monkeypatch: pytest.Mon
         has_begun.wait()
         address = agent.register_memory([tensor])[0][0]
         sharer.join()
-    if address != tensor.data_ptr():
-        raise StillOpen
+    assert address == tensor.data_ptr()
+
+
+def test_nixl_refuses_descriptors_whose_tensor_has_moved() -> None:
+    with nixl.nixl_agent("owner") as agent:
+        descriptors = agent.get_reg_descs([tensor := torch.zeros(MIB)])
+        tensor.share_memory_()
+        with pytest.raises(nixl.nixlInvalidParamError, match="has moved"):
+            agent.register_memory(descriptors)
 
 
 def in_a_child(steps: str) -> None:
