@@ -173,6 +173,12 @@ TEST(Pairing, ASpareNeedsNoRouteInTheMainTableButOneThatHasItComesFirst) {
             "2");
 }
 
+TEST(Pairing, ADefaultRouteServesALaneThatOurFallbackHasLeft) {
+  EXPECT_EQ(paired(kRouted, "10.0.2.1 +10.1.2.1 +192.168.0.2",
+                   "0.0.0.0/0=0 0.0.0.0/0=1 192.168.0.0/24=2"),
+            "012");
+}
+
 TEST(Pairing, CardsThatThePeerDoesNotPreferAreDialledFromTheirRails) {
   EXPECT_EQ(paired(kThreeRails, "10.0.0.2 +10.0.1.2 +10.0.2.2 +192.168.0.2"), "0123");
   EXPECT_EQ(paired(kThreeRails, "10.0.0.2 +10.0.1.2 +10.0.2.2 +172.16.0.2"), "0123");

@@ -50,14 +50,15 @@ bool is_one_rail(const Way& way, std::span<const Port> ours) {
 
 /// For each lane, the ports that the routes single out. Where they send more lanes one way than
 /// that has ports, they tell nothing: the other cards are then routed by source address, or share
-/// the route. Nor do they take a peer's fallback from ours, which must outlive the fabric.
+/// the route. With `spares_fallback` they leave ours the peer's, which must outlive the fabric.
 std::vector<PortSet> routed_ports(std::span<const Port> ours, std::span<const LaneAddress> theirs,
-                                  std::span<const Route> routes) {
+                                  std::span<const Route> routes, bool spares_fallback) {
   std::vector<Way> ways;
   for (const LaneAddress& lane : theirs) ways.push_back(way_to(lane.socket, ours, routes));
   std::vector<PortSet> routed;
   for (const Way& way : ways) {
-    const bool is_fallbacks = way.suits_fallback && theirs[routed.size()].fallback;
+    const bool is_fallbacks =
+        spares_fallback && way.suits_fallback && theirs[routed.size()].fallback;
     PortSet& ports = routed.emplace_back();
     if (way.ports.none() || is_fallbacks) continue;
     const std::size_t lanes = std::ranges::count_if(ways, [&](const Way& other) {
@@ -73,7 +74,8 @@ class Pairing {
   Pairing(std::span<const Port> ours, const Address& peer, std::span<const Route> routes)
       : ours_(ours),
         theirs_(peer.lanes),
-        routed_(routed_ports(ours, theirs_, routes)),
+        routed_(routed_ports(ours, theirs_, routes, true)),
+        routed_if_left_(routed_ports(ours, theirs_, routes, false)),
         ports_(theirs_.size()) {}
 
   std::vector<Partner> run() {
@@ -99,6 +101,7 @@ class Pairing {
       return is_akin(port, lane) && (!subnets_decide[kind(lane)] || is_unplaced(port, lane));
     });
     pair_all(is_on_its_rail);
+    pair_all([&](Index port, Index lane) { return routed_if_left_[lane][port]; });
     if (std::ranges::none_of(ours_, &Port::fallback)) {
       for (Index lane = 0; lane < theirs_.size(); ++lane) {
         if (theirs_[lane].fallback && !ports_[lane]) ports_[lane] = ours_.size();
@@ -182,9 +185,10 @@ class Pairing {
 
   const std::span<const Port> ours_;
   const std::span<const LaneAddress> theirs_;
-  const std::vector<PortSet> routed_;       // By the peer's lane.
-  std::vector<Partner> ports_;              // By the peer's lane.
-  std::array<unsigned, kMaxLanes> uses_{};  // By port: for how many lanes it has been chosen.
+  const std::vector<PortSet> routed_;          // By the peer's lane.
+  const std::vector<PortSet> routed_if_left_;  // The same, once our fallback has had its choice.
+  std::vector<Partner> ports_;                 // By the peer's lane.
+  std::array<unsigned, kMaxLanes> uses_{};     // By port: for how many lanes it has been chosen.
 };
 
 }  // namespace
