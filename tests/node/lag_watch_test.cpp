@@ -27,17 +27,29 @@ TEST_F(ALagWatch, KeepsTheLongestWaitUntilItsTaskIsDueAgain) {
 }
 
 TEST_F(ALagWatch, NamesOnlyTheLanesThatAreStillAnswering) {
-  watch.note_answer(0, kPeer, kStart);
-  watch.note_answer(3, kPeer, kStart + 150ms);
+  watch.note_answer(0, kPeer, kStart, kStart);
+  watch.note_answer(3, kPeer, kStart + 150ms, kStart);
   EXPECT_EQ(watch.saturation(kPeer, kStart + 200ms).answering, 0b1000);
   const protocol::Saturation later = watch.saturation(kPeer, kStart + 500ms);
   EXPECT_TRUE(later.answering.none());
   EXPECT_EQ(later.answered_at, kStart + 150ms);
 }
 
+TEST_F(ALagWatch, LetsNoLateBurstPutOffASiblingsFailure) {
+  const auto after_an_answer = [&](Duration at, Duration asked_at) {
+    watch.note_lag(500ms, kStart + at);
+    watch.note_answer(0, kPeer, kStart + at, kStart + asked_at);
+    return watch.saturation(kPeer, kStart + at).answered_at - kStart;
+  };
+  EXPECT_EQ(after_an_answer(0ms, 0ms), 0ms);
+  EXPECT_EQ(after_an_answer(1s, 0ms), 0ms);
+  EXPECT_EQ(after_an_answer(1900ms, 0ms), 100ms) << "it leaves time for the next";
+  EXPECT_EQ(after_an_answer(1950ms, 1900ms), 1950ms);
+}
+
 TEST_F(ALagWatch, DoesNotLetOneProcessAnswerForAnother) {
-  watch.note_answer(0, kPeer, kStart);
-  watch.note_answer(1, Incarnation{9}, kStart);
+  watch.note_answer(0, kPeer, kStart, kStart);
+  watch.note_answer(1, Incarnation{9}, kStart, kStart);
   EXPECT_EQ(watch.saturation(kPeer, kStart).answered_at, Instant{});
   EXPECT_EQ(watch.saturation(Incarnation::unknown, kStart).answering, 0b0010);
 }

@@ -105,7 +105,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
     // other endpoints no more than a handshake does.
     const bool is_answer =
         was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
-    if (active || count > 0) note_heard(origin, is_answer, now);
+    if (active || count > 0) note_heard(origin, is_answer, silent_since, now);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -114,13 +114,15 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
   return count == into.size() ? Step::all : Step::some;
 }
 
-void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer, Instant now) {
+void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer,
+                                    Instant silent_since, Instant now) {
   Peer& peer = origin.peer();
   const auto age = [&] { return link_->stream().quiet_for(); };
   if (!is_answer) return peer.liveness().greeted(now, age);
   peer.liveness().heard(now, age);
   if (peer.lag().lags(now) && channel_.is_up())
-    peer.lag().note_answer(origin.peer_lanes().number(channel_.lane), channel_.proved, now - age());
+    peer.lag().note_answer(origin.peer_lanes().number(channel_.lane), channel_.proved, now - age(),
+                           std::max(silent_since, channel_.dial.began_at()));
 }
 
 void OutboundConnection::land_replies() {

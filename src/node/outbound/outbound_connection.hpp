@@ -51,7 +51,8 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] Step write(Turn& turn, MutableBytes& for_replies);
   [[nodiscard]] MutableBytes room_for_replies(const Outbound::Access& origin);
   [[nodiscard]] Step read(Turn& turn, MutableBytes for_replies);
-  void note_heard(const Outbound::Access& origin, bool is_answer, Instant now);
+  void note_heard(const Outbound::Access& origin, bool is_answer, Instant silent_since,
+                  Instant now);
   void land_replies();
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);

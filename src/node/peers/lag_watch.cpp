@@ -11,6 +11,7 @@ namespace {
 
 using protocol::Incarnation;
 using protocol::kLapse;
+using protocol::kLongestWayBack;
 
 /// As close together as one endpoint's last scouts are.
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(4);
@@ -29,10 +30,20 @@ void LagWatch::note_lag(Duration late, Instant now) {
   lags_until_.store(now + record_->lag + kLapse, std::memory_order_relaxed);
 }
 
-void LagWatch::note_answer(unsigned lane, Incarnation process, Instant arrived_at) {
+// To a sender that hears nothing, TCP allows one late burst. So an answer that ends a silence
+// speaks only for the time of its question, and leaves a moment for the next.
+void LagWatch::note_answer(unsigned lane, Incarnation process, Instant arrived_at,
+                           Instant asked_at) {
   const std::lock_guard lock(mutex_);
   if (!record_) return;
-  if (std::exchange(record_->process, process) != process) record_->answered_at = {};
+  Instant& worked_at = record_->worked_at;
+  if (std::exchange(record_->process, process) != process) {
+    record_->answered_at = {};
+    worked_at = {};
+  }
+  const bool is_prompt = arrived_at - std::max(worked_at, asked_at) < kLongestWayBack;
+  worked_at = std::max({worked_at, is_prompt ? arrived_at : asked_at,
+                        arrived_at + kLongestWayBack - protocol::kPeerDeadline});
   record_->answered_at.at(lane) = std::max(record_->answered_at.at(lane), arrived_at);
 }
 
@@ -41,11 +52,12 @@ protocol::Saturation LagWatch::saturation(Incarnation wanted, Instant now) {
   const std::lock_guard lock(mutex_);
   protocol::Saturation found{.lag = record_->lag};
   if (wanted != record_->process && wanted != Incarnation::unknown) return found;
-  found.answered_at = std::ranges::max(record_->answered_at);
+  found.answered_at = record_->worked_at;
+  const Instant latest = std::ranges::max(record_->answered_at);
   // The speaker's answers are read at once, so a longer gap is no delay of ours.
-  if (now - found.answered_at > protocol::kLongestTimeout) return found;
+  if (now - latest > protocol::kLongestTimeout) return found;
   for (std::size_t lane = 0; lane < kMaxLanes; ++lane)
-    found.answering[lane] = record_->answered_at[lane] >= found.answered_at - kLapse;
+    found.answering[lane] = record_->answered_at[lane] >= latest - kLapse;
   return found;
 }
 

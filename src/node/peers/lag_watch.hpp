@@ -21,8 +21,9 @@ class LagWatch {
   [[nodiscard]] bool lags(Instant now) const {
     return now < lags_until_.load(std::memory_order_relaxed);
   }
-  /// More than a handshake has been read.
-  void note_answer(unsigned lane, protocol::Incarnation process, Instant arrived_at);
+  /// More than a handshake has been read. It answers something that left at `asked_at` or later.
+  void note_answer(unsigned lane, protocol::Incarnation process, Instant arrived_at,
+                   Instant asked_at);
 
   /// For an endpoint that wants that process, or any if it is unknown.
   [[nodiscard]] protocol::Saturation saturation(protocol::Incarnation wanted, Instant now);
@@ -36,6 +37,7 @@ class LagWatch {
     Instant asked_at{};
     protocol::Incarnation process{};
     std::array<Instant, kMaxLanes> answered_at{};
+    Instant worked_at{};  // When a lane is last known to have worked both ways.
   };
 
   Mutex mutex_;
