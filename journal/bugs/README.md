@@ -5,6 +5,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
+- [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI hangs in a put into a dynamic window on another host](fabric-mpi-dynamic-window-hangs.md)
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
@@ -16,7 +18,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
-- [NIXL registers freed memory if another thread is sharing the tensor](nixl-registers-a-tensor-that-is-being-shared.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
@@ -124,6 +125,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [On a saturated node, one late burst put off the failure of all a peer's endpoints](late-burst-puts-off-a-crowds-failure.md)
 - [A dial that had waited for ARP was taken for a queue of a second](arp-wait-is-taken-for-a-queue.md)
 - [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
@@ -211,6 +213,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [On rails with default routes, a card that the peer did not prefer was not used](unpreferred-rail-with-default-route-is-lost.md)
 - [A spare card that was routed by source address did not take over](spare-card-routed-by-source-is-not-used.md)
 - [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
 - [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
@@ -242,6 +245,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A neighbour that had most of a restarted peer's ports answered its lookups](neighbour-with-most-ports-answers-lookup.md)
 - [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
@@ -627,6 +631,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### NIXL
 
+- [NIXL registers freed memory if another thread is sharing the tensor](nixl-registers-a-tensor-that-is-being-shared.md)
 - [`get_new_notifs()` silently discards confirmed notifications of the agent's own node](nixl-agent-discards-its-nodes-notifications.md)
 - [A list with an empty tensor registers, but cannot be transferred](nixl-empty-tensor-fails-whole-list.md)
 - [NIXL freed a tensor under a hung copy](nixl-frees-tensor-under-a-hung-copy.md)

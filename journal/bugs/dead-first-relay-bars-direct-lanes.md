@@ -11,5 +11,4 @@
 **Why it stays.** A node that has been given a dead peer's later sockets, and has a first lane of its own, is asked the same thing. If it answered, a `lookup` would give its value for the peer's, which is worse.
 A bare address does not say which lanes are relays, so no rule was tried. Put a direct lane first, or `advertise` the relay.
 
-**Test.** `AddressesTimed.KnownIssueAFirstLaneThatIsARelayAndIsDownBarsTheDirectOnes` in tests/ports/identity_test.cpp is expected to fail. Its relay is now at another host's address:
-a node that has all of an address's hosts, and most of its ports, is taken for the peer, so the old scene passes and is kept as a test.
+**Test.** `AddressesTimed.KnownIssueAFirstLaneThatIsARelayAndIsDownBarsTheDirectOnes` in tests/ports/identity_test.cpp is expected to fail.

@@ -1,6 +1,6 @@
 # A reset failed for good if a peer restarted with all its ports but the first
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -8,6 +8,7 @@
 
 **Cause.** A node answered to an address only if it had the first lane, or all of them.
 
-**Fix.** It also answers if it has more than half of the lanes, at least two, and all of their hosts. Such a successor is only presumed, so it gets no call until the application names it.
+**What was tried.** A node also answered if it had more than half of the lanes, at least two, and all of their hosts. That [gave wrong answers](neighbour-with-most-ports-answers-lookup.md), and was undone.
+A neighbour that has been given those ports looks the same in every way, even once the first port refuses. Redirect the endpoint to the new address, or use a name.
 
-**Test.** `APeerThatRestarts.IsFoundWithAllItsPortsButTheFirst` in tests/node.
+**Test.** `APeerThatRestarts.KnownIssueIsNotFoundWithAllItsPortsButTheFirst` in tests/node is expected to fail.

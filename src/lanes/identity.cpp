@@ -46,19 +46,6 @@ bool is_left_of(const Identity& self, const Address& address) {
   return true;
 }
 
-/// It has restarted on the same hosts, with most of the same ports. No neighbour could have held
-/// two of them beside the process that is sought.
-bool has_most_of(const Address& node, const Address& address) {
-  const auto is_own = [&](const LaneAddress& lane) { return has(node, lane.socket); };
-  const auto is_at_own_host = [&](const LaneAddress& lane) {
-    return std::ranges::any_of(
-        node.lanes, [&](const LaneAddress& own) { return own.socket.ip == lane.socket.ip; });
-  };
-  const auto in_common = std::ranges::count_if(address.lanes, is_own);
-  return in_common >= 2 && 2 * in_common > std::ssize(address.lanes) &&
-         std::ranges::all_of(address.lanes, is_at_own_host);
-}
-
 }  // namespace
 
 NameDigest digest_of(std::string_view name) {
@@ -119,7 +106,7 @@ Recognition recognise(const Identity& self, const SocketAddress& local, const So
   const bool is_sought =
       sought.address.incarnation != 0 && sought.address.incarnation == self.address.incarnation;
   if (!is_sought && !named_before && !has(self.address, sought.alias) &&
-      !is_left_of(self, sought.address) && !has_most_of(self.address, sought.address) &&
+      !is_left_of(self, sought.address) &&
       !names(sought.address,
              advertised ? self.address : as_bound(self, sought.address, local, host))) {
     return Recognition::someone_else;
