@@ -212,7 +212,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
-    note_heard(origin, false, clock_now());
+    note_heard(origin, false, {}, clock_now());
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;
