@@ -13,6 +13,7 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
   ~AScriptedOutbox() override { sender.close(); }
 
   Status put_then_call(std::span<const Put> /*puts*/, const Call& call) override {
+    if (is_stuck) return fail(Errc::peer_failed);
     issued.push_back(call.result);
     return {};
   }
@@ -39,6 +40,7 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
   }
 
   std::deque<CallResult*> issued;
+  bool is_stuck = false;
   node::Aftermath found;
   Instant now{1h};
   node::Tally::Work tally;
@@ -60,6 +62,18 @@ TEST_F(AScriptedOutbox, CountsAStallForAsLongAsItLasted) {
   const auto block = send();
   found.has_stalled = true;
   complete({.code = Errc::peer_failed}, 30s);
+  EXPECT_TRUE(block->done);
+}
+
+TEST_F(AScriptedOutbox, CountsTheSilenceThoughASendMeetsTheFailureBeforeItsCompletion) {
+  const auto block = send();
+  *issued.front() =
+      CallResult::of(handoff::InboxAnswer{.block_bytes = 8, .keys = {RegionKey{9}, RegionKey{10}}});
+  complete({});
+  now += 30s;
+  is_stuck = found.has_stalled = true;
+  send();
+  complete({.code = Errc::peer_failed});
   EXPECT_TRUE(block->done);
 }
 

@@ -158,7 +158,9 @@ bool BlockSender::issue(std::optional<Kind> kind, const Issue& make_call) {
   // If its queue is full, a completion will bring us back. Other errors have stuck.
   if (refusal == Errc::try_again && !issued_.empty()) return false;
   if (refusal == Errc::closed || !kind) verdict_ = explain(Errc::cancelled);
-  must_recover_ = must_reset_ = true;
+  must_recover_ = true;
+  // A failure that has yet to complete begins the outage itself, and knows how long it has lasted.
+  must_reset_ |= issued_.empty() || verdict_.has_value();
   return false;
 }
 
