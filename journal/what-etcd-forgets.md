@@ -8,7 +8,7 @@ a successor came back too slowly, or a claimant went by an absence that was stal
 | Who acts | On what absence | Who writes, and how soon |
 |---|---|---|
 | A claimant takes a name | No renewal | The holder, in the first renewal after it may have looked dead |
-| A claimant takes a vacant name | No record, in an etcd that has been up for two renewals and a second | The holder, which asks every member in each interval |
+| A claimant takes a vacant name | No record, in an etcd that has been within reach for two renewals and a second | The holder, which asks every member in each interval |
 | A holder is sure again | No later claim for two renewals | The successor, at the pace of the node that it replaced. A release leaves its record for a day |
 | A successor offers memory | No loss of its claim for a name lease and two renewals | Nobody: it reads its claim at the end |
 
@@ -40,4 +40,4 @@ afresh, and etcd is restored during it. In both, the old holder and the sender m
 ## Tests that changed
 
 The tests' etcd now claims to have run for an hour, unless a test asks otherwise: each would otherwise begin with a wait. `Names.LeasesOfADayDoNotPileUp…` leaves that one lease out of
-its count, and `Requests.AVacantNameTakesSix…` counts the request for its age.
+its count, and `Requests.AVacantNameTakesSeven…` counts the request for its age. They do the same for [a second lease](bugs/standby-still-ousts-living-holder.md), which came later.

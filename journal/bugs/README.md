@@ -69,6 +69,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Deregistering a view broke transfers to the pool around it](nixl-inner-deregistration-breaks-pool.md)
 - [One slow sender let dead senders keep an inbox's slots](one-slow-sender-keeps-dead-senders-slots.md)
 - [A standby ousted the living holder when etcd returned empty](standby-ousts-living-holder-in-emptied-etcd.md)
+- [A standby ousted a living holder if a restored etcd came within reach late](standby-still-ousts-living-holder.md)
 - [A write for an abandoned request overwrites the next request's buffer](x03-late-write-lands-in-the-next-registration.md)
 - [Puts, adds and notifications landed after a reset](x07-adds-and-notifications-land-after-a-reset.md)
 - [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
@@ -113,6 +114,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
+- [An outbox that was kept busy reported a silent peer two seconds late](busy-outbox-fails-two-seconds-late.md)
+- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
 - [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
 - [A full /dev/shm sent an agent's region to another directory](full-shm-sends-agent-to-its-refuge.md)

@@ -261,6 +261,31 @@ Result<std::chrono::seconds> Etcd::uptime(const Patience& patience) {
   return grant(kUptimeLength, patience, kUptimeLease).map([&](LeaseId /*id*/) { return kNone; });
 }
 
+// An election leaves the two leases equal. The one that is read later can then have more left only
+// if it has been renewed, or if there has just been another election.
+Result<std::optional<std::chrono::seconds>> Etcd::time_in_reach(const Patience& patience) {
+  constexpr std::chrono::seconds kNone{0};
+  constexpr std::chrono::seconds kRounding{1};
+  const auto elected = age(kUptimeLease, patience);
+  if (!elected) return tl::unexpected(elected.error());
+  if (elected->left < kNone) {
+    const auto granted = grant(kUptimeLength, patience, kUptimeLease);
+    if (!granted) return tl::unexpected(granted.error());
+    return std::nullopt;
+  }
+  const auto reached = age(kReachLease, patience);
+  if (!reached) return tl::unexpected(reached.error());
+  if (reached->left <= elected->left) return std::nullopt;
+  return std::max(kUptimeLength - reached->left - kRounding, kNone);
+}
+
+Status Etcd::mark_reached(const Patience& patience) {
+  return renew(kReachLease, patience).and_then([&](bool exists) {
+    return exists ? Status()
+                  : grant(kUptimeLength, patience, kReachLease).map([](LeaseId /*id*/) {});
+  });
+}
+
 Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience) {
   return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, term_in);
 }

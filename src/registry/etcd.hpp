@@ -60,6 +60,8 @@ class Etcd {
  public:
   /// The lease by which uptime() tells. Nobody renews it, and it has no key.
   static constexpr LeaseId kUptimeLease{0x5374696c65};
+  /// That by which time_in_reach() does. It is as long, and is renewed once under each leader.
+  static constexpr LeaseId kReachLease{0x5374696c66};
   static constexpr std::chrono::seconds kUptimeLength = std::chrono::years(100);
 
   explicit Etcd(const RegistryConfig& config) : gateway_(config) {}
@@ -89,6 +91,11 @@ class Etcd {
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});
   /// At least so long has etcd had its data and its leader. The first to ask starts the count.
   [[nodiscard]] Result<std::chrono::seconds> uptime(const Patience& patience = {});
+  /// At least so long ago was mark_reached() last called. Nothing, if not under this leader, or so
+  /// soon after its election that the two cannot be told apart.
+  [[nodiscard]] Result<std::optional<std::chrono::seconds>> time_in_reach(
+      const Patience& patience = {});
+  [[nodiscard]] Status mark_reached(const Patience& patience = {});
   /// The present leader's, as a quorum confirms it. It reads the key to find out.
   [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Patience& patience = {});
   /// Deletes its keys too. If this fails, the lease expires.

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 using Clock = Patience::Clock;
 
 constexpr int kMaxElections = 8;
+/// A new leader adds its election timeout, of up to 50 s, to each lease. That hides so many marks.
+constexpr int kMostMarks = 60;
 constexpr auto kPoll = 100ms;
 constexpr auto kLongestPoll = 5s;
 constexpr auto kLongestWaitForAVacantName = 1min;
@@ -101,15 +103,30 @@ Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
   return confirm_unrenewed(etcd, {key, last.address, last.lease}, 0, patience);
 }
 
+// Holders may have been kept from etcd for any time since it got its leader, as by a load balancer.
+// So the count begins with the first claimant to get through. That one leaves its mark a second
+// later, since etcd tells only whole seconds, and the mark must differ from the election.
+Result<std::chrono::seconds> time_in_reach(Etcd& etcd, const Patience& patience) {
+  constexpr auto kBeforeAMark = 1s;
+  for (int marks = 0; marks < kMostMarks; ++marks) {
+    const auto since_mark = etcd.time_in_reach(patience);
+    if (!since_mark) return tl::unexpected(since_mark.error());
+    if (const auto& time = *since_mark) return *time + kBeforeAMark;
+    patience.sleep(kBeforeAMark);
+    if (Status marked = etcd.mark_reached(patience); !marked) return tl::unexpected(marked.error());
+  }
+  return fail(Errc::system, "cannot use etcd: its leader keeps changing");
+}
+
 // Etcd may have just been emptied or restored, and the name's holder have yet to notice.
 Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Patience& patience) {
   const std::chrono::seconds enough =
       std::min<std::chrono::seconds>(time_to_look_dead(lease), kLongestWaitForTheForgotten);
   for (int election = 0; election < kMaxElections; ++election) {
-    const auto uptime = etcd.uptime(patience);
-    if (!uptime) return tl::unexpected(uptime.error());
-    if (*uptime >= enough) return {};
-    patience.sleep(enough - *uptime);
+    const auto in_reach = time_in_reach(etcd, patience);
+    if (!in_reach) return tl::unexpected(in_reach.error());
+    if (*in_reach >= enough) return {};
+    patience.sleep(enough - *in_reach);
   }
   return fail(Errc::system, "cannot use etcd: its leader keeps changing");
 }

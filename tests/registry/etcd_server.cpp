@@ -109,7 +109,9 @@ void EtcdServer::restart() {
   if (!seems_old_) return;
   using registry::Etcd;
   await("a lease", [&] {
-    return Etcd(config()).grant(Etcd::kUptimeLength - 1h, {}, Etcd::kUptimeLease).has_value();
+    Etcd client(config());
+    return client.grant(Etcd::kUptimeLength - 1h, {}, Etcd::kUptimeLease) &&
+           client.grant(Etcd::kUptimeLength - 30min, {}, Etcd::kReachLease);
   });
 }
 

@@ -40,6 +40,19 @@ TEST_F(NamesKnownIssue, AStrangerTakesALivingHoldersNameInAnEmptiedEtcd) {
   EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
 }
 
+// journal/bugs/standby-still-ousts-living-holder.md
+TEST_F(NamesKnownIssue, AStrangerTakesALivingHoldersNameWhoseKeysWereAllDeleted) {
+  must(first_.begin(node_));
+  const std::uint64_t claimed_s = must(by_hand_.get_dated("/any")).date_s;
+  for (const registry::Entry& entry : must(by_hand_.get_all("/stile/"))) {
+    must(by_hand_.apply({{}, {}, {}, {entry.key}}));
+  }
+  await("etcd's clock to tick",
+        [&] { return must(by_hand_.get_dated("/any")).date_s > claimed_s; });
+  const NameClaim claim = must(registry_.claim(other_, "a"));
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+}
+
 // journal/bugs/x31-stale-verdict-ousts-living-holder.md
 TEST_F(NamesKnownIssue, AVerdictStandsThoughTheHolderAnswersAgain) {
   Tenure holder = tenure_with(10s);

@@ -50,14 +50,14 @@ class Requests : public Names {
                           [this](const Forwarder::Passage& passage) { count(passage); }};
 };
 
-TEST_F(Requests, AVacantNameTakesSixAndARenewalOne) {
+TEST_F(Requests, AVacantNameTakesSevenAndARenewalOne) {
   registry::Tenure tenure = counted_tenure();
   const auto began = std::chrono::steady_clock::now();
   must(tenure.begin(node_));
   const int deferrals = std::chrono::steady_clock::now() - began > 200ms ? kMostDeferrals : 0;
   EXPECT_THAT(made(),
               UnorderedElementsAre(testing::Pair("kv/range", Le(2 + deferrals)),
-                                   testing::Pair("lease/timetolive", 1),
+                                   testing::Pair("lease/timetolive", 2),
                                    testing::Pair("lease/grant", 2), testing::Pair("kv/txn", 1)));
 
   for (int renewal = 0; renewal < 4; ++renewal) must(tenure.renew());

@@ -418,7 +418,7 @@ TEST_F(Names, LeasesOfADayDoNotPileUpWhileTheAnswersToTheirGrantsAreLost) {
     registry::Gateway gateway(etcd_.config());
     return must(gateway.post("/v3/lease/leases", values::JsonText::object()))["leases"]
                .children.size() -
-           1;  // That of Etcd::uptime().
+           2;  // Those of Etcd::time_in_reach().
   };
   registry::Tenure tenure(client_of(member), {"/stile/", "a", 1h});
   must(tenure.begin(node_));

@@ -83,10 +83,10 @@ TEST_F(Succession, AndIfItComesAndGoesBetweenTheEarlierOnesLookAndItsWrite) {
 TEST_F(Succession, ReleasesOfOneNameLeaveOneLease) {
   for (int round = 0; round < 5; ++round) must(registry_.claim(node_, "a")).release();
   registry::Gateway gateway(etcd_.config());
-  // The other is that of Etcd::uptime().
+  // The others are those of Etcd::time_in_reach().
   EXPECT_EQ(
       must(gateway.post("/v3/lease/leases", values::JsonText::object()))["leases"].children.size(),
-      2U);
+      3U);
 }
 
 TEST_F(Succession, AVerdictLapsesOnceTheHolderHasRenewed) {
@@ -184,6 +184,21 @@ TEST(NewEtcd, KeepsAClaimantWaitingForHoldersThatItHasLost) {
   expect_to_wait([] {}, "in-an-empty-one");
   etcd.back_up();
   expect_to_wait([&] { etcd.restore(); }, "in-a-restored-one");
+}
+
+TEST(NewEtcd, KeepsItsFirstClaimantWaitingHoweverLateThatGetsThrough) {
+  EtcdServer etcd({.seems_old = false});
+  Node node = must(Node::start({}));
+  const Registry registry = must(Registry::open(etcd.config()));
+  must(registry.claim(node, "before")).release();
+  etcd.back_up();
+  etcd.restore();
+  std::this_thread::sleep_for(6s);
+  const auto start = Clock::now();
+  EXPECT_THAT(registry.claim(node, "a"), Succeeds());
+  EXPECT_GE(Clock::now() - start, 3s);
+  // So the next need not wait.
+  EXPECT_GE(must(registry::Etcd(etcd.config()).time_in_reach()).value_or(0s), 2s);
 }
 
 TEST_F(Succession, AHolderWhoseRecordWasDeletedKeepsItsEntry) {
