@@ -14,7 +14,7 @@ import stile.compat
 from engines import PAGE, SIZE, Worker
 from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
-from stile.compat._vllm.scheduler import report
+from stile.compat._vllm.scheduler import BY_ID, report
 from support import MIB, private_host
 
 
@@ -85,12 +85,26 @@ def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
     assert far.read(SIZE - MIB, PAGE) == bytes(PAGE)
 
 
-def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
+class CountedPage:
+    count, parent_allocator = 1, None
+
+    def ref_count_up(self):
+        self.count += 1
+
+    def ref_count_down(self):
+        self.count -= 1
+        if self.count == 0 and self.parent_allocator:
+            self.parent_allocator.free(self)
+
+
+@pytest.fixture
+def backend():
+    """LMCache's PD backend, as both sender and receiver."""
     notes = []
 
     class Backend:
         def __init__(self):
-            self.data, self.data_lock = {}, threading.Lock()
+            self.data, self.data_lock, self._freed = {}, threading.Lock(), []
             agent = Record(make_prepped_xfer=lambda *arguments: notes.append(arguments[5]))
             agent.get_new_notifs = lambda: {"prefill": [notes.pop() for _ in list(notes)]}
             self.transfer_channel = Record(nixl_agent=agent, batched_write=self._write)
@@ -105,6 +119,9 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
             agent = self.transfer_channel.nixl_agent
             agent.make_prepped_xfer("WRITE", None, objects, None, spec["remote_indexes"])
 
+        def allocate(self):
+            return self._freed.pop() if self._freed else None
+
         def _allocate_and_put(self, request):
             answer = Record(already_sent_indexes=[], remote_indexes=[])
             for at, key in enumerate(request.keys):
@@ -112,11 +129,16 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
                     answer.already_sent_indexes.append(at)
                 else:
                     answer.remote_indexes.append(slot := len(self.data))
-                    self.data[key] = Record(meta=Record(address=slot))
+                    (chunk := CountedPage()).meta = Record(address=slot)
+                    chunk.parent_allocator = Record(free=self._freed.append)
+                    self.data[key] = chunk
             return answer
 
     _lmcache_pd.guard(Record(PDBackend=Backend, CacheEngineKey=Record(from_string=str)))
-    backend = Backend()
+    return Backend()
+
+
+def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written(backend):
     assert backend._allocate_and_put(Record(keys="ab")).remote_indexes == [0, 1]
     backend.transfer_channel.batched_write(objects=["b"], transfer_spec={"remote_indexes": [1]})
     assert [bool(backend.data.get(key, None)) for key in "ab"] == [False, True]
@@ -124,14 +146,16 @@ def test_lmcaches_decode_shows_a_chunk_only_once_it_has_been_written():
     assert (retry.already_sent_indexes, retry.remote_indexes) == ([2], [2, 0])
 
 
-class CountedPage:
-    count = 1
-
-    def ref_count_up(self):
-        self.count += 1
-
-    def ref_count_down(self):
-        self.count -= 1
+def test_lmcaches_decode_keeps_a_slot_until_each_of_its_senders_has_written(backend):
+    for _ in range(2):
+        assert backend._allocate_and_put(Record(keys="a")).remote_indexes == [0]
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    chunk = backend.data.get("a")
+    del backend.data["a"]
+    chunk.ref_count_down()
+    assert backend.allocate() is None
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    assert [backend.allocate(), backend.allocate()] == [chunk, None]
 
 
 @pytest.mark.parametrize("fate", ["times out", "is repeated", "is cancelled"])
@@ -184,6 +208,42 @@ def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fa
     assert asyncio.run(backend._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks == 0
 
 
+def guard_mooncakes_connector(worker):
+    module = Record(MooncakeConnectorWorker=worker, RecvReqMeta=Record(remote_request_id=None))
+    module.MooncakeConnector = Record()
+    vllm_mooncake.guard(module)
+    assert hasattr(module.MooncakeConnector, BY_ID)
+
+
+def test_vllms_prefill_frees_a_handoff_once_however_often_it_is_asked_for(near):
+    class Prefill:
+        engine = near.engine
+
+        def register_kv_caches(self, caches):
+            self.reqs_need_send.update(dict.fromkeys("abc"))
+
+        async def send_kv_to_decode(self, meta):
+            await self._build_transfer_params(None, meta)
+            for name in meta.request_ids:
+                del self.reqs_need_send[name]
+
+        async def _build_transfer_params(self, *_):
+            await asyncio.sleep(0)
+
+        fetch_finished_sending_reqs = get_finished = receive_kv = _build_transfer_params
+
+    async def sent_and_freed(*batches):
+        sends = [prefill.send_kv_to_decode(Record(request_ids=list(each))) for each in batches]
+        errors = await asyncio.gather(*sends, return_exceptions=True)
+        return [error is None for error in errors], await prefill.fetch_finished_sending_reqs()
+
+    guard_mooncakes_connector(Prefill)
+    (prefill := Prefill()).register_kv_caches(None)
+    assert asyncio.run(sent_and_freed("aaa")) == ([True], {"a"})
+    assert asyncio.run(sent_and_freed("b", "cb")) == ([True, False], {"b", "c"})
+    assert asyncio.run(sent_and_freed("a")) == ([False], set())
+
+
 @pytest.mark.parametrize("port", [0, 7000])
 def test_vllms_blocks_are_free_once_an_unanswered_write_cannot_land(near, monkeypatch, port):
     class Decode(Worker):
@@ -206,10 +266,9 @@ def test_vllms_blocks_are_free_once_an_unanswered_write_cannot_land(near, monkey
         async def receive_kv(self, path, requests):
             pass
 
-        send_kv_to_decode = receive_kv
+        send_kv_to_decode = fetch_finished_sending_reqs = _build_transfer_params = receive_kv
 
-    module = Record(MooncakeConnectorWorker=Decode, RecvReqMeta=Record(remote_request_id=None))
-    vllm_mooncake.guard(module)
+    guard_mooncakes_connector(Decode)
     monkeypatch.setattr(vllm_mooncake, "_ANSWERED_WITHIN_S", 0)
     asked_by = (decode := Decode()).session()
     asyncio.run(decode.receive_kv("prefill", [("request", "", [0]), ("cached", "", [])]))
