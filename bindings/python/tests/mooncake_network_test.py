@@ -1,11 +1,14 @@
-"""The Mooncake engine when a peer's card changes, in a network namespace of its own."""
+"""The Mooncake engine when a card changes, in a network namespace of its own."""
 
+import ctypes
 import os
+import threading
 
 import stile
-from engines import PAGE, Near
+from engines import PAGE, Far, Near, Worker
 from support import eventually, ip
 
+CLONE_NEWNET, OUTAGE_S = 0x40000000, 5
 LANES = 'insecure = true\n[[lane]]\nlisten = "%{0}:0"\n[[lane]]\nlisten = "%{0}:0"\n'
 
 
@@ -32,3 +35,34 @@ def test_a_peer_that_is_renumbered_is_reached_at_its_new_address(isolated, reque
     peer.pool[:PAGE] = 0
     assert near.write(peer) == 0
     assert peer.read(0, PAGE) == near.read(0, PAGE)
+
+
+class Elsewhere(Worker):
+    """In a network namespace of its own, with a cable to its parent's."""
+
+    def __init__(self):
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+        ip(f"link add other type veth peer name card netns {os.getppid()}")
+        ip("addr add 10.9.0.2/24 dev other")
+        self.set_cable("up")
+        super().__init__("10.9.0.2")
+
+    def set_cable(self, state):
+        ip(f"link set other {state}")
+
+
+def test_a_first_write_waits_for_the_senders_own_cable(isolated, spawn, monkeypatch, tmp_path):
+    if not isolated:
+        return
+    monkeypatch.delenv("MC_TRANSFER_TIMEOUT")
+    stile.ClusterKey.generate().save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    far = Far(spawn, kind=Elsewhere).register()
+    far.process.set_cable("down")
+    ip("addr add 10.9.0.1/24 dev card")
+    ip("link set card up")
+    near = Near("10.9.0.1")
+    (repair := threading.Timer(OUTAGE_S, far.process.set_cable, ["up"])).start()
+    assert near.write(far) == 0
+    repair.join()
+    assert far.read(0, PAGE) == near.read(0, PAGE)

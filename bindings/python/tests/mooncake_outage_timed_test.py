@@ -33,6 +33,30 @@ def test_a_write_waits_for_a_peer_that_is_paused(near, far, peer_is):
     assert far.read(0, PAGE) == near.read(0, PAGE)
 
 
+@pytest.mark.parametrize(
+    "peer_is, entry", [("known", "lasts"), ("known", "expires"), ("new", "expires")]
+)
+def test_and_for_one_whose_name_is_in_etcd(spawn, etcd, peer_is, entry):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    far = Far(spawn, name, etcd).register()
+    far.name = name
+    assert peer_is == "new" or near.write(far, PAGE) == 0
+    far.process.freeze()
+    threading.Timer(OUTAGE_S + (entry == "expires") * Near.lease_s, far.process.thaw).start()
+    assert near.write(far) == 0
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_and_for_one_that_is_first_met_at_the_end_of_a_long_pause(spawn, etcd):
+    near, name = Near("127.0.0.1", etcd), private_host()
+    far = Far(spawn, name, etcd).register()
+    far.name = name
+    far.process.freeze()
+    time.sleep(Near.lease_s + 2)
+    threading.Timer(1.5, far.process.thaw).start()
+    assert near.write(far) == 0
+
+
 def test_a_write_goes_on_after_an_outage_in_its_middle(near, far):
     assert near.write(far.register(), MIB) == 0
     near.node.inject(Fault.STALL, direction=Direction.SENT, after_bytes=30_000)

@@ -20,6 +20,7 @@ from .. import (
     PeerRestarted,
     Rejected,
     SystemFailure,
+    TryAgain,
     _core,
 )
 from . import _clock, _search
@@ -110,30 +111,44 @@ class Peer:
     def _reach(
         self, known: Process | None, slow: Question | None = None, only_known: bool = False
     ) -> Steps[Process]:
-        """A search gives up after two seconds. With no process to wait for, another follows."""
-        give_up_at = time.monotonic() + self._timeout_s
+        """A search gives up after two seconds, so others follow while the peer may come back.
+
+        One that has been silent has yet to renew its name, or even to claim it again. `slow` is a
+        question that the known process has been asked already.
+        """
+        asked = slow or (known.ask_edition() if known else None)
+        give_up_at = (asked.asked_at if asked else _clock.now()) + self._timeout_s
+        patient_until = time.monotonic() + (0 if slow else _PATIENCE_S)
+        was_silent, is_first = False, True
         while True:
             try:
-                return (yield from self._search_once(known, slow, only_known))
-            except PeerFailed as error:
-                if known or not _search.was_silence(error) or time.monotonic() >= give_up_at:
+                return (yield from self._search_once(known, asked, patient_until, only_known))
+            except (PeerFailed, NotFound, TryAgain) as error:
+                if isinstance(error, PeerFailed):
+                    was_silent = _search.was_silence(error)
+                elif slow and slow.transfer.error() is None:
+                    was_silent = True
+                failure = asked.transfer.error() if asked else None
+                is_final = failure is not None and (only_known or _search.was_silence(failure))
+                # A search's own wait for a renewal may have been spent on the end of a silence.
+                may_return = was_silent or (is_first and isinstance(error, TryAgain))
+                if not may_return or is_final or _clock.now() >= give_up_at:
                     raise
+            known, is_first = None if failure else known, False
+            asked = known.ask_edition() if known else None
 
     def _search_once(
-        self, known: Process | None, slow: Question | None, only_known: bool
+        self, known: Process | None, asked: Question | None, patient_until: float, only_known: bool
     ) -> Steps[Process]:
         """Tries the name and the known process side by side.
 
         The process may have gone, and its successor be on other ports. Or it may be well, while
-        etcd is away, or the one lane is down whose port is in its name. `slow` is a question that
-        it has been asked already. With `only_known`, no successor would be of any use.
+        etcd is away, or the one lane is down whose port is in its name. `asked` is the question to
+        that process. With `only_known`, no successor would be of any use.
         """
         search = self._search
         if search is None or not search.can_be_shared():
             search = self._search = _search.Search(self._look, search)
-        asked = slow or (known.ask_edition() if known else None)
-
-        patient_until = time.monotonic() + (0 if slow else _PATIENCE_S)
         has_its_name = None
         for pause_s in _search.pauses():
             if search.finished:

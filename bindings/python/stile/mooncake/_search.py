@@ -11,13 +11,18 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
 
-from .. import Address, Node, NotFound, PeerFailed, PeerRestarted, RegionHandle, _core, _work
+from .. import Address, Node, NotFound, PeerRestarted, RegionHandle, _core, _work
 from . import _names
 
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
-_SILENCES = "no answer", os.strerror(errno.ETIMEDOUT), os.strerror(errno.EHOSTUNREACH)
+_SILENCES = (
+    "no answer",
+    "our own port is down",
+    os.strerror(errno.ETIMEDOUT),
+    os.strerror(errno.EHOSTUNREACH),
+)
 
 _Result = TypeVar("_Result")
 
@@ -52,7 +57,7 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     return Found(address, table, times, engine.record_of(table.owner), standing)
 
 
-def was_silence(error: PeerFailed) -> bool:
+def was_silence(error: Exception) -> bool:
     """As in an outage. A lane that refuses a connection, or our key, has answered."""
     return any(reason in str(error) for reason in _SILENCES)
 
