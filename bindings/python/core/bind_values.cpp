@@ -8,6 +8,7 @@
 #include "bindings.hpp"
 #include "stile/device.hpp"
 #include "storage_lock.hpp"
+#include "values/cluster_key.hpp"
 
 namespace stile::python {
 namespace {
@@ -64,6 +65,10 @@ void bind_config(py::module_& module) {
       .def_readwrite("encrypt", &Config::encrypt)
       .def_readwrite("ports", &Config::ports)
       .def_readwrite("cards", &Config::cards)
+      .def("note_key_is_from_file",
+           [](const Config& self) {
+             if (self.key) values::note_read(*self.key, self.key_file);
+           })
       .def_property(
           "key_file",
           [](const Config& self) {
@@ -152,9 +157,11 @@ void bind_memory(py::module_& module) {
       .def("add", &Batch::add)
       .def("add_parts", &Batch::add_parts);
 
-  module.def("lock_storage", [](py::handle storage, std::uintptr_t flag, const py::dict& shadows) {
-    return lock_storage(storage.ptr(), std::bit_cast<bool*>(flag), shadows.ptr());
+  module.def("lock_storage", [](py::handle storage, std::uintptr_t id, std::uintptr_t flag) {
+    return lock_storage(storage.ptr(), id, std::bit_cast<bool*>(flag));
   });
+  module.def("is_storage_locked", &is_storage_locked);
+  module.def("unlock_all_storages", &unlock_all_storages);
   module.def("device_has_hung",
              [](int device) { return DeviceWatch::since_start(device).may_still_be_copying(); });
 }
