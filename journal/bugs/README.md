@@ -610,6 +610,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
 - [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
+- [In a request with a list of prompts, the later ones got the first one's cache](vllm-list-of-prompts-shares-a-handoff.md)
 - [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
 - [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
 - [With Mooncake's connector, requests for several completions filled prefill's cache for good](vllm-mooncake-n-completions-hang-prefill.md)

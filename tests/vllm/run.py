@@ -67,6 +67,7 @@ def main() -> None:
             stack.callback(decode.close)
             eventually("the start", decode.is_up)
             scenes.play(full(model, network, prefill, decode))
+            scenes.play(scenes.ScenesWithOddHandoffs(model, network, prefill, decode))
     print("Every answer had the tokens that one process gives.")
 
 

@@ -15,6 +15,9 @@ PREFILL, DECODE = NODES = 0, 1
 LENGTHS = 5, 16, 17, 32, 100, 333, 512, 1000, 1500, 64, 200
 LONG = 1500
 LONG_BYTES = LONG * CACHE_BYTES_PER_TOKEN
+# What vLLM's proxy gives prefill.
+UNSET = {f"remote_{field}": None for field in ("engine_id", "block_ids", "host", "port")}
+WISH = {"do_remote_decode": True, "do_remote_prefill": False, **UNSET}
 
 
 def arrived_bytes() -> list[int]:
@@ -34,17 +37,18 @@ class Scenes:
         self._idle_cache = prefill.cache_in_use()
 
     def _hand_off(self, prompt: list[int], cached: list[int] | None = None) -> HTTPConnection:
-        unset = {f"remote_{field}": None for field in ("engine_id", "block_ids", "host", "port")}
-        wish = {"do_remote_decode": True, "do_remote_prefill": False, **unset}
         name = uuid.uuid4().hex  # Decode's notification names the request, so both need one name.
-        reply = Server.reply(self._prefill.begin(name, cached or prompt, 1, wish))
+        reply = Server.reply(self._prefill.begin(name, cached or prompt, 1, WISH))
         assert self._prefill.cache_in_use() > self._idle_cache, "prefill has kept no cache"
+        if cached:
+            del reply["kv_transfer_params"]["stile_prompt"]  # Or the plugin would notice.
         return self._decode.begin(name, prompt, ANSWER_TOKENS, reply["kv_transfer_params"])
 
-    def _check(self, request: HTTPConnection, prompt: list[int]) -> None:
-        tokens = [int(word) for word in Server.reply(request)["choices"][0]["text"].split("t")[1:]]
-        expected = self._model.answer(prompt)
-        assert tokens == expected, f"a prompt of {len(prompt)} gave {tokens}, not {expected}"
+    def _check(self, request: HTTPConnection, *prompts: list[int]) -> None:
+        for choice, prompt in zip(Server.reply(request)["choices"], prompts, strict=True):
+            tokens = [int(word) for word in choice["text"].split("t")[1:]]
+            expected = self._model.answer(prompt)
+            assert tokens == expected, f"a prompt of {len(prompt)} gave {tokens}, not {expected}"
 
     def _in_mid_transfer(self) -> tuple[HTTPConnection, list[int]]:
         prompt, before = self._model.new_prompt(LONG), sum(arrived_bytes())
@@ -133,6 +137,24 @@ class ScenesWithAFullCache(Scenes):
             eventually("the read", lambda: self._prefill.cache_in_use() == self._idle_cache)
             eventually("freeing", lambda: self._decode.cache_in_use() == idle_cache)
         return "decode's own prompt was right before and after it"
+
+
+class ScenesWithOddHandoffs(Scenes):
+    """They come last, since prefill keeps a handoff that nobody asks for until its timeout."""
+
+    def _ask(self, prompts: list[list[int]], prefill_tokens: int) -> None:
+        name = uuid.uuid4().hex
+        reply = Server.reply(self._prefill.begin(name, prompts, prefill_tokens, WISH))
+        request = self._decode.begin(name, prompts, ANSWER_TOKENS, reply["kv_transfer_params"])
+        self._check(request, *prompts)
+
+    def no_prompt_of_a_list_gets_the_first_ones_cache(self) -> str:
+        self._ask([self._model.new_prompt(100) for _ in range(3)], prefill_tokens=1)
+        return "3 prompts"
+
+    def a_block_beyond_the_prompt_is_not_handed_off(self) -> str:
+        self._ask([self._model.new_prompt(96)], prefill_tokens=2)
+        return "1 prompt"
 
 
 def play(stage: Scenes) -> None:

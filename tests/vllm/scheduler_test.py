@@ -115,6 +115,13 @@ class Scheduling(unittest.TestCase):
         self.step(report(set(self.reads), set(self.reads)))
         self.assertEqual((self.step(), self.computed), (["a"], 3 * BLOCK - 1))
 
+    def test_a_handoff_serves_only_the_prompt_that_it_is_of(self) -> None:
+        self.add("prefill", 2, tokens=1, do_remote_decode=True)
+        [output] = self.execute(self.scheduler.schedule())
+        self.add("same", 2, **output.kv_transfer_params)
+        self.add("other", 1, **output.kv_transfer_params)
+        self.assertEqual((self.step(), self.computed, len(self.reads)), (["other"], BLOCK - 1, 1))
+
     def test_a_filled_request_passes_a_preempted_one(self) -> None:
         self.add("a", 1)
         self.hand_off("b", 7, tokens=1)

@@ -63,7 +63,7 @@ class Server:
             return self._send("GET", "/health").getresponse().status == 200
         return False
 
-    def begin(self, name: str, prompt: list[int], tokens: int, cache: object) -> HTTPConnection:
+    def begin(self, name: str, prompt: object, tokens: int, cache: object) -> HTTPConnection:
         """Closing the connection aborts the request."""
         body = {"prompt": prompt, "max_tokens": tokens, "temperature": 0, "ignore_eos": True}
         body["kv_transfer_params"] = cache

@@ -1,11 +1,13 @@
 """What vLLM's scheduler must keep to, whichever connector fills its blocks.
 
-An id names one request. Blocks are not freed while a transfer may fill them, and are not used
-unless every rank vouches for that transfer.
+An id names one request, and a handoff serves one prompt. Blocks are not freed while a transfer may
+fill them, and are not used unless every rank vouches for that transfer.
 """
 
+import array
 import copy
 import functools
+import hashlib
 import logging
 import math
 import uuid
@@ -20,6 +22,8 @@ GUARDED = "_is_guarded_by_stile"
 BY_ID = "_finds_handoffs_by_id"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
+_PROMPT = "stile_prompt"
+_log = logging.getLogger("vllm.stile")
 
 
 def report(ended: set[str], failed: set[str]) -> set[str]:
@@ -42,6 +46,10 @@ class _Guard:
 
     def add_request(self, add: _Call, request: Any) -> None:
         name, params = request.request_id, request.kv_transfer_params or {}
+        if params.get("do_remote_prefill") and params.get(_PROMPT) not in (None, _digest(request)):
+            # Prefill's reply to a list of prompts has the handoff of only the first.
+            _log.warning("The handoff of %s is another prompt's. Computing it here.", name)
+            request.kv_transfer_params = None
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
             params["remote_request_id"] = name
         # If it can, prefill keeps the id, by which a decode without this plugin frees the blocks.
@@ -106,8 +114,7 @@ class _Guard:
                 output.finished_recving.add(name)
                 self._filled[name] = request
             else:
-                log = logging.getLogger("vllm.stile")
-                log.warning("The cache of %s expired or did not arrive. Computing it here.", name)
+                _log.warning("The cache of %s expired or did not arrive. Computing it here.", name)
                 self._scheduler.kv_cache_manager.free(request)
                 request.status = self._statuses.WAITING
         update(output)
@@ -127,6 +134,10 @@ class _Guard:
 
     def _for_client(self, name: str) -> str:
         return self._clients[name] if name in self._clients else self._just_finished[name]
+
+
+def _digest(request: Any) -> str:
+    return hashlib.blake2b(array.array("q", request.prompt_token_ids), digest_size=16).hexdigest()
 
 
 def _has(connector: Any, mark: str) -> bool:
@@ -150,7 +161,11 @@ def guard_connector(owner: Any) -> None:
     def request_finished(self: Any, old: _Call, request: Any, blocks: list[int]) -> Any:
         """Decode takes the last blocks for the prompt's last, so none beyond it is offered."""
         block_tokens = self.connector_scheduler.vllm_config.cache_config.block_size
-        return old(request, blocks[: math.ceil(request.num_prompt_tokens / block_tokens)])
+        count = math.ceil(request.num_prompt_tokens / block_tokens)
+        keeps_blocks, reply = old(request, blocks[:count])
+        if keeps_blocks:
+            reply[_PROMPT] = _digest(request)
+        return keeps_blocks, reply
 
 
 @functools.cache
