@@ -462,6 +462,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Mooncake
 
 - [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
+- [With names in etcd, a write to a paused peer failed as the peer woke](mooncake-etcd-pause-fails-within-timeout.md)
+- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
 - [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
@@ -616,6 +618,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
 - [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
+- [In a request with a list of prompts, the later ones got the first one's cache](vllm-list-of-prompts-shares-a-handoff.md)
 - [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
 - [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
 - [With Mooncake's connector, requests for several completions filled prefill's cache for good](vllm-mooncake-n-completions-hang-prefill.md)
