@@ -207,7 +207,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   const Duration away = late - std::min(late, worked);
   usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
   // A node that is starved only now and then does not put the deadline off.
-  const bool starved = std::min(away, usually_away_) > kSlowestTick;
+  const bool starved = std::min<Duration>(away, usually_away_) > kSlowestTick;
   const bool was_away = away > kLapse || starved;
   const Duration held_up = take_time_in_a_buffer(was_away ? away : 0ns, now);
   if (was_away) {

@@ -42,11 +42,11 @@ class Origin {
  public:
   struct Failure {
     Errc code{};
-    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
-    bool unsent = false;              ///< It was refused here instead, as another process's.
     bool forgotten = false;           ///< The same process answers, but has lost the session.
     bool hung_put = false;            ///< As in wire::Header, and so a reset has failed.
     bool stalled = false;             ///< It has answered, but nothing has settled.
+    bool unsent = false;              ///< `rejected` was refused here, as another process's.
+    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
   };
 
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
@@ -434,10 +434,10 @@ class Origin {
   bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
   bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
   std::uint32_t advances_ = 0;
+  std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
-  Instant progress_at_{};    // Or when work began to wait.
-  Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.
-  Duration usually_away_{};  // When our timer was due.
+  Instant progress_at_{};  // Or when work began to wait.
+  Instant rested_at_{};    // When it last had nothing in flight, and nothing unanswered.
   Instant deadline_ = kNever;
 };
 

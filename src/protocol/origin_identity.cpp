@@ -65,8 +65,8 @@ void Origin::fail_at_rejection() {
   queue_.cut(rejected_ + 1);
   if (queue_.cut_end() <= rejected_) return;  // What failed before the reset has yet to be retired.
   fail({.code = queue_[rejected_].spoilt ? Errc::device_failed : rejection_,
-        .rejected = queue_[rejected_],
-        .unsent = rejected_ >= unsent_},
+        .unsent = rejected_ >= unsent_,
+        .rejected = queue_[rejected_]},
        Errc::cancelled);
 }
 

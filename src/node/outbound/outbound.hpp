@@ -212,13 +212,15 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   alignas(64) mutable Mutex mutex_;
   PeerLanes lanes_;
-  PeerIdentity identity_{lanes_.named()};
+  [[no_unique_address]] PeerIdentity identity_{lanes_.named()};
+  bool flooded_ = false;     // Its buffers have grown large since they were last freed.
+  bool follows_ = false;     // Another endpoint is its peer's speaker.
+  std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;
   std::unique_ptr<Stager> stager_;  // From the first request that has a device.
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
-  std::size_t taken_ = 0;
   std::uint64_t resets_ = 0;
   Instant trim_at_ = kNever;
   std::uint64_t taken_ever_ = 0;
@@ -227,7 +229,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   KeyWitness witness_;
   std::shared_ptr<Peer> peer_ = context_->peers.at(lanes_.address());
   Partners partners_;
-  OutboundHealth health_;
+  [[no_unique_address]] OutboundHealth health_;
   bool attending_ = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool held_back_ = false;  // The origin was full, and nobody is woken for submissions either.
   bool failure_published_ = false;
@@ -236,8 +238,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
   std::atomic<Buffers> buffers_{Buffers::anywhere};
-  bool flooded_ = false;             // Its buffers have grown large since they were last freed.
-  bool follows_ = false;             // Another endpoint is its peer's speaker.
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
