@@ -36,6 +36,7 @@ TEST_F(Truncation, OfTheTableOfSlotsFailsAnEmptyBlockAndSparesTheAgent) {
   const Inbox inbox = must(Inbox::attach(directory / "inbox"));
   ASSERT_EQ(outcome_of(send(outbox, 1)), Errc::ok);
   std::optional<Block> held = next(inbox);
+  ASSERT_EQ(must(inbox.status()).taken, 1);  // The agent learns that from the file.
   truncate("inbox.slots", 0);
   held.reset();
   await("the release", [&] { return must(inbox.status()).taken == 0; });
