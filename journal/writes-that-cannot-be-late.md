@@ -13,7 +13,7 @@
 src/values/timely.cpp has the sequences. Every atomic is a compare-and-swap loop, so one sequence for each width
 serves them all. What expires is held, like early work, and goes on if the lease is extended.
 
-**Cost.** One reading of the clock for each slice, chunk, atomic and call. It has not been measured.
+**Cost.** One reading of the clock for each slice, chunk, atomic and call. It was [measured](what-the-fixes-of-0.3-cost.md) only with the other fixes.
 
 **What remains.** A guest's kernel does not know that it was paused. A GPU's driver cannot give a copy back. A
 handler is the application's code and a notification takes a lock, so neither fits in a sequence.

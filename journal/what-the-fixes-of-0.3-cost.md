@@ -1,0 +1,24 @@
+# What the fixes of 0.3 cost
+
+The data path now reads the clock for each slice and atomic, copies in [restartable sequences](writes-that-cannot-be-late.md), and [survives faults](surviving-page-faults.md).
+
+Release 0.3.0 (8b727486) and 37294824 ran in turn, four times each, on an otherwise idle 32-core AMD EPYC: `stile-bench pair --seconds 3`, with a key. Every run is here.
+
+| Arguments | Unit | 0.3.0 | 37294824 |
+|---|---|---|---|
+| `--depth 64` | GB/s | 9.07, 9.14, 9.03, 9.51 | 8.72, 8.33, 9.23, 8.80 |
+| `--depth 64 --release` | GB/s | 19.59, 18.74, 19.44, 18.86 | 17.96, 18.21, 19.31, 20.48 |
+| `--via transfers --page-bytes 4096 --depth 8` | GB/s | 5.77, 6.06, 6.17, 6.15 | 6.52, 5.19, 6.11, 5.98 |
+| The same with `--pull` | GB/s | 5.00, 5.02, 4.99, 5.21 | 5.12, 4.57, 5.21, 4.80 |
+| `--via inbox --depth 32` | GB/s | 17.85, 16.93, 16.67, 17.28 | 16.08, 17.55, 17.42, 17.88 |
+| `--op fetch-add --depth 1024` | Million a second | 3.32, 7.33, 3.86, 6.73 | 5.70, 3.35, 5.42, 3.80 |
+| `--op fetch-add` | Median µs | 23.3, 19.3, 19.1, 23.2 | 23.1, 24.0, 22.7, 23.4 |
+
+Fenced blocks lost about 4%, as they did in an earlier series at d2593164 (9.67, 8.76, 9.03, 10.00 against 8.73, 9.07, 8.99, 8.87). A lone add never had the faster of 0.3.0's two times. The rest is within the noise.
+
+## Behaviour
+
+- In its first second, each endpoint to a dead peer may fill its whole queue, since the node's bound now counts only work that is late.
+- An origin that is both paused and cut off for 75 s, with work outstanding, gets `peer_restarted`. The work used to complete.
+- A claim of a vacant name takes more requests, and the first under each leader of etcd waits about 3 s.
+- Mooncake's freed managed buffers rest before they are used again, so they take more address space.
