@@ -20,7 +20,6 @@
 #include "stile/lane_log.hpp"
 #include "stile/metrics.hpp"
 #include "stile/node.hpp"
-#include "stile/prepared_start.hpp"
 #include "stile/shared_region.hpp"
 
 namespace stile::tools {
@@ -176,40 +175,26 @@ auto make_at(std::filesystem::path& path, const Make& make) {
   return make(path);
 }
 
-/// They are destroyed in reverse: the region is revoked before its memory is unmapped.
-struct ServedRegion {
-  SharedRegion shared;
-  Region region;
-};
-
-Result<ServedRegion> serve_region(AgentSettings& settings, Node& node) {
-  auto shared = make_at(settings.region_file, [&](const auto& path) {
-    return SharedRegion::create(path, settings.region_bytes);
-  });
-  if (!shared) return tl::unexpected(shared.error());
-  auto region = node.register_region(shared->memory(), settings.rights, &shared->doorbell());
-  if (!region) return tl::unexpected(region.error());
-  return node.publish(settings.name, region->handle().to_string()).map([&] {
-    return ServedRegion{std::move(*shared), std::move(*region)};
-  });
-}
-
 Status run_until(const sigset_t& signals, AgentSettings settings) {
   const AgentLog agent_log(settings.log_level);
   // Senders wait through the start and the stop, which are no proof that there is no inbox.
   std::optional<InboxServer::Hold> hold(std::in_place);
-  // And lookups wait until the region is published, since they take not_found as final.
-  Result<ServedRegion> prepared = fail(Errc::not_found);
-  auto node = start_prepared(settings.node, [&](Node& starting) {
-    prepared = serve_region(settings, starting);
-    return prepared.map([](const ServedRegion& /*served*/) {});
-  });
+  // They are destroyed in reverse: the region is revoked before its memory is unmapped.
+  auto node = Node::start(settings.node);
   if (!node) return tl::unexpected(node.error());
-  const ServedRegion served = std::move(*prepared);  // So that its file is free before the ports.
   const auto log = LaneLog::start(*node, {.level = settings.log_level.value_or(LogLevel::warning)});
   if (!log) return tl::unexpected(log.error());
   const auto metrics = serve_metrics(*node, settings.metrics);
   if (!metrics) return tl::unexpected(metrics.error());
+  const auto shared = make_at(settings.region_file, [&](const auto& path) {
+    return SharedRegion::create(path, settings.region_bytes);
+  });
+  if (!shared) return tl::unexpected(shared.error());
+  const auto region = node->register_region(shared->memory(), settings.rights, &shared->doorbell());
+  if (!region) return tl::unexpected(region.error());
+  if (auto published = node->publish(settings.name, region->handle().to_string()); !published) {
+    return published;
+  }
   const auto control = make_at(settings.control_socket, [&](const auto& path) {
     return ControlServer::start(*node, path, [](auto request) { spdlog::warn("{}", request); });
   });
@@ -223,7 +208,7 @@ Status run_until(const sigset_t& signals, AgentSettings settings) {
     return {};
   }
   if (!claim) return tl::unexpected(claim.error());
-  const auto text = [&] { return announcement(*node, served.region, *metrics); };
+  const auto text = [&] { return announcement(*node, *region, *metrics); };
   AnnounceFile file(settings.announce_file);
   if (auto announced = announce(settings, *node, file, text()); !announced) return announced;
 

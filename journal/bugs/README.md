@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
@@ -118,7 +119,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [An outbox that was kept busy reported a silent peer two seconds late](busy-outbox-fails-two-seconds-late.md)
-- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
 - [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
 - [A full /dev/shm sent an agent's region to another directory](full-shm-sends-agent-to-its-refuge.md)
@@ -248,6 +248,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A standby ousted a living holder if a backup had that holder's predecessor](restored-predecessor-lets-standby-oust-holder.md)
 - [A neighbour that had most of a restarted peer's ports answered its lookups](neighbour-with-most-ports-answers-lookup.md)
 - [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
@@ -411,6 +412,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
+- [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
 - [In Python, an add that was applied raised BadKey, which means that it was not](python-applied-add-raises-rejected.md)
@@ -608,6 +610,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inference engines
 
+- [The guard of LMCache's P2P backend broke every get](lmcache-p2p-guard-breaks-every-get.md)
 - [`stile.compat` hides Mooncake's own vLLM connector](compat-hides-mooncakes-vllm-connector.md)
 - [SIGTERM crashed an LMCache server from which a peer was reading](lmcache-crashes-on-sigterm-under-a-read.md)
 - [Stile's LMCache guard accepted a load that had outlasted the owner's lock](lmcache-guard-accepts-read-after-lock-expired.md)

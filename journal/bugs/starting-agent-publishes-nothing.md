@@ -1,6 +1,6 @@
 # A starting agent told a waiting lookup that it had no region
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by** an independent model that tested the agent.
 
@@ -8,8 +8,7 @@
 
 **Cause.** The node answered while the region's pages were still being reserved. [The same bug for the inbox](x24-starting-agent-says-not-found.md) had been fixed for that alone.
 
-**Fix.** `start_prepared` starts a node's I/O threads only once the region is published. To make the region first would only have narrowed the gap.
+**What was tried.** Starting the I/O threads only once the region was published. Another model showed that an agent with 8 GiB was then silent for over 2 s, which failed waiting blocks, so that was undone.
+Left to try: have the directory answer `try_again` meanwhile.
 
-**Cost.** One new public function. An agent is silent while it reserves its region, which counts against waiting senders' deadlines.
-
-**Test.** `Starting` in tests/tools.
+**Test.** `Starting.KnownIssueAnAgentMaySayThatItHasNoRegion` in tests/tools.

@@ -137,7 +137,7 @@ Status Agent::rehearse(Config config) {
   return place_lanes(config, ports).map([](const auto& /*lanes*/) {});
 }
 
-Result<std::unique_ptr<Agent>> Agent::listen(Config& config) {
+Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   auto keys = settle_keys(config);
   if (!keys) return tl::unexpected(keys.error());
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
@@ -180,25 +180,9 @@ Result<std::unique_ptr<Agent>> Agent::listen(Config& config) {
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
   scheduler.adopt(context.herald);
-  return agent;
-}
-
-Result<std::unique_ptr<Agent>> Agent::start(Config config) {
-  auto agent = listen(config);
-  if (!agent) return agent;
-  if (auto started = start_threads(*(*agent)->context, config); !started)
+  if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return agent;
-}
-
-Result<Node> Agent::start_prepared(Config config, const std::function<Status(Node&)>& prepare) {
-  auto agent = listen(config);
-  if (!agent) return tl::unexpected(agent.error());
-  Node node(std::move(*agent));
-  if (auto prepared = prepare(node); !prepared) return tl::unexpected(prepared.error());
-  if (auto started = start_threads(*node.agent_->context, config); !started)
-    return tl::unexpected(started.error());
-  return node;
 }
 
 Agent::~Agent() {

@@ -1,7 +1,6 @@
 // A running node: how it starts, and the order in which it stops.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -21,8 +20,6 @@ namespace stile::node {
 class Agent {
  public:
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(Config config);
-  [[nodiscard]] static Result<Node> start_prepared(Config config,
-                                                   const std::function<Status(Node&)>& prepare);
   /// The first error that start() would meet, short of listening. It sends nothing.
   [[nodiscard]] static Status rehearse(Config config);
 
@@ -46,9 +43,6 @@ class Agent {
   KeyKeeper keys{*context};
 
  private:
-  /// All but the start of the I/O threads. Until then, peers wait in the kernel's backlog.
-  [[nodiscard]] static Result<std::unique_ptr<Agent>> listen(Config& config);
-
   std::unique_ptr<PortKeeper> keeper_;
 };
 

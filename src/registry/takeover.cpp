@@ -179,8 +179,9 @@ Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, std::chr
       last.is_vacant() ||
       (last.is_claimed() && last.claim &&
        (last.claim->incarnation == claimant.incarnation() || last.has_ended(*last.claim)));
-  Status free = has_none ? wait_for_the_forgotten(etcd, lease, patience)
-                         : confirm_dead(etcd, claimant, holding, patience);
+  Status free = has_none ? Status() : confirm_dead(etcd, claimant, holding, patience);
+  // A dead holder, too, may be from a backup, and have a successor.
+  if (free) free = wait_for_the_forgotten(etcd, lease, patience);
   if (free) {
     etcd.last_holders().forget(holding.entry.key);
   } else if (holding.claim && free.error().code() == Errc::access_denied) {

@@ -7,6 +7,12 @@
 namespace stile::test {
 namespace {
 
+#ifndef __has_feature
+#define __has_feature(name) 0  // NOLINT(bugprone-reserved-identifier)
+#endif
+// It does them inside its run-time, under a lock.
+constexpr bool kHasTsan = __has_feature(thread_sanitizer) != 0;
+
 struct Truncation : Boxes {
   void truncate(const char* name, std::size_t size_bytes) const {
     std::filesystem::resize_file(directory / name, size_bytes);
@@ -33,6 +39,7 @@ TEST_F(Truncation, OfTheSlotsFailsBlocksUntilTheMemoryIsBack) {
 }
 
 TEST_F(Truncation, OfTheTableOfSlotsFailsAnEmptyBlockAndSparesTheAgent) {
+  if (kHasTsan) GTEST_SKIP() << "TSan cannot survive a fault in an atomic";
   const Inbox inbox = must(Inbox::attach(directory / "inbox"));
   ASSERT_EQ(outcome_of(send(outbox, 1)), Errc::ok);
   std::optional<Block> held = next(inbox);
@@ -46,6 +53,7 @@ TEST_F(Truncation, OfTheTableOfSlotsFailsAnEmptyBlockAndSparesTheAgent) {
 }
 
 TEST_F(Truncation, OfTheRegionAndItsDoorbellFailsAnAddAndSparesTheAgent) {
+  if (kHasTsan) GTEST_SKIP() << "TSan cannot survive a fault in an atomic";
   truncate("region", 0);
   Endpoint endpoint = sender.connect(agent.address);
   EXPECT_EQ(add_one(sender, endpoint, agent.handle.at(0)), Errc::out_of_bounds);

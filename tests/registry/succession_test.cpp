@@ -186,6 +186,24 @@ TEST(NewEtcd, KeepsAClaimantWaitingForHoldersThatItHasLost) {
   expect_to_wait([&] { etcd.restore(); }, "in-a-restored-one");
 }
 
+TEST(NewEtcd, KeepsAClaimantWaitingThoughTheBackupsHolderIsDead) {
+  EtcdServer etcd({.seems_old = false});
+  const Registry registry = must(Registry::open(etcd.config()));
+  const Config ports = config_for(private_lanes(1));
+  {
+    Node predecessor = must(Node::start(ports));
+    const NameClaim claim = must(registry.claim(predecessor, "a"));
+    etcd.back_up();
+  }
+  const Node successor = must(Node::start(ports));
+  etcd.restore();
+  std::this_thread::sleep_for(6s);
+  Node standby = must(Node::start({}));
+  const auto start = Clock::now();
+  EXPECT_THAT(must(Registry::open(etcd.config())).claim(standby, "a"), Succeeds());
+  EXPECT_GE(Clock::now() - start, 3s);
+}
+
 TEST(NewEtcd, KeepsItsFirstClaimantWaitingHoweverLateThatGetsThrough) {
   EtcdServer etcd({.seems_old = false});
   Node node = must(Node::start({}));

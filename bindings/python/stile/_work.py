@@ -237,6 +237,7 @@ class _Watch:
         self.is_given_up = False
         self._wait = work.end_waiter()  # So other threads cannot keep it moving for ever.
         self._mark: Hashable = None
+        self._was_moving = False
 
     def has_advanced(self, now: float) -> bool:
         """Since the last call."""
@@ -246,7 +247,10 @@ class _Watch:
             self.held_since = now
         if mark is not None:
             self._mark = mark
-        return not self.is_given_up and (self.is_done or before not in (None, self._mark))
+        # Work that is not held either advances or runs out its own deadline.
+        keeps_moving, self._was_moving = self._was_moving and mark is None, mark is None
+        has_moved = keeps_moving or before not in (None, self._mark)
+        return not self.is_given_up and (self.is_done or has_moved)
 
 
 class _Standstills:

@@ -188,8 +188,8 @@ def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fa
             written.extend(msg.keys)
             return Record(num_hit_chunks=len(msg.keys))
 
-    _lmcache_p2p.guard(Record(P2PBackend=Backend, BatchedLookupAndGetRetMsg=Record))
     backend = Backend()
+    _lmcache_p2p.guard(Record(P2PBackend=Backend, BatchedLookupAndGetRetMsg=Record))
 
     def get(key, its_fate=None):
         backend.lookup_id_to_peer_mapping["id"] = "peer", "location"

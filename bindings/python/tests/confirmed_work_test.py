@@ -209,6 +209,19 @@ def test_an_exit_waits_for_work_that_awaits_its_turn(work: str, count: int, take
     run_program(source)
 
 
+def test_work_that_is_never_held_counts_as_its_peers_progress() -> None:
+    source = """
+        import stile, types
+        def advances(*marks):
+            work = types.SimpleNamespace(end_waiter=lambda: bool, standstill=iter(marks).__next__)
+            watch = stile._work._Watch(work)
+            return [watch.has_advanced(0) for _ in marks]
+        assert advances(None, None, None) == [False, True, True]
+        assert not any(advances(7, None, 7, None, 7))
+    """
+    run_program(source)
+
+
 def test_the_end_of_a_pools_task_cancels_nothing_that_is_held() -> None:
     source = """
         import multiprocessing, stile, time

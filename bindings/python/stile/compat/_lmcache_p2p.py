@@ -43,15 +43,16 @@ def guard(module: Any) -> None:
         log.warning("In this LMCache, a P2P request that times out may overwrite another's cache.")
         return
 
-    @around(owner)
-    def __init__(self: Any, old: _Call, *arguments: Any, **keywords: Any) -> None:
-        self._stile_in_doubt = collections.defaultdict(list)  # Our requests, by peer.
-        self._stile_latest = {}  # The highest number that each peer's agent has asked with.
-        old(*arguments, **keywords)
-        _keep_pages(self.transfer_channel)
-
     _guard_asking(owner)
     _guard_serving(owner, module.BatchedLookupAndGetRetMsg)
+
+
+def _adopt(backend: Any) -> None:
+    """At its first use. LMCache imports NIXL, and so this guard, in the middle of making one."""
+    if not hasattr(backend, "_stile_in_doubt"):
+        backend._stile_in_doubt = collections.defaultdict(list)  # Our requests, by peer.
+        backend._stile_latest = {}  # The highest number that each peer's agent has asked with.
+        _keep_pages(backend.transfer_channel)
 
 
 def _keep_pages(channel: Any) -> None:
@@ -74,6 +75,7 @@ def _guard_asking(owner: Any) -> None:
     async def batched_get_non_blocking(
         self: Any, old: _Call, lookup_id: str, keys: list[Any], transfer_spec: Any = None
     ) -> Any:
+        _adopt(self)
         place = self.lookup_id_to_peer_mapping.pop(lookup_id)
         in_doubt: list[_Request] = self._stile_in_doubt[place[0]]
         agent = getattr(getattr(self.transfer_channel, "nixl_agent", None), "name", "")
@@ -123,6 +125,7 @@ def _settle(request: _Request, in_doubt: list[_Request]) -> None:
 def _guard_serving(owner: Any, answer: _Call) -> None:
     @around(owner)
     async def _handle_batched_lookup_and_get(self: Any, old: _Call, msg: Any) -> Any:
+        _adopt(self)
         _, is_marked, tag = msg.lookup_id.rpartition(_MARK)
         number, _, agent = tag.partition(" ")
         if not is_marked or not number.isdecimal():
