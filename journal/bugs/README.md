@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 18 are open, 45 fixed in part and 561 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 47 fixed in part and 600 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open

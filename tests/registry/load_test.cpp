@@ -74,7 +74,7 @@ TEST_F(Requests, ASuccessorSleepsUntilTheDeadHolderCanHaveMissedItsRenewals) {
   registry::Tenure successor = counted_tenure();
   must(successor.begin(node_));
   std::map<std::string, int> counts = made();
-  EXPECT_LE(counts["lease/timetolive"], 3);
+  EXPECT_LE(counts["lease/timetolive"], 3 + 2);  // Two are those of Etcd::time_in_reach().
   EXPECT_EQ(counts["kv/txn"], 1);
   EXPECT_EQ(reached_by_name(), node_.incarnation());
 }
