@@ -52,6 +52,7 @@ Duration longest_overtime(const Scenario& scenario) {
 // Lanes that pass only handshakes may each have had one before.
 Duration wait_for_a_turn(const World& world, Instant since) {
   const Scenario& scenario = world.scenario;
+  if (scenario.is_a_throng()) return kLongestTurn + scenario.round_trips(2);
   if (scenario.ration.while_unheard == 0) return 0ns;
   return kLongestTurn + (world.narrow_until > since ? kTurn * std::ssize(scenario.fallbacks) : 0ms);
 }
@@ -65,14 +66,23 @@ Duration time_to_come_back(const Scenario& scenario, std::size_t lane) {
   return time;
 }
 
+// In a crawl TCP alone can take that long, and no lane would do better: one timeout is about three
+// times the wait in a full queue, and the copy then has that wait too.
+Duration time_to_retransmit(const Scenario& scenario) {
+  if (scenario.weather != Weather::crawl && scenario.weather != Weather::creep) return 0ns;
+  const Links& links = *scenario.links;
+  return 4 * (links.queue + protocol::Rate(links.target_bytes_per_second).time_for(kBurstBytes));
+}
+
 Duration longest_standstill(const World& world, Instant moved_at) {
   const Scenario& scenario = world.scenario;
   // What is staged, or inline in a table that is still arriving, touches no memory.
   const Duration unseen = scenario.time_to_send_a_table() +
                           scenario.round_trips(scenario.buffer_bytes / scenario.socket_bytes);
-  const Duration handshake = scenario.round_trips(scenario.weather == Weather::eclipse ? 5 : 0);
-  return kTimeToFailOver + unseen + handshake + wait_for_a_turn(world, moved_at) +
-         (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
+  const Duration handshake =
+      scenario.round_trips(scenario.weather == Weather::eclipse || scenario.is_a_throng() ? 5 : 0);
+  return kTimeToFailOver + time_to_retransmit(scenario) + unseen + handshake +
+         wait_for_a_turn(world, moved_at) + (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
 }
 
 // The link has time meanwhile to carry four blocks for every sender.
@@ -85,9 +95,10 @@ Duration longest_wait_for_the_link(const Scenario& scenario) {
 
 }  // namespace
 
-DeadlineChecker::DeadlineChecker(World& world, const LocalClock& clock)
+DeadlineChecker::DeadlineChecker(World& world, const LocalClock& clock, Shared* shared)
     : world_(world),
       clock_(clock),
+      shared_(shared),
       known_since_(world.scenario.lanes(), world.scenario.given_lane ? kNever : Instant()),
       measured_since_(world.scenario.lanes(), kNever) {
   known_since_[world.scenario.given_lane.value_or(0)] = Instant();
@@ -123,8 +134,13 @@ void DeadlineChecker::dialled(Duration waited) {
 }
 
 void DeadlineChecker::heard(const Arrival& arrival) {
-  if (is_unasked(arrival.at) && !arrival.progress) return;
   const bool answers_probe = arrival.probed_at != kNever;
+  if (shared_ != nullptr) {
+    if (answers_probe) shared_->probed_at = std::max(shared_->probed_at, arrival.probed_at);
+    shared_->written_at = std::max(shared_->written_at, arrival.written_at);
+    shared_->read_at = clock_.now();
+  }
+  if (is_unasked(arrival.at) && !arrival.progress) return;
   // The first answer of all cannot be dated. If something has come since its question, it may well
   // be older than that, and must not put the deadline off.
   if (answers_probe) compare_clocks(arrival);
@@ -177,6 +193,7 @@ void DeadlineChecker::perhaps_answered() {
 
 void DeadlineChecker::greeted() {
   greeted_at_ = clock_.now();
+  if (shared_ != nullptr) shared_->greeted_at = greeted_at_;
 }
 
 void DeadlineChecker::paused(Duration span) {
@@ -187,6 +204,13 @@ void DeadlineChecker::paused(Duration span) {
 }
 
 void DeadlineChecker::still_waiting(Duration late) {
+  if (shared_ != nullptr) {
+    greeted_at_ = shared_->greeted_at;
+    // A thread that is far behind cannot tell how old the bytes are.
+    const bool may_lag = world_.scenario.step_cost > 0ns;
+    not_after_ =
+        std::max(not_after_, (may_lag ? shared_->read_at : shared_->written_at) + kDeadline);
+  }
   not_after_ += late;
   const Duration overtime = longest_overtime(world_.scenario);
   const bool in_handshake = clock_.now() <= greeted_at_ + overtime;
@@ -199,6 +223,13 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   world_.require(world_.scenario.has_faults(), Checker::deadline, "peer_failed without a fault");
   world_.require(now >= not_before_ || now - clock_.at(last_progress) >= kProgressDeadline,
                  Checker::deadline, "peer_failed came {} ms early", (not_before_ - now) / 1ms);
+  if (shared_ != nullptr) {
+    world_.require(now + kMoment >= shared_->probed_at + kDeadline ||
+                       now - clock_.at(last_progress) >= kProgressDeadline,
+                   Checker::deadline,
+                   "peer_failed, though a sibling's probe of {} ms ago was answered",
+                   (now - shared_->probed_at) / 1ms);
+  }
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     const bool eclipse = world_.scenario.weather == Weather::eclipse;
     const Duration needed =
@@ -222,8 +253,8 @@ void DeadlineChecker::reset_is_held(Instant until) {
 }
 
 void DeadlineChecker::standing_still(Instant moved_at) {
-  // There TCP alone can take that long, and no lane would do better.
-  if (world_.scenario.weather == Weather::crawl) return;
+  // In a throng, one may wait for as long as others have their turns.
+  if (shared_ != nullptr) moved_at = std::max(moved_at, world_.progress_at);
   const Duration limit = longest_standstill(world_, moved_at);
   // Each new fault may strike the very connection that the work has just moved to.
   const Instant since =

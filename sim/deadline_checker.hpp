@@ -10,8 +10,16 @@ namespace stile::sim {
 
 class DeadlineChecker {
  public:
-  /// The two seconds are by the origin's `clock`.
-  DeadlineChecker(World& world, const LocalClock& clock);
+  /// What any endpoint of a throng has had from the target. It holds for them all.
+  struct Shared {
+    Instant probed_at{};   ///< The latest probe that was answered.
+    Instant written_at{};  ///< The latest bytes.
+    Instant read_at{};
+    Instant greeted_at{};
+  };
+
+  /// The two seconds are by the origin's `clock`. `shared` is null but in a throng.
+  DeadlineChecker(World& world, const LocalClock& clock, Shared* shared);
 
   /// The origin now knows the target's first so many lanes, and no others.
   void told_of(std::size_t lanes);
@@ -63,6 +71,7 @@ class DeadlineChecker {
 
   World& world_;
   const LocalClock& clock_;
+  Shared* const shared_;
   std::vector<Instant> known_since_;  // For each lane.
   std::vector<Instant> measured_since_;
   // By the origin's clock.

@@ -6,8 +6,6 @@ namespace stile::sim {
 namespace {
 
 constexpr std::size_t kHeaderBytes = 66 / kScale;
-/// A queue holds this much however slow its link is: two bursts of segmentation offload.
-constexpr std::size_t kBurstBytes = (128 << 10) / kScale;
 /// Acknowledgements and probes are as long here as in life, where they weigh next to nothing.
 constexpr std::size_t kLongestUnscaledBytes = 256;
 

@@ -3,18 +3,28 @@
 
 #include "protocol/debts.hpp"
 #include "protocol/dialer/queue_gauge.hpp"
+#include "protocol/search/peer_search.hpp"
+#include "sim/deadline_checker.hpp"
+#include "sim/descriptors.hpp"
 #include "sim/local_clock.hpp"
 
 namespace stile::sim {
 
 struct Machine {
-  Machine(World& world, std::size_t its_index) : index(its_index), clock(world) {}
+  Machine(World& world, std::size_t its_index)
+      : index(its_index), clock(world), descriptors(world) {}
 
   const std::size_t index;
   const LocalClock clock;
   protocol::Debts debts;
   protocol::QueueGauge queue;
   std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
+
+  // Only a throng uses these.
+  protocol::PeerSearch search;
+  Descriptors descriptors;
+  Core core;
+  DeadlineChecker::Shared heard;
 };
 
 }  // namespace stile::sim

@@ -36,6 +36,7 @@ class OriginNode::Timer final : public Task {
       co_await sleep(node_.clock_.when(node_.origin_.deadline()));
     }
   }
+  [[nodiscard]] bool is_urgent() const override { return node_.part_.speaks; }
 
   OriginNode& node_;
 };
@@ -68,10 +69,16 @@ class OriginNode::Outbound final : public Task {
     wake();
   }
 
+  [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
+    const Socket* const socket = static_cast<const Outbound*>(channel.driver)->socket_;
+    return socket != nullptr && socket->unread_bytes() > 0;
+  }
+
   bool trim_wanted = false;
 
  private:
   Routine run() override {
+    while (!channel_.is_closed() && !may_dial()) co_await sleep();
     if (!channel_.is_closed()) dial();
     while (!channel_.is_closed() && !socket_->exhausted()) {
       bool again = false;
@@ -157,11 +164,29 @@ class OriginNode::Outbound final : public Task {
             (socket_->established() && !greeted_) || (blocked_ && socket_->writable()));
   }
 
+  [[nodiscard]] bool is_urgent() const override { return node_.part_.speaks; }
+
+  bool may_dial() {
+    if (!channel_.dial.is_queued()) {
+      node_.deadline_checker_.dialled(node_.now() - std::min(called_at_, node_.now()));
+      if (!node_.in_throng_) {
+        origin_.handle_dialling(channel_, node_.now());
+        return true;
+      }
+      called_at_ = kNever;
+      const bool goes = node_.seeker().admit(channel_, node_.now());
+      node_.follow_up();
+      if (!goes || channel_.is_closed()) return false;
+    }
+    has_descriptor_ = node_.machine_.descriptors.claim(*this);
+    if (has_descriptor_ == channel_.dial.is_queued())
+      channel_.dial.set_queued(!has_descriptor_, node_.now());
+    return has_descriptor_;
+  }
+
   void dial() {
     trace("dials{}", channel_.dial.is_renewal() ? ", to renew its lease" : "");
     if (channel_.dial.is_renewal()) node_.deadline_checker_.renewed();
-    node_.deadline_checker_.dialled(node_.clock_.now() - called_at_);
-    origin_.handle_dialling(channel_, node_.clock_.now());
     channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
     socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
@@ -175,17 +200,22 @@ class OriginNode::Outbound final : public Task {
         world_.scenario.requests % 2 == 0)
       channel_.proved = far_end_.process;
     world_.describe_threads(origin_);
-    if (channel_.state == protocol::OriginChannel::State::dialling)
-      node_.deadline_checker_.greeted();
+    if (channel_.state != protocol::OriginChannel::State::dialling) return;
+    node_.deadline_checker_.greeted();
+    if (node_.in_throng_) node_.seeker().handle_opening(channel_, node_.now());
   }
 
   void note_connected() {
     trace("has connected");
     node_.deadline_checker_.greeted();
-    node_.machine_.queue.observe({}, 2 * world_.scenario.latencies[socket_->lane()],
-                                 node_.clock_.now());
+    const Duration round_trip = 2 * world_.scenario.latencies[socket_->lane()];
+    node_.machine_.queue.observe({}, round_trip, node_.now());
     node_.heed_queue();
-    node_.attempt([&] { origin_.handle_connected(channel_, node_.clock_.now()); });
+    if (node_.in_throng_) {
+      node_.seeker().handle_connected(channel_, port(socket_->lane()), round_trip, node_.now());
+    } else {
+      node_.attempt([&] { origin_.handle_connected(channel_, node_.now()); });
+    }
     node_.follow_up();
   }
 
@@ -252,6 +282,10 @@ class OriginNode::Outbound final : public Task {
     ran_out_ = !node_.attempt(call);
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
     const bool progress = origin_.floor() > floor || was_reset;
+    if (any && node_.in_throng_) {
+      node_.seeker().handle_heard(channel_, was_up, at, [] { return 0ns; });
+      node_.seeker().share_proof(port(socket_->lane()));
+    }
     // A welcome is no answer. A whole report in the same read is one, as of when it was written.
     const bool reported = channel_.is_up() && channel_.reports.is_used();
     if (any && (was_up || progress || reported)) {
@@ -272,7 +306,8 @@ class OriginNode::Outbound final : public Task {
     if (channel_.is_closed() && !was_closed && !origin_.failure()) {
       // An extra stream is closed as soon as it is spent or silent.
       // So is a lane that a ration does not cover, once the work is done.
-      const bool spare = world_.scenario.ration.one_lane && !origin_.is_waiting();
+      const bool spare =
+          (world_.scenario.ration.one_lane || node_.in_throng_) && !origin_.is_waiting();
       world_.require(!was_up || channel_.is_extra() || spare, Checker::spurious,
                      "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
@@ -292,6 +327,7 @@ class OriginNode::Outbound final : public Task {
       node_.attempt(close);
     }
     --node_.open_connections_;
+    if (node_.in_throng_) node_.machine_.descriptors.release(*this, has_descriptor_);
     node_.follow_up();
     if (socket_ != nullptr) socket_->close();
   }
@@ -313,6 +349,7 @@ class OriginNode::Outbound final : public Task {
   Instant writing_since_ = kNever;  // When the write that is under way was called for.
   Instant burst_at_{};
   Instant earlier_burst_at_{};
+  bool has_descriptor_ = false;
   bool given_up_ = false;
   bool gone_ = false;  // And its channel with it.
   bool greeted_ = false;
@@ -324,7 +361,7 @@ class OriginNode::Outbound final : public Task {
 OriginNode::OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
                        std::size_t its_index, Accept accept)
     : index(its_index),
-      process(world),
+      process(world, world.scenario.step_cost > 0ns ? &machine.core : nullptr),
       ledger(world, keys, machine, index),
       world_(world),
       machine_(machine),
@@ -335,13 +372,14 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
               world.scenario.tuning, machine.debts),
       shortage_(world, world.scenario.origin_shortage_odds),
-      deadline_checker_(world, clock_),
+      deadline_checker_(world, clock_, in_throng_ ? &machine.heard : nullptr),
       timer_(std::make_unique<Timer>(*this)) {
   // It changes how lanes share a block. Seals themselves are below the protocol.
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
   origin_.set_ration(world.scenario.ration);
   if (world.scenario.soft) origin_.make_soft();
+  if (in_throng_) machine.descriptors.enrol(*this);
 }
 
 OriginNode::~OriginNode() = default;
@@ -377,7 +415,9 @@ void OriginNode::submit() {
   if (!origin_.is_waiting()) {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
+    if (in_throng_) seeker().begin_to_wait(now());
   }
+  if (in_throng_) seeker().set_ration(machine_.descriptors.ration());
   if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
   heed_queue();
   attempt([&] { origin_.handle_issued(clock_.now()); });
@@ -456,7 +496,12 @@ void OriginNode::handle_timeout() {
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
   deadline_checker_.standing_still(moved_at);
-  attempt([&] { origin_.handle_timeout(clock_.now()); });
+  if (in_throng_) {
+    heed_siblings(now() - due);
+    origin_.handle_timeout(now(), now() - due, Outbound::has_unread_bytes);
+  } else {
+    attempt([&] { origin_.handle_timeout(now()); });
+  }
   if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
 }

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "protocol/origin.hpp"
+#include "protocol/search/seeker.hpp"
 #include "sim/deadline_checker.hpp"
 #include "sim/ledger.hpp"
 #include "sim/machine.hpp"
@@ -47,6 +47,11 @@ class OriginNode {
   void stall(Instant until);
   void thaw();
 
+  // For a throng's Descriptors.
+  [[nodiscard]] Instant now() const { return clock_.now(); }
+  [[nodiscard]] protocol::Usage usage() { return seeker().usage(); }
+  void yield();
+
   /// It has work outstanding, or a connection.
   [[nodiscard]] bool engaged() const { return !ledger.drained() || open_connections_ > 0; }
   [[nodiscard]] const Counters& counters() const { return origin_.counters(); }
@@ -66,6 +71,9 @@ class OriginNode {
   /// False if memory ran out in the call, and the origin has been abandoned.
   template <typename Call>
   bool attempt(Call call);
+  [[nodiscard]] static const SocketAddress& port(std::size_t lane);
+  [[nodiscard]] protocol::Seeker seeker();
+  void heed_siblings(Duration worked);
   void heed_queue();
   void handle_timeout();
   /// What the driver owes the origin after every call.
@@ -78,7 +86,9 @@ class OriginNode {
   const LocalClock& clock_;
   Network& network_;
   const Accept accept_;
+  const bool in_throng_ = world_.scenario.is_a_throng();
   protocol::Origin origin_;
+  protocol::Seeker::Part part_;
   Shortage shortage_;
   DeadlineChecker deadline_checker_;
   Instant progress_at_{};

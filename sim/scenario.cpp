@@ -205,6 +205,28 @@ void plan_eclipse(Scenario& scenario, Random& random) {
   scenario.strike_odds = static_cast<unsigned>(random.spread(8, 300));
 }
 
+// Their work lasts, so that some are being answered while others wait.
+void plan_throng(Scenario& scenario, Random& random) {
+  plan_eclipse(scenario, random);
+  scenario.fallbacks = {false, false, false, true};
+  scenario.latencies.assign(4, random.pick<Duration>({50us, 1ms, 15ms, 50ms, 125ms, 280ms}));
+  scenario.origins = random.spread(32, 96);
+  scenario.hosts = 1;
+  scenario.ration = {};
+  scenario.descriptors = 32 + scenario.origins * random.pick({1, 2, 4, 256}) / 4;
+  if (scenario.weather == Weather::crush) scenario.step_cost = random.pick<Duration>({20us, 200us});
+  scenario.longest_transfer_bytes = std::min<std::size_t>(scenario.longest_transfer_bytes, 6000);
+  scenario.buffer_bytes = scenario.requests * scenario.longest_transfer_bytes;
+  scenario.longest_burst = random.spread(1, 8);
+  scenario.longest_think = random.pick<Duration>({30ms, 1s});
+  scenario.mistake_odds = 0;
+  scenario.faults = {
+      random.pick({Fault::eclipse, Fault::blackout, Fault::narrowing, Fault::deafness})};
+  scenario.longest_fault = 4500ms;
+  scenario.strikes = random.below(3);
+  scenario.strike_odds = static_cast<unsigned>(random.spread(8, 10'000));
+}
+
 // A run over links has a hundred times the steps, and faults are counted in those.
 void draw_faults_for_links(Scenario& scenario, Random& random) {
   draw_faults(scenario, random);
@@ -300,7 +322,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
     draw_faults_for_links(scenario, random);
   if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
   if (weather == Weather::pull) plan_pulls(scenario, random);
-  if (weather == Weather::crawl) plan_crawl(scenario, random);
+  if (weather == Weather::crawl || weather == Weather::creep) plan_crawl(scenario, random);
   if (scenario.links) {
     scenario.spare_threads = 16;
     return scenario;
@@ -315,6 +337,8 @@ Scenario Scenario::draw(Weather weather, Random& random) {
     plan_deafness(scenario, random);
   } else if (weather == Weather::eclipse) {
     plan_eclipse(scenario, random);
+  } else if (scenario.is_a_throng()) {
+    plan_throng(scenario, random);
   } else {
     draw_faults(scenario, random);
   }
@@ -367,21 +391,24 @@ Duration Scenario::time_to_send_a_table() const {
 
 std::string Scenario::to_string() const {
   return fmt::format(
-      "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], "
-      "sockets of {}\n"
-      "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
-      "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
-      "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
-      "given {}; {} spare threads, rounds of {}; one lane: {}, {} connections while unheard{}",
-      kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
-      fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
-      fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
-      tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
-      budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
-      tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
-      given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
-      tuning.round_bytes, ration.one_lane, ration.while_unheard,
-      links ? describe(*links, trains) : "");
+             "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], "
+             "sockets of {}\n"
+             "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
+             "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
+             "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
+             "given {}; {} spare threads, rounds of {}; one lane: {}, {} connections while "
+             "unheard{}",
+             kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
+             fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
+             fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
+             tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
+             budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
+             tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
+             given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
+             tuning.round_bytes, ration.one_lane, ration.while_unheard,
+             links ? describe(*links, trains) : "") +
+         (is_a_throng() ? fmt::format("\n{} descriptors, steps of {}", descriptors, step_cost)
+                        : "");
 }
 
 }  // namespace stile::sim

@@ -50,12 +50,16 @@ enum class Weather : std::uint8_t {
   calls,     ///< Any weather without links, with calls, notifications or soft refusals.
   devices,   ///< Likewise, with or without those, and some regions are on a device.
   slices,    ///< Likewise, and puts and gets have strides, and keys are those of grants.
+  throng,    ///< Many endpoints of one node share their peer, and too few descriptors.
+  crush,     ///< A throng that has only one thread, and a slow one.
+  creep,     ///< A crawl at a third of the rate, or less.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
-    {"calm",    "slow",     "stormy", "deaf",   "congested", "uneven", "unruly",  "gridlock",
-     "port",    "rails",    "pull",   "convoy", "lockstep",  "siege",  "assault", "rationed",
-     "eclipse", "takeover", "crawl",  "calls",  "devices",   "slices"});
+    {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
+     "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
+     "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices",
+     "slices",   "throng",   "crush",   "creep"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -102,6 +106,8 @@ struct Scenario {
   std::size_t socket_bytes = 0;  ///< With links, the receiver's buffer alone.
   std::optional<Links> links;
   protocol::Ration ration;      ///< Each origin's.
+  std::size_t descriptors = 0;  ///< For all of a throng.
+  Duration step_cost{};         ///< What a throng's one thread needs for each step of a task.
   std::vector<Rights> regions;  ///< The first allows everything.
   std::size_t region_bytes = 0;
   /// A bit for each region whose puts and gets go by landings. Unlike a GPU's, it takes atomics
@@ -163,7 +169,10 @@ struct Scenario {
   }
   /// The target speaks a round trip after TCP has connected. Otherwise that step is left out.
   [[nodiscard]] bool has_full_handshakes() const {
-    return weather == Weather::rationed || weather == Weather::eclipse;
+    return weather == Weather::rationed || weather == Weather::eclipse || is_a_throng();
+  }
+  [[nodiscard]] bool is_a_throng() const {
+    return weather == Weather::throng || weather == Weather::crush;
   }
   [[nodiscard]] bool has_faults() const {
     return is_stormy() || weather == Weather::slow || weather == Weather::unruly ||

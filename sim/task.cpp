@@ -37,8 +37,19 @@ void Task::act() {
     process_.stopped_.push_back(this);
     return;
   }
+  if (!take_core()) return;
   if (!routine_.handle) routine_ = run();
   routine_.handle.resume();
+}
+
+bool Task::take_core() {
+  Core* const core = process_.core_;
+  if (core == nullptr || std::exchange(in_line_, false)) return true;
+  const Instant turn = std::max(world_.now(), core->free_at);
+  core->free_at = turn + world_.scenario.step_cost;
+  in_line_ = turn > world_.now() && !is_urgent();
+  if (in_line_) world_.clock.schedule(*this, turn);
+  return !in_line_;
 }
 
 Task::Suspension Task::delay(Duration span) {

@@ -12,10 +12,16 @@ namespace stile::sim {
 
 class Task;
 
+/// A thread that tasks share. They have it in the order in which they ask.
+struct Core {
+  Instant free_at{};
+};
+
 /// Tasks that are stopped, and killed, together.
 class Process final : public Actor {
  public:
-  explicit Process(World& world) : world_(world) {}
+  /// Without a `core`, each task has one of its own.
+  explicit Process(World& world, Core* core = nullptr) : world_(world), core_(core) {}
 
   /// kNever means until resume().
   void pause(Instant until);
@@ -30,6 +36,7 @@ class Process final : public Actor {
   void act() override { resume(); }
 
   World& world_;
+  Core* const core_;
   bool paused_ = false;
   bool dead_ = false;
   std::vector<Task*> stopped_;
@@ -86,13 +93,17 @@ class Task : public Actor {
   virtual Routine run() = 0;
   /// What epoll would say.
   [[nodiscard]] virtual bool ready() const { return false; }
+  /// It goes ahead of those that wait for the same core.
+  [[nodiscard]] virtual bool is_urgent() const { return false; }
   void act() final;
+  [[nodiscard]] bool take_core();
   [[nodiscard]] Duration draw_delay();
 
   Process& process_;
   Routine routine_;
   bool asleep_ = true;
   bool woken_ = false;
+  bool in_line_ = false;  // For its core.
 };
 
 }  // namespace stile::sim

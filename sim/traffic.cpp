@@ -138,7 +138,9 @@ void plan_crawl(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = random.pick({1, 1, 2});
   scenario.routes.fill(1);
-  links.target_bytes_per_second = from_mbit(random.pick({3, 4, 6}) * scenario.origins);
+  links.target_bytes_per_second = scenario.weather == Weather::creep
+                                      ? from_mbit(random.pick({1, 2, 4}) * scenario.origins) / 2
+                                      : from_mbit(random.pick({3, 4, 6}) * scenario.origins);
   links.origin_bytes_per_second = links.target_bytes_per_second * random.pick({1, 100});
   links.queue = random.pick<Duration>({100ms, 400ms});
   links.shortest_timeout = 200ms;

@@ -15,6 +15,8 @@ class Random;
 /// Where there are links, bytes and rates are this many times smaller than in life. So times,
 /// and numbers of packets, are the same. Any smaller, and a piece would travel inline.
 inline constexpr std::size_t kScale = 16;
+/// A queue holds this much however slow its link is: two bursts of segmentation offload.
+inline constexpr std::size_t kBurstBytes = (128 << 10) / kScale;
 inline constexpr std::size_t kPutsPerBlock = 32;
 inline constexpr std::size_t kPutBytes = (64 << 10) / kScale;
 inline constexpr std::size_t kBlockBytes = kPutsPerBlock * kPutBytes;

@@ -15,4 +15,4 @@ A port that answers no dial gets 500 rivals a second from the whole node (`Silen
 **Cost.** On such a node `peer_failed` would be later by that wait, which took [a fix of its own](k22-saturated-node-reports-failure-late.md). Endpoints to thousands of *different* dead peers are not paced.
 
 **Test.** `OwnDelay.InAskingIsNotHeldAgainstThePeer` and `NorIsItAfterProgress` in tests/protocol/peer_clock_test.cpp, which fail without the fix. `OwnDelayInDialling.*` there, and
-`Rivals.*` in tests/node/silent_ports_test.cpp, use calls that came with it.
+`Rivals.*` in tests/protocol/silent_ports_test.cpp, use calls that came with it.

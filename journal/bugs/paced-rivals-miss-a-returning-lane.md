@@ -18,5 +18,5 @@ A handshake is waited for as long as its lane's round trips need. With 400 endpo
 `peer_failed` may come later than 2.25 s, by up to four round trips from the 2 s. No less will do: an answer comes two round trips after the target has spoken, and three after TCP has connected.
 So a limit of 250 ms and a promise of two round trips cannot both hold on a long lane, which is [an open bug](handshakes-on-a-long-lane-put-off-failure.md).
 
-**Test.** `ReturningLane.NeedsOnlyTwoRoundTrips` and `SoDoesAFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp fail without the fix. `OneOfACrowd.*` there, and `Rivals.*` in tests/node/silent_ports_test.cpp,
+**Test.** `ReturningLane.NeedsOnlyTwoRoundTrips` and `SoDoesAFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp fail without the fix. `OneOfACrowd.*` there, and `Rivals.*` in tests/protocol/silent_ports_test.cpp,
 use calls that came with it. `LongLane.ADeadPeerIsReportedAtTwoSecondsExactly` guards the other side. The simulator's `eclipse` weather judges the two round trips, and catches the planted bug `no-last-dial`.

@@ -14,8 +14,8 @@ HERE = Path(__file__).resolve().parent
 PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
-WEATHERS_WITH_LINKS = {"congested", "uneven", "unruly", "gridlock", "port", "rails", "pull"}
-MOST_SEEDS_WITH_LINKS = 6000
+SLOW_WEATHERS = {"congested", "uneven", "unruly", "gridlock", "port", "rails", "pull", "throng"}
+MOST_SLOW_SEEDS = 6000
 
 
 class StaleEdit(Exception):
@@ -63,7 +63,7 @@ def hunt(bug, program, sound_program):
     """The first seed that the bug's checker fails and what it says, or None."""
     first, count = 1, FIRST_BATCH_SEEDS
     weather = bug.get("weather")
-    while first <= (MOST_SEEDS_WITH_LINKS if weather in WEATHERS_WITH_LINKS else MOST_SEEDS):
+    while first <= (MOST_SLOW_SEEDS if weather in SLOW_WEATHERS else MOST_SEEDS):
         output = simulate(program, weather, first, count).stdout
         failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)(?:\n.*--first|, as in seed) (\d+)"
         of_all = rf"^FAILED {bug['checker']} in \d+ {weather} seeds: (.*)"

@@ -10,6 +10,7 @@
 
 #include "node/inbound/session.hpp"
 #include "node/outbound/outbound.hpp"
+#include "protocol/search/unheard.hpp"
 #include "values/descriptors.hpp"
 
 namespace stile::node {
@@ -64,7 +65,7 @@ class ConnectionCap::Census {
   Census(const Roster& roster, Instant now) : now_(now) {
     for (const auto& endpoint : roster.endpoints()) {
       try {
-        const Usage usage = endpoint->visit()->usage();
+        const Usage usage = endpoint->visit().seeker().usage();
         add({.usage = usage, .endpoint = endpoint});
       } catch (const HeldUp&) {
         // Nothing of it could be closed.
@@ -99,9 +100,7 @@ class ConnectionCap::Census {
   std::size_t established = 0;
   std::size_t demand = 0;  ///< The lanes of those that have been used lately.
 
-  std::size_t unheard = 0;
-  std::size_t unheard_connections = 0;
-  std::size_t unheard_demand = 0;
+  protocol::Unheard unheard;
   bool hurried = false;  ///< One of them is kept waiting.
 
  private:
@@ -117,11 +116,8 @@ class ConnectionCap::Census {
   void add(End end) {
     const Usage& usage = end.usage;
     if (usage.unheard_from <= now_) {
-      ++unheard;
+      unheard.add(usage);
       hurried |= usage.is_kept_waiting;
-      unheard_connections += usage.connections;
-      // With rivals and a fallback, and perhaps with scouts.
-      unheard_demand += std::max(2 * (usage.lanes + 1), usage.connections);
       return;
     }
     connections += usage.connections;
@@ -324,21 +320,16 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   const std::size_t all =
       now < left_for_members_until_ ? std::min(budget(), left_for_members_) : budget();
   Census census(roster_, now);
-  protocol::Ration next = ration();
+  const bool was_crowded = ration().one_lane;
 
   // Those that hear nothing share what the others leave.
   const std::size_t spare = std::max(less(all, census.connections), all / kUnheardOneIn);
-  std::size_t given_back = 0;
-  next.while_unheard = 0;
-  if (census.unheard_demand > spare) {
-    const std::size_t each = std::clamp<std::size_t>(spare / census.unheard, 1, UINT8_MAX);
-    next.while_unheard = static_cast<std::uint8_t>(each);
-    given_back = less(census.unheard_connections, std::min(spare, each * census.unheard));
-  }
+  protocol::Ration next = census.unheard.ration(spare);
+  const std::size_t given_back = census.unheard.surplus(spare);
 
   // The ends' own figures include dials that have no socket, and ours those being closed.
   const std::size_t open =
-      less(std::min(census.connections + census.unheard_connections, count()), given_back);
+      less(std::min(census.connections + census.unheard.connections(), count()), given_back);
   const std::size_t cap = std::min(max_connections_, budget());
   std::size_t excess = open > cap ? open - less_a_part(cap) : 0;
   // A crowd that refills the room at once needs more of it for its handshakes.
@@ -349,12 +340,11 @@ void ConnectionCap::sweep(bool starved, Instant now) {
 
   // It ends only once all could have all their lanes again, or it would soon begin anew.
   const bool stuck = starved && excess > 0 && closed == 0;
-  const std::size_t for_unheard = std::min(census.unheard_connections, all / kUnheardOneIn);
+  const std::size_t for_unheard = std::min(census.unheard.connections(), all / kUnheardOneIn);
   if (stuck || thronged ||
       less(std::min(census.connections, count()), closed) + for_unheard > budget()) {
     crowded_at_ = now;
   }
-  const bool was_crowded = next.one_lane;
   next.one_lane = now < crowded_at_ + protocol::kStableAfter ||
                   (was_crowded && census.demand + for_unheard > less_a_part(all));
   ration_.store(next, std::memory_order_relaxed);

@@ -189,6 +189,10 @@ class Origin {
   [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
+  /// The process last met has answered something that was asked then, or later.
+  [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
+  /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
+  void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));

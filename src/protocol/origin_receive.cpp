@@ -237,6 +237,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   std::memcpy(entries.data(), body.data(), body.size());
   const Instant probed_at = report.answers_probe ? channel.probe.composed_at() : kNever;
   if (report.answers_probe) confirm_session(probed_at);
+  clock_.handle_round_trip(probed_at);
   clock_.handle_report(report.clock, ack.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
@@ -324,6 +325,7 @@ void Origin::settle(Instant now) {
       if (!flight.reissue) newest = flight;
     }
     if (!newest) continue;
+    clock_.handle_round_trip(newest->composed_at);
     detector_.handle_settled(*channel, *newest, now);
     dialer_.handle_delivered(*channel, *newest);
   }

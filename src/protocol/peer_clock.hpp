@@ -5,6 +5,8 @@
 // after that has died. So they count as of the latest moment at which they prove that the peer
 // heard us, and a little later for the way back. Our own delays are not held against the peer:
 // `own_wait` is how long what is being read may have waited for our thread.
+//
+// The *silence* is this endpoint's own. The deadline is also put off by what its siblings prove.
 #pragma once
 
 #include <algorithm>
@@ -53,7 +55,22 @@ class PeerClock {
   void handle_report(Duration target_clock, Duration boot_clock, Instant probed_at,
                      Duration own_wait, Instant now);
   /// The next to report may be another machine.
-  void forget_target() { reported_at_ = greeted_at_ = kNever; }
+  void forget_target() {
+    reported_at_ = greeted_at_ = kNever;
+    proved_at_ = {};
+  }
+
+  /// Something that left no earlier than this has been answered.
+  void handle_round_trip(Instant asked_at) {
+    if (asked_at != kNever) proved_at_ = std::max(proved_at_, asked_at);
+  }
+  [[nodiscard]] Instant proved_at() const { return proved_at_; }
+  /// The same has happened to another endpoint, with the process that this one wants.
+  void handle_siblings_proof(Instant asked_at) {
+    if (asked_at <= std::max(since_, vouched_at_)) return;
+    vouched_at_ = asked_at;
+    absent_for_ = {};
+  }
 
   /// Since the last answer, nothing has been asked: it all waits for our own thread.
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
@@ -91,6 +108,7 @@ class PeerClock {
   }
   /// For so long we could neither ask nor listen.
   void excuse(Duration away, Instant now) {
+    if (vouched_at_ > since_) vouched_at_ = std::min(now, vouched_at_ + away);
     // If a connection ran before the timer, the same stop has been excused as a delay in asking.
     // But that left us kLapse behind, and any more time may have been a later stop.
     away = std::max({away - std::exchange(slow_to_ask_for_, {}),
@@ -122,7 +140,7 @@ class PeerClock {
   /// The same, with no delay of ours excused.
   [[nodiscard]] Instant unexcused_since() const { return heard_us_at_; }
   /// When the two seconds are over.
-  [[nodiscard]] Instant due_at() const { return since_ + kPeerDeadline; }
+  [[nodiscard]] Instant due_at() const { return std::max(since_, vouched_at_) + kPeerDeadline; }
   /// When the peer has failed.
   [[nodiscard]] Instant expires_at() const { return std::max(expected_by_, due_at()); }
 
@@ -150,6 +168,8 @@ class PeerClock {
   Instant heard_us_at_{};
   Instant since_{};  // The same, put off by the way back and by our own delays.
   Instant expected_by_{};
+  Instant proved_at_{};
+  Instant vouched_at_{};  // By a sibling.
   // The last report: what the target's clock said, and at the latest, ours.
   Duration target_clock_{};
   Instant reported_at_ = kNever;

@@ -21,13 +21,15 @@ struct Usage {
   Instant unheard_from = kNever;
   /// Its peer's port has come back, and it has no descriptor to reach that with.
   bool is_kept_waiting = false;
+  bool is_speaker = false;  ///< As in Seeker.
 };
 
 /// How many connections each endpoint may have. By default, as many as it has a use for.
-struct alignas(2) Ration {
+struct alignas(4) Ration {
   bool one_lane = false;  ///< While its peer is heard.
   /// While its peer is not. Zero is no limit.
   std::uint8_t while_unheard = 0;
+  bool spares_speakers = false;  ///< That limit is not for each peer's speaker.
 
   friend bool operator==(Ration, Ration) = default;
 };

@@ -1,4 +1,4 @@
-#include "node/peers/liveness.hpp"
+#include "protocol/search/liveness.hpp"
 
 #include <gtest/gtest.h>
 
@@ -11,6 +11,7 @@ namespace stile::node {
 namespace {
 
 using namespace std::chrono_literals;
+using protocol::Liveness;
 
 constexpr Instant kDark = Instant{} + 1h;
 
@@ -27,7 +28,7 @@ class APeer : public testing::Test {
 
   Peers peers;
   const std::shared_ptr<Peer> peer = peers.at(*Address::parse("10.0.0.1:1,10.1.0.1:1"));
-  Liveness& liveness = peer->liveness();
+  Liveness& liveness = peer->search().liveness;
 };
 
 TEST_F(APeer, OwnsTheLatestBareKeysThatItsProcessHasAcceptedAtItsOwnLanes) {
@@ -86,7 +87,7 @@ TEST_F(APeer, ButDoesIfTheyHaveLongLedToNothing) {
 
 TEST_F(APeer, PassesNoneToAnEndpointThatHasOtherLanesToTry) {
   const auto other = peers.at(*Address::parse("10.0.0.1:1"));
-  other->liveness().found_failed(kDark);
+  other->search().liveness.found_failed(kDark);
   EXPECT_FALSE(liveness.verdict(kDark + 3s));
 }
 
@@ -95,7 +96,7 @@ TEST_F(APeer, HasItsVerdictHoweverManyOthersAreHeard) {
   for (std::uint16_t port = 1; port <= 4096; ++port) {
     Address lanes = peer->lanes();
     lanes.lanes[0].socket.port += port;
-    others.emplace_back(peers.at(lanes))->liveness().heard(kDark + 2s, [] { return 0ns; });
+    others.emplace_back(peers.at(lanes))->search().liveness.heard(kDark + 2s, [] { return 0ns; });
   }
   liveness.found_failed(kDark);
   EXPECT_TRUE(liveness.verdict(kDark + 3s));

@@ -48,5 +48,29 @@ TEST_F(OutageTimed, IsOutlivedByEndpointsThatHaveOneDescriptorEach) {
   EXPECT_EQ(failures(), 0U);
 }
 
+TEST_F(OutageTimed, OfNewConnectionsAloneFailsNobodyWhileThePeerAnswersAnOldOne) {
+  wire_rails(*a, 1);
+  wire_rails(*b, 1);
+  start_target("10.0.0.2:7000,+192.168.0.2:7000");
+  start_origin("10.0.0.1:7000,+192.168.0.1:7000");
+  Endpoint old = origin->connect(target->address);
+  const auto add_by_the_old = [&] {
+    must(old.add(target->handle.at(0), 1, Tag{}));
+    return origin->completions().wait(kForever).value().code;
+  };
+  ASSERT_EQ(add_by_the_old(), Errc::ok);
+
+  // As a full backlog does.
+  b->run(
+      "nft 'add table ip f; add chain ip f in { type filter hook input priority 0; };"
+      " add rule ip f in tcp dport 7000 tcp flags syn drop'");
+  Endpoint fresh = origin->connect(target->address);
+  must(fresh.add(target->handle.at(0), 1, Tag{}));
+  for (int round = 0; round < 150; ++round, std::this_thread::sleep_for(20ms))
+    ASSERT_EQ(add_by_the_old(), Errc::ok);
+  b->run("nft delete table ip f");
+  EXPECT_EQ(origin->completions().wait(kForever).value().code, Errc::ok);
+}
+
 }  // namespace
 }  // namespace stile::test

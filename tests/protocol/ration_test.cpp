@@ -193,6 +193,20 @@ TEST_F(RationedFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerT
   EXPECT_FALSE(far.is_closed());
 }
 
+TEST_F(RationedFirstContact, NoDialMakesWayForALaneThatAlreadyHasOne) {
+  origin.set_ration({.one_lane = true, .while_unheard = 2});
+  advance(kTcpRecovery);
+  origin.handle_news(LaneId{2}, {.back_at = now}, now);
+  advance(2 * kSlowestTick);
+  const std::size_t before = ends.size();
+  origin.handle_news(LaneId{2}, {.back_at = now}, now);
+  // Each of these tends the lanes, as the end of each dial would.
+  for (int round = 0; round < 50; ++round) origin.handle_lanes({false, false, false, true}, now);
+  origin.handle_news(LaneId{2}, {}, now);
+  run();
+  EXPECT_LE(ends.size(), before + 2);
+}
+
 /// Its fabric lanes connect and lead nowhere, and other endpoints keep finding those ports open.
 class RationedAmongMuteLanes : public RationedFirstContact {
  protected:

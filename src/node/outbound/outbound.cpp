@@ -121,7 +121,7 @@ Instant Outbound::put_off_timer(Instant at) noexcept {
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
     const Duration worked = IoThread::worked_since(origin_.deadline());
-    heed_lag(now, worked > protocol::kSlowestTick);
+    seeker().heed_lag(worked, now);
     heed_peer(now);
     // Otherwise the timer is for a reset that waits for old writes to expire.
     const bool waited = origin_.is_waiting();
@@ -147,29 +147,11 @@ void Outbound::judge_pace(Instant now) {
   submissions_.set_pace(QueueBudget::pace_of(origin_.unmoved_since(), issued_at, now));
 }
 
-// The speaker goes ahead of the others. While that keeps it on time, it tries every lane for them.
-void Outbound::heed_lag(Instant now, bool kept_waiting) {
-  if (kept_waiting) peer_->lag().note_lag(now - origin_.deadline(), now);
-  const bool overdue = origin_.is_overdue(now);
-  if (overdue) follows_ = !peer_->liveness().take_speakers_part(this, now);
-  const bool leads = overdue && !follows_ && !kept_waiting;
-  leads ? origin_.set_saturation({}) : await_turn(now);
-  origin_.find_unread_handshakes(OutboundConnection::has_unread_handshake);
-}
-
-void Outbound::await_turn(Instant now) {
-  protocol::Saturation found = saturation(now);
-  found.others_are_asking =
-      found.lag > Duration() && found.answering.none() && !peer_->lag().take_turn_to_ask(now);
-  origin_.set_saturation(found);
-}
-
-protocol::Saturation Outbound::saturation(Instant now) const {
-  protocol::Saturation saturation = peer_->lag().saturation(wanted(), now);
-  const auto by_place = saturation.answering;
-  for (unsigned at = 0; at < lanes_.address().lanes.size(); ++at)
-    saturation.answering[raw(lanes_.lane(at))] = by_place[at];
-  return saturation;
+protocol::Seeker Outbound::seeker() {
+  const protocol::LaneId first{};
+  const protocol::Seeker::Lanes lanes{lanes_.address().lanes, lanes_.number(first),
+                                      lanes_.socket(first)};
+  return {origin_, part_, peer_->search(), lanes, wanted()};
 }
 
 // The queues between machines are not on the way to a peer on this one.
@@ -185,36 +167,28 @@ void Outbound::heed_peer(Instant now) {
   if (!origin_.is_in_doubt(now)) return;
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
-  for (std::size_t at = 0; at < lanes_.address().lanes.size(); ++at) {
-    const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
-    origin_.handle_news(lane, peer_->ports().news_of(lanes_.socket(lane)), now);
-  }
+  seeker().heed_ports(now);
+  if (!identity_.is_turned_away(situation())) seeker().heed_proof();
 }
 
 // With the peer's other endpoints, after each timeout.
 void Outbound::confer(Instant now) {
-  const Instant since = origin_.silent_since();
-  if (!origin_.failure() || now - since < protocol::kPeerDeadline) return;
   // On a ration it may have had no turn to ask.
-  if (context_->cap->ration() != protocol::Ration{}) return;
-  const Instant began = origin_.silent_since_but_for_stops();
-  peer_->liveness().found_failed(began, since - began);
-  context_->herald->handle_failure(now);
+  if (context_->cap->ration() == protocol::Ration{} && seeker().report_failure(now))
+    context_->herald->handle_failure(now);
 }
 
 void Outbound::heed_verdict() {
   if (!mutex_.try_lock()) return;  // There will be another round.
   const Access origin(*this, std::adopt_lock);
   const Instant now = clock_now();
-  const std::optional<Instant> verdict = closed_ ? std::nullopt : peer_->liveness().verdict(now);
+  const std::optional<Instant> verdict =
+      closed_ ? std::nullopt : peer_->search().liveness.verdict(now);
   if (!verdict) return;
   // Its own task may be far back in line, both to take work in and to tell of its end.
   if (origin->idle()) ingest(now);
-  // One whose clock is not behind goes by that, and may be waiting for a handshake.
-  const bool is_due = origin->silent_since() > *verdict || now >= origin->fails_at();
-  if (is_due && issue_times_.oldest(origin->retired()) <= *verdict) {
+  if (seeker().is_bound_by(*verdict, issue_times_.oldest(origin->retired()), now))
     origin->give_up(OutboundConnection::has_unread_bytes);
-  }
   if (origin->failure()) ingest(now);
 }
 
@@ -235,7 +209,7 @@ bool Outbound::start_lanes() noexcept {
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
-  origin_.set_ration(context_->cap->ration());
+  seeker().set_ration(context_->cap->ration());
   const bool resumed = !commands_.empty();
   // A reset cancels all that is ahead of it, and must not wait for that to be sent.
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();
@@ -259,7 +233,7 @@ bool Outbound::ingest(Instant now) {
       // One that is connected has measured its own peer.
       origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
       heed_queue(now);
-      if (peer_->lag().lags(now)) await_turn(now);
+      seeker().begin_to_wait(now);
     }
     origin_.handle_issued(now);
     recall_lanes();

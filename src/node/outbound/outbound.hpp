@@ -19,7 +19,7 @@
 #include "node/outbound/submission_queue.hpp"
 #include "node/peers/peer_lanes.hpp"
 #include "node/unwinding.hpp"
-#include "protocol/origin.hpp"
+#include "protocol/search/seeker.hpp"
 
 namespace stile::node {
 
@@ -65,12 +65,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] Peer& peer() const { return *outbound_.peer_; }
     [[nodiscard]] Standing standing(Instant now) const {
       const protocol::Origin& origin = outbound_.origin_;
-      return {.timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.follows_};
+      return {
+          .timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.part_.follows};
     }
-    /// For a dial that is about to leave, perhaps long after it was made.
-    void renew_saturation(Instant now) const {
-      if (outbound_.follows_) outbound_.origin_.set_saturation(outbound_.saturation(now));
-    }
+    [[nodiscard]] protocol::Seeker seeker() const { return outbound_.seeker(); }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
@@ -174,9 +172,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void refuse(const Command& command);
   void keep_time(Instant now);
   void judge_pace(Instant now);
-  void heed_lag(Instant now, bool kept_waiting);
-  [[nodiscard]] protocol::Saturation saturation(Instant now) const;
-  void await_turn(Instant now);
+  [[nodiscard]] protocol::Seeker seeker();
   void heed_queue(Instant now);
   void heed_peer(Instant now);
   void confer(Instant now);
@@ -236,8 +232,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
   std::atomic<Buffers> buffers_{Buffers::anywhere};
-  bool flooded_ = false;             // Its buffers have grown large since they were last freed.
-  bool follows_ = false;             // Another endpoint is its peer's speaker.
+  bool flooded_ = false;  // Its buffers have grown large since they were last freed.
+  protocol::Seeker::Part part_;
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.

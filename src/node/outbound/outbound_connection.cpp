@@ -106,6 +106,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
     const bool is_answer =
         was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
     if (active || count > 0) note_heard(origin, is_answer, now);
+    if (count > 0) origin.seeker().share_proof(dialled_);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
   }
@@ -115,12 +116,8 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
 }
 
 void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer, Instant now) {
-  Peer& peer = origin.peer();
   const auto age = [&] { return link_->stream().quiet_for(); };
-  if (!is_answer) return peer.liveness().greeted(now, age);
-  peer.liveness().heard(now, age);
-  if (peer.lag().lags(now) && channel_.is_up())
-    peer.lag().note_answer(origin.peer_lanes().number(channel_.lane), channel_.proved, now - age());
+  origin.seeker().handle_heard(channel_, is_answer, now, age);
 }
 
 void OutboundConnection::land_replies() {
@@ -136,6 +133,7 @@ void OutboundConnection::land_replies() {
   }
   const auto origin = access();
   origin->end_copy(channel_, clock_now());
+  origin.seeker().share_proof(dialled_);
   origin.note_read(channel_);
 }
 

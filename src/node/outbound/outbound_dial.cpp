@@ -129,15 +129,7 @@ bool OutboundConnection::dial() {
 bool OutboundConnection::is_held_back() {
   const auto origin = access();
   if (channel_.is_closed()) return false;
-  const Instant now = clock_now();
-  const bool paced =
-      channel_.dial.is_rival() || channel_.dial.need() == protocol::Dial::Need::long_shot;
-  SilentPorts& ports = origin.peer().ports();
-  const SocketAddress& to = origin.peer_lanes().socket(channel_.lane);
-  const bool held = !(paced ? ports.admit(to, now) : ports.admit_first(to, now));
-  origin.renew_saturation(now);
-  origin->handle_dialling(channel_, now, held);
-  return held && !channel_.is_closed();
+  return !origin.seeker().admit(channel_, clock_now()) && !channel_.is_closed();
 }
 
 bool OutboundConnection::is_cancelled() {
@@ -158,12 +150,11 @@ void OutboundConnection::note_connected() {
     context_.delays.observe_connect(peer, round_trip, now);
     origin->set_queue(context_.delays.queue(peer, now));
   }
-  origin->handle_connected(channel_, now, round_trip);
-  origin.peer().ports().connected(dialled_, took, now);
+  origin.seeker().handle_connected(channel_, dialled_, round_trip, now);
 }
 
 void OutboundConnection::note_opening(const Outbound::Access& origin, Instant now) {
-  origin.peer().ports().heard(dialled_, now - channel_.dial.began_at(), now);
+  origin.seeker().handle_opening(channel_, now);
   if (context_.delays.is_queued() && leaves_the_machine())
     context_.delays.observe_opening(now - channel_.last_step());
 }

@@ -5,6 +5,8 @@
 namespace stile::node {
 namespace {
 
+using protocol::Liveness;
+
 /// A round looks at every endpoint.
 constexpr Duration kBetweenRounds = std::chrono::milliseconds(25);
 /// Longer than others' turns, since what they would do for these endpoints is in vain.

@@ -152,6 +152,14 @@ bool PeerIdentity::has_candidate(const Situation& situation) const {
   });
 }
 
+bool PeerIdentity::is_turned_away(const Situation& situation) const {
+  const bool wants_anybody =
+      situation.owner == Incarnation::unknown && pin_ == Incarnation::unknown;
+  const auto was_declined = [](const Finding& each) { return each.who != Incarnation::unknown; };
+  return has_tried_every_lane(situation) ||
+         (wants_anybody && std::ranges::any_of(findings_, was_declined));
+}
+
 bool PeerIdentity::has_tried_every_lane(const Situation& situation) const {
   unsigned untried = situation.lanes;
   for (const Finding& each : findings_) untried &= ~(1U << raw(each.lane));

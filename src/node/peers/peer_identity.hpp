@@ -91,6 +91,8 @@ class PeerIdentity {
 
   /// A node that matches the address has been declined in the present silence.
   [[nodiscard]] bool has_candidate(const Situation& situation) const;
+  /// Its dials are answered, and to no avail, so other endpoints' luck is no reason to wait.
+  [[nodiscard]] bool is_turned_away(const Situation& situation) const;
   /// The endpoint's reset would take that node, but first waits for a silent lane.
   [[nodiscard]] bool keeps_candidate_waiting(const Situation& situation) const {
     return situation.takes_a_successor() && has_candidate(situation) &&

@@ -9,11 +9,9 @@
 #include <memory>
 #include <mutex>
 
-#include "node/peers/lag_watch.hpp"
 #include "node/peers/learnt_lanes.hpp"
-#include "node/peers/liveness.hpp"
-#include "node/peers/silent_ports.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/search/peer_search.hpp"
 #include "stile/address.hpp"
 #include "stile/region.hpp"
 
@@ -30,9 +28,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   ~Peer();
 
   [[nodiscard]] const Address& lanes() const { return lanes_; }
-  [[nodiscard]] Liveness& liveness() { return liveness_; }
-  [[nodiscard]] LagWatch& lag() { return lag_; }
-  [[nodiscard]] SilentPorts& ports() { return ports_; }
+  [[nodiscard]] protocol::PeerSearch& search() { return search_; }
 
  private:
   friend class Peers;
@@ -41,9 +37,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const Address lanes_;
   protocol::Incarnation process_{};  // Under the lock of `all_`, and so are
   std::array<RegionKey, 4> keys_{};  // the latest bare keys that it has accepted.
-  Liveness liveness_;
-  LagWatch lag_;
-  SilentPorts ports_;
+  protocol::PeerSearch search_;
 };
 
 /// It must outlive them.

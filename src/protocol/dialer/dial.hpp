@@ -6,7 +6,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "values/time.hpp"
+#include "protocol/tuning.hpp"
 
 namespace stile::protocol {
 
@@ -102,6 +102,11 @@ class Redials {
 
  private:
   friend class Dialer;
+
+  void note_time_to_connect(Duration took) {
+    const auto seen = std::chrono::ceil<decltype(connects_in_)>(std::min(took, kStableAfter));
+    if (connects_in_ == 0ns || seen < connects_in_) connects_in_ = seen;
+  }
 
   Instant retry_at_{};
   // The least that TCP has been seen to take, or zero.

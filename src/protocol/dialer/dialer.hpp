@@ -235,7 +235,7 @@ class Dialer {
                                     const Times& times) const;
   Instant take_turns(std::size_t most, const OriginChannel* kept, Kind kind, const Times& times);
   [[nodiscard]] bool led_nowhere(const Path& lane) const;
-  void make_way();
+  void make_way(Instant now);
   OriginChannel* dial_for_news(Instant now);
   void begin_round(std::size_t from_lane);
   OriginChannel* dial_any(Instant now);

@@ -10,6 +10,7 @@ struct PortNews {
   Duration round_trip{};  ///< and how long after the dial.
   Instant spoke_at{};     ///< When the target last spoke on a new connection, and likewise.
   Duration time_to_speak{};
+  Duration least_round_trip{};  ///< As the kernel has measured it, or zero.
 };
 
 }  // namespace stile::protocol

@@ -214,7 +214,9 @@ Instant Dialer::last_rounds_from() const {
 Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times& times) const {
   if (channel.dial.queued_ || channel.dial.in_backlog_) return kNever;
   const Path& lane = paths_[channel];
-  const Duration turn = time_for_a_trip(lane, kTurn);
+  const Duration trip = least_time_to_connect(lane);
+  const Duration turn =
+      std::max(time_for_a_trip(lane, kTurn), trip < kStableAfter ? with_margin(trip) : Duration());
   if (channel.heard.an_answer()) {
     const Instant asked_at = std::min({channel.owed_since(), channel.probe.wanted_at(), times.now});
     return std::max(channel.heard.at(), asked_at) + turn;
@@ -223,7 +225,7 @@ Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times
     const Instant step_at = std::max(channel.last_step(), channel.heard.at());
     const Duration took = step_at - channel.dial.began_at_;
     const bool greeted = channel.dial.greeted_at_ != kNever;
-    return step_at + std::clamp(greeted ? 2 * took : with_margin(took), turn, kTcpRecovery);
+    return step_at + std::max(std::min(greeted ? 2 * took : with_margin(took), kTcpRecovery), turn);
   }
   // Word that it has connected waits for our thread, as our timer has.
   const Instant glanced_at = channel.dial.began_at_ + glance_time(lane) + 2 * times.late;
@@ -237,7 +239,7 @@ Instant Dialer::end_of_turn(const OriginChannel& channel, Kind kind, const Times
   // Or its port has answered another dial, and all the peer's lanes may be as far off.
   const bool promising = channel.dial.turn_ == Turn::promising && !channel.dial.held_back_;
   const bool is_long = !lane.is_measured() && (is_early || (promising && !has_met));
-  const Instant end = channel.dial.began_at_ + (is_long ? kLongestDial : turn);
+  const Instant end = channel.dial.began_at_ + (is_long ? std::max(kLongestDial, turn) : turn);
   if (kind != Kind::any || promising) return end;
   return std::min(end, std::max(glanced_at, last_rounds_from()));
 }
@@ -248,7 +250,7 @@ Instant Dialer::take_turns(std::size_t most, const OriginChannel* kept, Kind kin
   const auto takes_turns = [&](const auto& channel) {
     return !channel->is_closed() && !channel->is_extra() && channel.get() != kept;
   };
-  if (kind == Kind::any) make_way();
+  if (kind == Kind::any) make_way(now);
   std::size_t count = kept != nullptr && !kept->is_closed() ? 1 : 0;
   for (const auto& channel : paths_.channels()) count += takes_turns(channel) ? 1 : 0;
 
@@ -309,15 +311,24 @@ bool Dialer::led_nowhere(const Path& lane) const {
 
 // A lane whose port has come back takes the turn of those that nothing speaks for. But one that has
 // led nowhere can wait for a glance to end.
-void Dialer::make_way() {
+void Dialer::make_way(Instant now) {
   if (!any_beckons()) return;
   const bool hurry = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
     return lane.redials.beckons_ && !led_nowhere(lane);
   });
+  const auto give_way = [&](OriginChannel& channel) {
+    if (channel.has_connected() || channel.dial.turn_ == Turn::promising) return;
+    if (hurry || channel.dial.turn_ != Turn::glance) paths_.hang_up(channel);
+  };
   for (const auto& channel : paths_.channels()) {
-    if (channel->has_connected() || channel->dial.turn_ == Turn::promising) continue;
-    if (hurry || channel->dial.turn_ != Turn::glance) paths_.hang_up(*channel);
+    if (paths_[*channel].redials.beckons_) give_way(*channel);
   }
+  // Otherwise those that had made way would be dialled again at once, and so on without end.
+  const auto takes_the_turn = [&](const Path& lane) {
+    return lane.redials.beckons_ && may_dial(lane, now);
+  };
+  if (std::ranges::none_of(paths_.lanes(), takes_the_turn)) return;
+  for (const auto& channel : paths_.channels()) give_way(*channel);
 }
 
 // A port that passes handshakes and nothing else beckons again every second, for as long as other

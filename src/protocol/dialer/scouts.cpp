@@ -107,12 +107,9 @@ bool Dialer::handle_opening(OriginChannel& channel, Instant now) {
   Duration most = Duration::max();
   if (channel.has_connected()) {
     const Duration shorter = std::min(time_to_connect(channel), now - channel.heard.at());
-    const auto seen =
-        std::chrono::ceil<decltype(lane.redials.connects_in_)>(std::min(shorter, kStableAfter));
     // We may have been stopped in both.
     const bool telling = shorter < kLapse || clock_.since_but_for_stops() == clock_.since();
-    if (telling && (lane.redials.connects_in_ == 0ns || seen < lane.redials.connects_in_))
-      lane.redials.connects_in_ = seen;
+    if (telling) lane.redials.note_time_to_connect(shorter);
     trip = lane.is_measured() ? round_trip(lane, now - channel.heard.at()) : shorter;
     // If our stops are enough to explain it, it says nothing, and the lane is given as long as any
     // that has never been measured. Or the wait would be four times as long as we were stopped.
@@ -155,6 +152,7 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
   lane.redials.beckons_ = false;
   for (const auto& channel : paths_.channels()) channel->dial.in_backlog_ &= channel->lane != id;
   if (lane.gone || now - clock_.since() < kLongestDoubt) return;
+  if (news.least_round_trip > 0ns) lane.redials.note_time_to_connect(news.least_round_trip);
   const bool fresh = now - std::max(news.back_at, news.spoke_at) < kLapse;
   bool returns = fresh && is_first_sign(lane, now);
   // A backlog that stands still for much longer than the last dial spent in it is no reason to

@@ -13,12 +13,11 @@
 #include <utility>
 #include <vector>
 
-#include "node/mutex.hpp"
 #include "protocol/dialer/port_news.hpp"
 #include "protocol/tuning.hpp"
 #include "stile/address.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 
 class SilentPorts {
  public:
@@ -28,8 +27,8 @@ class SilentPorts {
     Port* const known = find(to);
     Port& port = known != nullptr ? *known : ports_.emplace_back(Port{.address = to});
     if (is_mute(port, now)) return admit_to_mute(port, now);
-    if (now - port.next_at > protocol::kStableAfter) port.unanswered_since = now;
-    if (port.next_at > now && now - port.unanswered_since >= protocol::kLapse) return false;
+    if (now - port.next_at > kStableAfter) port.unanswered_since = now;
+    if (port.next_at > now && now - port.unanswered_since >= kLapse) return false;
     port.next_at = std::clamp(port.next_at, now - kBurst * kInterval, now) + kInterval;
     return true;
   }
@@ -48,11 +47,20 @@ class SilentPorts {
     if (port == nullptr) return;
     const bool was_mute = is_mute(*port, now);
     const Duration gap = now - std::exchange(port->connected_at, now);
-    if (port->mute_since == kNever || gap > protocol::kStableAfter) port->mute_since = now;
-    if (was_mute || gap <= protocol::kLongestDoubt) return;
+    if (port->mute_since == kNever || gap > kStableAfter) port->mute_since = now;
+    if (was_mute || gap <= kLongestDoubt) return;
     port->next_at = {};
     port->news.back_at = now;
     port->news.round_trip = took;
+  }
+
+  /// The kernel has found its round trip, or zero.
+  void measured(const SocketAddress& to, Duration round_trip) {
+    const std::lock_guard lock(mutex_);
+    Port* const port = find(to);
+    if (port == nullptr || round_trip <= 0ns) return;
+    Duration& least = port->news.least_round_trip;
+    least = least > 0ns ? std::min(least, round_trip) : round_trip;
   }
 
   /// That port has spoken on a new connection, so long after the dial.
@@ -69,10 +77,10 @@ class SilentPorts {
     if (took > trip) trip = std::min(trip, took - trip);
   }
 
-  [[nodiscard]] protocol::PortNews news_of(const SocketAddress& address) {
+  [[nodiscard]] PortNews news_of(const SocketAddress& address) {
     const std::lock_guard lock(mutex_);
     const Port* const port = find(address);
-    return port != nullptr ? port->news : protocol::PortNews{};
+    return port != nullptr ? port->news : PortNews{};
   }
 
  private:
@@ -80,7 +88,7 @@ class SilentPorts {
   static constexpr int kBurst = 32;
   /// Dials to a mute port are this part of its silence apart, but one endpoint's all go.
   static constexpr int kSilencePerInterval = 32;
-  static constexpr Duration kLongestInterval = protocol::kAskAgain;
+  static constexpr Duration kLongestInterval = kAskAgain;
   static constexpr int kMuteBurst = 8;
 
   struct Port {
@@ -89,12 +97,11 @@ class SilentPorts {
     Instant next_at{};
     Instant connected_at{};
     Instant mute_since = kNever;
-    protocol::PortNews news{};
+    PortNews news{};
   };
 
   static bool is_mute(const Port& port, Instant now) {
-    return port.mute_since <= now - protocol::kPeerDeadline &&
-           now - port.connected_at <= protocol::kStableAfter;
+    return port.mute_since <= now - kPeerDeadline && now - port.connected_at <= kStableAfter;
   }
   static bool admit_to_mute(Port& port, Instant now) {
     if (port.next_at > now) return false;
@@ -109,8 +116,8 @@ class SilentPorts {
     return found != ports_.end() ? &*found : nullptr;
   }
 
-  Mutex mutex_;
+  std::mutex mutex_;
   std::vector<Port> ports_;  // Empty for a peer that has always answered.
 };
 
-}  // namespace stile::node
+}  // namespace stile::protocol

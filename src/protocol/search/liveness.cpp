@@ -1,10 +1,10 @@
-#include "node/peers/liveness.hpp"
+#include "protocol/search/liveness.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 namespace {
 
 /// A speaker that has made progress is not overdue again for kLapse.
-constexpr Duration kTerm = 3 * protocol::kLapse / 2;
+constexpr Duration kTerm = 3 * kLapse / 2;
 
 }  // namespace
 
@@ -15,8 +15,7 @@ void Liveness::note_answer(Instant arrived_at, Instant now) {
 
 void Liveness::note_handshake(Instant arrived_at, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (arrived_at - handshakes_.arrived_at.load() > protocol::kLongestDial)
-    handshakes_since_ = arrived_at;
+  if (arrived_at - handshakes_.arrived_at.load() > kLongestDial) handshakes_since_ = arrived_at;
   handshakes_.note(arrived_at, now);
 }
 
@@ -30,13 +29,11 @@ void Liveness::found_failed(Instant since, Duration stopped) {
 std::optional<Instant> Liveness::verdict(Instant now) {
   const std::lock_guard lock(mutex_);
   if (failed_since_ == Instant{}) return std::nullopt;
-  const Instant since =
-      std::min(failed_since_ + kSpread, now - stopped_ - protocol::kPeerDeadline - kGrace);
+  const Instant since = std::min(failed_since_ + kSpread, now - stopped_ - kPeerDeadline - kGrace);
   if (answers_.may_have_come(since, now)) return std::nullopt;
   // Handshakes may be those of a lane that has come back, unless they have long led to nothing.
   const Duration in_vain = handshakes_.arrived_at.load() - std::max(handshakes_since_, since);
-  if (in_vain < protocol::kStableAfter && handshakes_.may_have_come(since, now))
-    return std::nullopt;
+  if (in_vain < kStableAfter && handshakes_.may_have_come(since, now)) return std::nullopt;
   return since;
 }
 
@@ -48,4 +45,4 @@ bool Liveness::take_speakers_part(const void* endpoint, Instant now) {
   return true;
 }
 
-}  // namespace stile::node
+}  // namespace stile::protocol

@@ -11,17 +11,16 @@
 #include <mutex>
 #include <optional>
 
-#include "node/mutex.hpp"
 #include "protocol/tuning.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 
 class Liveness {
  public:
   /// The others may have heard the peer so much later than the one that found it failed.
-  static constexpr Duration kSpread = protocol::kLapse;
+  static constexpr Duration kSpread = kLapse;
   /// They wait so much beyond the two seconds, in case a handshake is under way.
-  static constexpr Duration kGrace = protocol::kLapse / 2;
+  static constexpr Duration kGrace = kLapse / 2;
 
   /// More than a handshake has been read. `age()` says how long ago it came, and is seldom asked.
   template <typename Age>
@@ -61,14 +60,14 @@ class Liveness {
     }
     /// While old ones are still being read, newer ones may be behind them.
     [[nodiscard]] bool may_have_come(Instant since, Instant now) const {
-      return arrived_at.load() > since || now - read_at < protocol::kLapse;
+      return arrived_at.load() > since || now - read_at < kLapse;
     }
   };
 
   void note_answer(Instant arrived_at, Instant now);
   void note_handshake(Instant arrived_at, Instant now);
 
-  Mutex mutex_;
+  std::mutex mutex_;
   Latest answers_;
   Latest handshakes_;
   Instant handshakes_since_{};  // With no long gap.
@@ -78,4 +77,4 @@ class Liveness {
   Instant speaks_until_{};
 };
 
-}  // namespace stile::node
+}  // namespace stile::protocol

@@ -1,12 +1,11 @@
-#include "node/peers/lag_watch.hpp"
+#include "protocol/search/lag_watch.hpp"
 
 #include <gtest/gtest.h>
 
-namespace stile::node {
+namespace stile::protocol {
 namespace {
 
 using namespace std::chrono_literals;
-using protocol::Incarnation;
 
 constexpr Instant kStart = Instant{} + 1h;
 constexpr Incarnation kPeer{7};
@@ -30,7 +29,7 @@ TEST_F(ALagWatch, NamesOnlyTheLanesThatAreStillAnswering) {
   watch.note_answer(0, kPeer, kStart);
   watch.note_answer(3, kPeer, kStart + 150ms);
   EXPECT_EQ(watch.saturation(kPeer, kStart + 200ms).answering, 0b1000);
-  const protocol::Saturation later = watch.saturation(kPeer, kStart + 500ms);
+  const Saturation later = watch.saturation(kPeer, kStart + 500ms);
   EXPECT_TRUE(later.answering.none());
   EXPECT_EQ(later.answered_at, kStart + 150ms);
 }
@@ -52,4 +51,4 @@ TEST_F(ALagWatch, GivesTurnsToAskForAsLongAsASilenceLasts) {
 }
 
 }  // namespace
-}  // namespace stile::node
+}  // namespace stile::protocol

@@ -1,9 +1,9 @@
 // How many of a crowd's rivals are really dialled.
-#include "node/peers/silent_ports.hpp"
+#include "protocol/search/silent_ports.hpp"
 
 #include <gtest/gtest.h>
 
-namespace stile::node {
+namespace stile::protocol {
 namespace {
 
 using namespace std::chrono_literals;
@@ -87,4 +87,4 @@ TEST_F(Rivals, OfAFewEndpointsAllGo) {
 }
 
 }  // namespace
-}  // namespace stile::node
+}  // namespace stile::protocol

@@ -5,12 +5,12 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
 
-#include "node/mutex.hpp"
 #include "protocol/dialer/saturation.hpp"
 #include "protocol/ids.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 
 /// Lanes go by their place in the peer's address.
 class LagWatch {
@@ -22,10 +22,10 @@ class LagWatch {
     return now < lags_until_.load(std::memory_order_relaxed);
   }
   /// More than a handshake has been read.
-  void note_answer(unsigned lane, protocol::Incarnation process, Instant arrived_at);
+  void note_answer(unsigned lane, Incarnation process, Instant arrived_at);
 
   /// For an endpoint that wants that process, or any if it is unknown.
-  [[nodiscard]] protocol::Saturation saturation(protocol::Incarnation wanted, Instant now);
+  [[nodiscard]] Saturation saturation(Incarnation wanted, Instant now);
   /// Where that has found no lane answering. False if another endpoint has just had a turn.
   [[nodiscard]] bool take_turn_to_ask(Instant now);
 
@@ -34,13 +34,13 @@ class LagWatch {
     Duration lag{};  // The longest lately.
     Instant lag_at{};
     Instant asked_at{};
-    protocol::Incarnation process{};
+    Incarnation process{};
     std::array<Instant, kMaxLanes> answered_at{};
   };
 
-  Mutex mutex_;
+  std::mutex mutex_;
   std::atomic<Instant> lags_until_{};
   std::unique_ptr<Record> record_;  // None on a node that has always kept up.
 };
 
-}  // namespace stile::node
+}  // namespace stile::protocol

@@ -1,4 +1,4 @@
-#include "node/peers/lag_watch.hpp"
+#include "protocol/search/lag_watch.hpp"
 
 #include <algorithm>
 #include <mutex>
@@ -6,11 +6,8 @@
 
 #include "protocol/tuning.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 namespace {
-
-using protocol::Incarnation;
-using protocol::kLapse;
 
 /// As close together as one endpoint's last scouts are.
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(4);
@@ -36,14 +33,14 @@ void LagWatch::note_answer(unsigned lane, Incarnation process, Instant arrived_a
   record_->answered_at.at(lane) = std::max(record_->answered_at.at(lane), arrived_at);
 }
 
-protocol::Saturation LagWatch::saturation(Incarnation wanted, Instant now) {
+Saturation LagWatch::saturation(Incarnation wanted, Instant now) {
   if (!lags(now)) return {};
   const std::lock_guard lock(mutex_);
-  protocol::Saturation found{.lag = record_->lag};
+  Saturation found{.lag = record_->lag};
   if (wanted != record_->process && wanted != Incarnation::unknown) return found;
   found.answered_at = std::ranges::max(record_->answered_at);
   // The speaker's answers are read at once, so a longer gap is no delay of ours.
-  if (now - found.answered_at > protocol::kLongestTimeout) return found;
+  if (now - found.answered_at > kLongestTimeout) return found;
   for (std::size_t lane = 0; lane < kMaxLanes; ++lane)
     found.answering[lane] = record_->answered_at[lane] >= found.answered_at - kLapse;
   return found;
@@ -58,4 +55,4 @@ bool LagWatch::take_turn_to_ask(Instant now) {
   return true;
 }
 
-}  // namespace stile::node
+}  // namespace stile::protocol
