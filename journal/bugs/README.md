@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 20 are open, 43 fixed in part and 560 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 18 are open, 45 fixed in part and 561 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -10,17 +10,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
-- [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
-- [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
+- [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
@@ -28,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
@@ -45,7 +44,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)
-- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [A peer that restarted with one card stops answering to its old address when another comes up renumbered](late-starter-disowns-its-old-address.md)
 - [A Mooncake peer that etcd had been answering slowly got no transfers in an outage](mooncake-far-peer-fails-in-outage.md)
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
@@ -58,7 +56,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One put into a page that was slow to fault in failed peers that used other regions](slow-page-fails-other-peers.md)
 - [Enough endpoints on slow pages still fail a node's other peers](slow-readers-use-up-the-stand-ins.md)
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
-- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A stall of the disk of etcd's leader gave living nodes' names to second nodes](stalled-etcd-disk-gives-away-living-name.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
@@ -75,6 +72,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Puts, adds and notifications landed after a reset](x07-adds-and-notifications-land-after-a-reset.md)
 - [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
+- [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 
 ## Fixed
 
@@ -115,6 +114,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
+- [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
+- [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
+- [A full /dev/shm sent an agent's region to another directory](full-shm-sends-agent-to-its-refuge.md)
+- [An empty block killed an agent whose slots file had been emptied](agent-dies-on-truncated-slot-table.md)
+- [An add killed an agent whose region's file had been emptied](add-to-emptied-region-kills-agent.md)
+- [An outbox sent a block for ever to a slot that had no memory](outbox-retries-missing-slots-for-ever.md)
 
 ### Deadlines and failover
 
@@ -155,6 +160,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### One peer holding up another
 
+- [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
+- [Eight stuck endpoints cut every other endpoint's queue to 512 operations](stuck-endpoints-shorten-other-queues.md)
+- [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
 - [A process that forked children one after another stopped serving its peers](forks-freeze-parents-node.md)
 - [A late train could get under a quarter of its share of its node's link](late-train-starves-on-its-own-link.md)
 - [A lone add took 0.3 s when the node's backlog for another peer was of small puts](light-peer-waits-behind-small-puts.md)
@@ -175,6 +183,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Security and bounds
 
+- [A worker that started while the key file was missing kept a withdrawn key for good](pickled-config-still-readmits-expelled-node.md)
 - [A silent flood fails many of the endpoints that a distant member opens at once](flood-keeps-out-a-members-burst.md)
 - [Held puts of 16 KiB took four times the memory that they were charged for](held-puts-take-four-times-their-bound.md)
 - [`stile agent --insecure=false` listened with no key, if its file said `insecure = true`](insecure-false-is-passed-over.md)
@@ -201,6 +210,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A spare card that was routed by source address did not take over](spare-card-routed-by-source-is-not-used.md)
+- [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
 - [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
 - [A card that was set down and up moved its lane to its other IPv6 address, and back](bounced-card-takes-its-other-ipv6-address.md)
 - [A lane took an IPv6 address that the kernel had refused as a duplicate](duplicate-ipv6-address-is-taken-for-ours.md)
@@ -230,6 +241,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
 - [A peer that has dropped root is kept out after a reboot](dropping-root-changes-the-machine-id.md)
@@ -517,6 +529,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### libfabric and MPI
 
+- [libfabric: a fenced write behind a silent relay's block could wait two seconds twice](fence-behind-a-relay-waits-twice.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
 - [A fenced add by a restarted peer's new name passes a block by its failed first lane](fabric-add-by-new-name-passes-block-by-stuck-first-lane.md)
@@ -588,15 +601,20 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`stile.compat` hides Mooncake's own vLLM connector](compat-hides-mooncakes-vllm-connector.md)
 - [SIGTERM crashed an LMCache server from which a peer was reading](lmcache-crashes-on-sigterm-under-a-read.md)
 - [Stile's LMCache guard accepted a load that had outlasted the owner's lock](lmcache-guard-accepts-read-after-lock-expired.md)
+- [The guard for LMCache's PD backend let a second sender write into another prompt's slot](lmcache-pd-second-sender-overwrites-reused-slot.md)
 - [After decode is paused for 12 s, LMCache 0.4 serves chunks that never arrived](lmcache-pd-serves-failed-write-after-a-pause.md)
 - [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
 - [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
+- [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
 - [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
 - [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
+- [With Mooncake's connector, requests for several completions filled prefill's cache for good](vllm-mooncake-n-completions-hang-prefill.md)
+- [With Mooncake's connector, a restarted prefill sent another prompt's cache of the same id](vllm-mooncake-restart-reuses-id.md)
 - [An outage of 3 s failed a Mooncake write, and so hung a vLLM request](vllm-mooncake-short-outage-hangs-request.md)
 - [Under vLLM's MultiConnector, the plugin turned a failed READ into wrong tokens](vllm-multiconnector-serves-failed-read.md)
+- [With `--async-scheduling`, the plugin raised in prefill's scheduler at the first handoff](vllm-plugin-ends-async-prefill.md)
 - [Stile's vLLM plugin ends the decode server when an aborted request is tried again](vllm-plugin-ends-decode-on-retry.md)
 - [Stile's vLLM plugin lets an aborted READ poison the prefix cache when a request id is used again](vllm-plugin-lends-kept-blocks-to-same-id.md)
 - [vLLM answers from another user's cache, with the settings that the manual calls safe](vllm-reads-expired-blocks.md)
@@ -604,6 +622,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A retried request is decoded before its READ has landed](vllm-retry-runs-before-its-read.md)
 - [A request that reused an aborted request's id was answered from that one's cache](vllm-reused-id-gets-aborted-prompts-cache.md)
 - [X10: with a deadline above vLLM's timeout, one outage gives wrong tokens](x10-deadline-above-vllms-timeout.md)
+- [LMCache's P2P backend freed pages that a peer had yet to write](lmcache-p2p-frees-pages-under-a-request.md)
 
 ### NIXL
 
@@ -678,6 +697,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A million transfers that waited for one peer stalled those to all others](retrying-transfers-stall-other-peers.md)
 - [Going back to 0.3.0 deleted the blocks that waited](rollback-deletes-waiting-blocks.md)
 - [`flush()` succeeded though a block that it waited for had failed](second-flush-succeeds-for-a-lost-block.md)
+- [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
+- [`select` did not see a notification that an interrupt had put back](put-back-notification-is-hidden-from-select.md)
+- [A DataLoader hung on a tensor that its parent had registered](forked-child-inherits-torch-lock.md)
+- [A put sent freed memory if a queue was sharing its tensor](torch-share-races-the-storage-lock.md)
+- [Python's `flush()` raised a failure again, if a later block had failed too](flush-repeats-a-failure.md)
+- [Python's `flush()` succeeded for a lost block that another task waited for](flush-succeeds-beside-a-waiter.md)
+- [An exit cancelled work that was only waiting its turn](exit-cancels-work-that-is-moving.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)

@@ -1,13 +1,15 @@
 """Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
 
 import subprocess
+import sys
+import time
 
 import numpy as np
 import pytest
 import stile
 from engines import PAGE, SIZE, Worker
 from stile import nixl
-from stile.mooncake import TransferEngine
+from stile.mooncake import TransferEngine, _names
 from support import MIB, PATIENCE_S, StillOpen, ip, private_host
 
 
@@ -69,6 +71,31 @@ def test_a_confirmed_block_outlasts_a_receiver_that_had_not_taken_it():
                 raise StillOpen
 
 
+_EXITING_SENDER = """
+import stile, sys
+stile._work._LONGEST_STANDSTILL_S = 1
+stile.Outbox(stile.Node(), sys.argv[1], deadline=600).send(b"last", 1)
+"""
+
+
+@known_issue("exit-cancels-work-behind-other-senders")
+def test_an_exit_waits_behind_other_senders_at_an_inbox_that_moves():
+    node = stile.Node()
+    inbox = stile.Inbox(node, slots=1, block_bytes=8)
+    others = [stile.Outbox(node, node.address, deadline=600) for _ in range(2 * PATIENCE_S)]
+    sent = [outbox.send(b"other") for outbox in others]
+    command = [sys.executable, "-c", _EXITING_SENDER, str(node.address)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as sender:
+        while sender.poll() is None:
+            inbox.poll()
+            time.sleep(0.5)
+        for each in sent:
+            each.cancel()
+        node.close()
+        if "so it cancels" in sender.stderr.read():
+            raise StillOpen
+
+
 @known_issue("nixl-inner-deregistration-breaks-pool", raises=nixl.nixlBackendError)
 def test_a_pools_page_outlasts_a_view_whose_key_was_given_out_before_the_pools(ranks):
     sender, receiver = ranks
@@ -82,7 +109,7 @@ def test_a_pools_page_outlasts_a_view_whose_key_was_given_out_before_the_pools(r
 
 
 @known_issue("host-name-gets-only-one-address")
-def test_a_name_with_routes_for_both_families_reaches_a_node_on_ipv6(isolated, tmp_path):
+def test_a_name_with_routes_for_both_families_reaches_an_engine_on_ipv6(isolated, tmp_path):
     if not isolated:
         raise StillOpen  # The run in the namespace has failed as expected, or we would not be here.
     hosts = "10.8.0.2 decode\nfd00::2 decode\n"
@@ -93,8 +120,8 @@ def test_a_name_with_routes_for_both_families_reaches_a_node_on_ipv6(isolated, t
     ip("addr add 10.8.0.2/24 dev lo")
     key = stile.ClusterKey.generate()
     with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
-        assert node.resolve("[fd00::2]:7000") == node.address
+        assert _names.locate(node, "[fd00::2]:7000") == node.address
         try:
-            node.resolve("decode:7000")
+            _names.locate(node, "decode:7000")
         except stile.PeerFailed as error:
             raise StillOpen from error
