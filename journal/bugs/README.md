@@ -5,6 +5,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
+- [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI hangs in a put into a dynamic window on another host](fabric-mpi-dynamic-window-hangs.md)
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
@@ -22,7 +24,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
-- [On a lagging thread, an endpoint that cannot get through fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
+- [An endpoint that cannot get through where its siblings do fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
 
 ## Fixed in part
 
@@ -123,6 +125,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [A dial that had waited for a descriptor put off the failure of a dead peer](old-news-earns-overtime.md)
 - [A dial that had waited for ARP was taken for a queue of a second](arp-wait-is-taken-for-a-queue.md)
 - [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
@@ -176,6 +179,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Descriptors
 
+- [On a ration, an endpoint could dial and hang up without end](rationed-dials-make-way-without-end.md)
 - [A target over its cap hung up on a distant peer before its first operation could arrive](connection-cap-starves-distant-peer.md)
 - [Out of descriptors, a node with under eight connections closed none of the idle ones](few-idle-connections-never-make-room.md)
 - [An endpoint that waited for a slow page held some 60 of the target's descriptors](slow-page-hoards-descriptors.md)

@@ -31,3 +31,6 @@ for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without th
 tests/protocol/ration_test.cpp has the policy.
 `OneOfACrowd.KeepsItsPlaceInABacklogThatMoves` is in tests/protocol/recovery_test.cpp.
 What is left is shown by tests/known/few-descriptors-outlast-an-outage, which is expected to fail.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

@@ -20,3 +20,6 @@ And a port that had just answered another endpoint was given only 250 ms to conn
 
 **Test.** `ARationedOrigin.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` and `RationedFirstContact.*` in tests/protocol/ration_test.cpp, which fail without the fixes.
 What is left is shown by tests/known/far-peer-fails-with-1024-descriptors, which is expected to fail.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

@@ -14,3 +14,6 @@
 There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
 
 **Test.** tests/known/first-contact-on-a-full-link, which is expected to fail.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

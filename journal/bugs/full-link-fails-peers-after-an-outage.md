@@ -26,3 +26,6 @@ There was no time for a further attempt, nor to measure it again after [the last
 
 **Test.** `CrowdOnALink.ItsRestOutlastsAnOutageThatItsMembersWould` and `Resting.LanesThatComeBackFromAnOutageSendAtDifferentTimesWithinARest` in tests/protocol/crowd_test.cpp, which fail without the fix.
 What is left is shown by tests/known/full-link-fails-peers-after-an-outage, which is expected to fail.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

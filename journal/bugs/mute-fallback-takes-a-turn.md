@@ -13,3 +13,6 @@ Up to every endpoint also failed when an outage ended after 1.1 to 1.65 s with a
 Whichever order is chosen, some set of mute lanes comes first. The fix was kept, since a fabric with a broken MTU beside a sound fallback is the likelier fault.
 
 **Test.** tests/known/mute-fallback-takes-a-turn is expected to fail while the cores are busy.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

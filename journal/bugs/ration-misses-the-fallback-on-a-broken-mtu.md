@@ -30,3 +30,6 @@ That was traced before the fallback was put first. The failures that remain sinc
 
 **Test.** `RationedAmongMuteLanes` in tests/protocol/ration_test.cpp, whose two cases fail without the fix. The simulator passes no news between endpoints, so it does not see this.
 tests/known/ration-misses-the-fallback-on-a-broken-mtu shows what is left, in about one run of six while the cores are busy, and is expected to fail.
+
+**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
+By reading, the bug is left where each is alone with its peer. The scene does not show that.

@@ -1,13 +1,13 @@
-# On a lagging thread, an endpoint that cannot get through fails after 30 s
+# An endpoint that cannot get through where its siblings do fails after 30 s
 
-**Status:** open. It is inferred, and has not been seen.
+**Status:** open.
 
 **Found by** an independent model that read the manual's limits against its promises.
 
-**How it shows.** An I/O thread lags, and one endpoint cannot reach a peer that its siblings do. It gets `peer_failed` after 30 s, where two are promised.
+**How it shows.** One endpoint cannot reach a peer that keeps answering others of its node, as when a firewall drops only new connections. It gets `peer_failed` after 30 s, not two.
 
-**Cause.** While the thread lags, a sibling's answer counts for all of a peer's endpoints. That is [what keeps them from failing](../dialling-on-a-saturated-node.md) a living peer.
+**Cause.** A sibling's answer shows that a lane works, and so counts for all. That was so only on a lagging thread until [one search for a peer](../one-search-for-a-peer.md).
 
-**Fix.** None was tried.
+**Fix.** None. A dial that is dropped for good looks like one that a full link or backlog has dropped, and to fail those is worse.
 
-**Test.** None yet. The simulator's endpoints share no peers.
+**Test.** `ASeeker.KnownIssueIfItAloneNeverGetsThroughItFailsOnlyAfterThirtySeconds` in tests/protocol/seeker_test.cpp.

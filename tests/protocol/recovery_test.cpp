@@ -133,6 +133,13 @@ TEST(LongLane, AFirstContactOnARationReachesAFarPeer) {
   }
 }
 
+// See journal/bugs/far-peer-fails-with-1024-descriptors.md.
+TEST(LongLane, KnownIssueWithOneConnectionAndNoSiblingAFartherPeerIsMissed) {
+  LongLanes network(NetworkRig::Unmet{}, 600ms);
+  network.from.origin.set_ration(kOneConnection);
+  EXPECT_FALSE(network.recovers());
+}
+
 TEST(LongLane, AndAFarFallbackThatHasNeverBeenUsed) {
   for (const Duration round_trip : {300ms, 400ms}) {
     LongLanes network(200us, round_trip);
@@ -325,6 +332,20 @@ TEST_P(OneOfACrowd, FinishesItsHandshakeIfTheTargetHasSpokenToAnotherInTime) {
 TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
   wait_until(2s - kRoundTrip);
   another_connects();
+  wait_until(3s);
+  EXPECT_EQ(now - began, 2s);
+}
+
+TEST_P(OneOfACrowd, GetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
+  wait_until(1s);
+  another_connects();
+  the_target_speaks_to_another(2ms);
+  wait_until(1s + kSlowestTick + kStep);
+  const OriginEnd& waiting = lane(kLane);
+  while (now < began + 1990ms && !waiting.is_closed()) {
+    waiting.channel->dial.set_queued(true, now);
+    wait_until(now - began + 10ms);
+  }
   wait_until(3s);
   EXPECT_EQ(now - began, 2s);
 }

@@ -52,8 +52,10 @@ TEST_F(ASeeker, FailsTwoSecondsAfterThePeerLastAnsweredAnybody) {
   EXPECT_NEAR((now - began) / 1ms, 7000, 1);
 }
 
-TEST_F(ASeeker, StillFailsIfItsOwnWorkNeverMoves) {
+// See journal/bugs/x19-lagging-endpoint-fails-after-30-s.md.
+TEST_F(ASeeker, KnownIssueIfItAloneNeverGetsThroughItFailsOnlyAfterThirtySeconds) {
   wait(40s, are_answered());
+  EXPECT_GE(now - began, kProgressDeadline);
   EXPECT_LE(now - began, kProgressDeadline + kSlowestTick);
 }
 

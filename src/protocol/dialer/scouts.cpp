@@ -173,8 +173,7 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
         channel->has_connected() && backlog_moves && news.spoke_at > channel->heard.at() &&
         news.spoke_at - news.time_to_speak < channel->dial.began_at_ + kSlowestTick;
     if (news.spoke_at <= clock_.since()) continue;
-    Instant from = news.spoke_at;
-    if (channel->dial.returning_) from = std::max(from, channel->dial.began_at_) + kUsualOvertime;
+    const Instant from = news.spoke_at + (channel->dial.returning_ ? kUsualOvertime : 0ns);
     wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
   }
   // A connection that has no rival yet may be about to answer.
