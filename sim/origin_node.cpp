@@ -275,6 +275,7 @@ class OriginNode::Outbound final : public Task {
   void take_frames(bool any, Instant at, Call call) {
     const protocol::Sequence floor = origin_.floor();
     const Instant probed_at = channel_.probe.composed_at();
+    const Instant silent_since = origin_.silent_since();
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
@@ -283,7 +284,7 @@ class OriginNode::Outbound final : public Task {
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
     const bool progress = origin_.floor() > floor || was_reset;
     if (any && node_.in_throng_) {
-      node_.seeker().handle_heard(channel_, was_up, at, [] { return 0ns; });
+      node_.seeker().handle_heard(channel_, was_up, silent_since, at, [] { return 0ns; });
       node_.seeker().share_proof(port(socket_->lane()));
     }
     // A welcome is no answer. A whole report in the same read is one, as of when it was written.

@@ -7,6 +7,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
+- [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
+- [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI hangs in a put into a dynamic window on another host](fabric-mpi-dynamic-window-hangs.md)
 - [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
@@ -70,6 +72,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Deregistering a view broke transfers to the pool around it](nixl-inner-deregistration-breaks-pool.md)
 - [One slow sender let dead senders keep an inbox's slots](one-slow-sender-keeps-dead-senders-slots.md)
 - [A standby ousted the living holder when etcd returned empty](standby-ousts-living-holder-in-emptied-etcd.md)
+- [A standby ousted a living holder if a restored etcd came within reach late](standby-still-ousts-living-holder.md)
 - [A write for an abandoned request overwrites the next request's buffer](x03-late-write-lands-in-the-next-registration.md)
 - [Puts, adds and notifications landed after a reset](x07-adds-and-notifications-land-after-a-reset.md)
 - [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
@@ -116,6 +119,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
+- [An outbox that was kept busy reported a silent peer two seconds late](busy-outbox-fails-two-seconds-late.md)
+- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
 - [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
 - [A full /dev/shm sent an agent's region to another directory](full-shm-sends-agent-to-its-refuge.md)
@@ -126,6 +131,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Deadlines and failover
 
 - [A dial that had waited for a descriptor put off the failure of a dead peer](old-news-earns-overtime.md)
+- [On a saturated node, one late burst put off the failure of all a peer's endpoints](late-burst-puts-off-a-crowds-failure.md)
 - [A dial that had waited for ARP was taken for a queue of a second](arp-wait-is-taken-for-a-queue.md)
 - [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
 - [`peer_failed` came up to 100 ms late, since the wait before a probe was taken for a delay of our thread's](chosen-wait-puts-the-deadline-off.md)
@@ -214,6 +220,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [On rails with default routes, a card that the peer did not prefer was not used](unpreferred-rail-with-default-route-is-lost.md)
 - [A spare card that was routed by source address did not take over](spare-card-routed-by-source-is-not-used.md)
 - [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
 - [An address that was put on a spare card was not served while the dead card still listed it](address-on-a-dead-card-hides-the-live-one.md)
@@ -245,6 +252,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A neighbour that had most of a restarted peer's ports answered its lookups](neighbour-with-most-ports-answers-lookup.md)
 - [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
 - [With a backup that had been compacted, a paused predecessor kept the name after a restore](compacted-backup-gives-name-to-ousted-node.md)
 - [After etcd was restored, a node that had lost its name took it back from its living successor](restore-gives-the-name-to-an-ousted-node.md)
@@ -458,6 +466,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Mooncake
 
 - [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
+- [With names in etcd, a write to a paused peer failed as the peer woke](mooncake-etcd-pause-fails-within-timeout.md)
+- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
 - [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
@@ -612,6 +622,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
 - [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
+- [In a request with a list of prompts, the later ones got the first one's cache](vllm-list-of-prompts-shares-a-handoff.md)
 - [With Mooncake's connector, one aborted request gives others wrong tokens, though Stile's plugin is loaded](vllm-mooncake-abort-gives-wrong-tokens.md)
 - [With Mooncake's connector, a write that went unanswered kept its blocks for good](vllm-mooncake-dead-prefill-leaks-decodes-cache.md)
 - [With Mooncake's connector, requests for several completions filled prefill's cache for good](vllm-mooncake-n-completions-hang-prefill.md)
@@ -630,6 +641,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### NIXL
 
+- [NIXL registers freed memory if another thread is sharing the tensor](nixl-registers-a-tensor-that-is-being-shared.md)
 - [`get_new_notifs()` silently discards confirmed notifications of the agent's own node](nixl-agent-discards-its-nodes-notifications.md)
 - [A list with an empty tensor registers, but cannot be transferred](nixl-empty-tensor-fails-whole-list.md)
 - [NIXL freed a tensor under a hung copy](nixl-frees-tensor-under-a-hung-copy.md)

@@ -42,11 +42,11 @@ class Origin {
  public:
   struct Failure {
     Errc code{};
-    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
-    bool unsent = false;              ///< It was refused here instead, as another process's.
     bool forgotten = false;           ///< The same process answers, but has lost the session.
     bool hung_put = false;            ///< As in wire::Header, and so a reset has failed.
     bool stalled = false;             ///< It has answered, but nothing has settled.
+    bool unsent = false;              ///< `rejected` was refused here, as another process's.
+    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
   };
 
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
@@ -392,12 +392,14 @@ class Origin {
   PeerClock clock_;
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
-  ExtraStreams streams_{paths_, tuning_, counters_};
+  [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
+  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
   std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
-  Credit credit_;
+  [[no_unique_address]] Credit credit_;
+  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
 
   // The session.
   const EndpointId id_;
@@ -425,8 +427,6 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
-  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
-  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
@@ -438,10 +438,10 @@ class Origin {
   bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
   bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
   std::uint32_t advances_ = 0;
+  std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
-  Instant progress_at_{};    // Or when work began to wait.
-  Instant rested_at_{};      // When it last had nothing in flight, and nothing unanswered.
-  Duration usually_away_{};  // When our timer was due.
+  Instant progress_at_{};  // Or when work began to wait.
+  Instant rested_at_{};    // When it last had nothing in flight, and nothing unanswered.
   Instant deadline_ = kNever;
 };
 

@@ -25,11 +25,11 @@ struct Usage {
 };
 
 /// How many connections each endpoint may have. By default, as many as it has a use for.
-struct alignas(4) Ration {
-  bool one_lane = false;  ///< While its peer is heard.
-  /// While its peer is not. Zero is no limit.
+struct alignas(2) Ration {
+  bool one_lane : 1 = false;         ///< While its peer is heard.
+  bool spares_speakers : 1 = false;  ///< The next is not for each peer's speaker.
+  /// While its peer is not heard. Zero is no limit.
   std::uint8_t while_unheard = 0;
-  bool spares_speakers = false;  ///< That limit is not for each peer's speaker.
 
   friend bool operator==(Ration, Ration) = default;
 };

@@ -7,7 +7,7 @@
 namespace stile::protocol {
 namespace {
 
-constexpr Ration kOneEach{.one_lane = true, .while_unheard = 1, .spares_speakers = true};
+constexpr Ration kOneEach{.one_lane = true, .spares_speakers = true, .while_unheard = 1};
 
 /// It has an add for the process kIncarnation, and its dials get nowhere.
 class ASeeker : public testing::Test, public OriginRig {
@@ -111,7 +111,7 @@ TEST(TheUnheard, SpareTheirSpeakersOnlyIfThoseAreFew) {
   for (const int peers : {1, 500}) {
     Unheard unheard;
     for (int each = 0; each < 500; ++each) unheard.add({.lanes = 3, .is_speaker = each < peers});
-    EXPECT_EQ(unheard.ration(768), (Ration{.while_unheard = 1, .spares_speakers = peers == 1}));
+    EXPECT_EQ(unheard.ration(768), (Ration{.spares_speakers = peers == 1, .while_unheard = 1}));
   }
 }
 

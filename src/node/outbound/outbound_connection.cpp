@@ -105,7 +105,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
     // other endpoints no more than a handshake does.
     const bool is_answer =
         was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
-    if (active || count > 0) note_heard(origin, is_answer, now);
+    if (active || count > 0) note_heard(origin, is_answer, silent_since, now);
     if (count > 0) origin.seeker().share_proof(dialled_);
     set_standing(origin.standing(now));
     origin.note_read(channel_);
@@ -115,9 +115,10 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
   return count == into.size() ? Step::all : Step::some;
 }
 
-void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer, Instant now) {
+void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer,
+                                    Instant silent_since, Instant now) {
   const auto age = [&] { return link_->stream().quiet_for(); };
-  origin.seeker().handle_heard(channel_, is_answer, now, age);
+  origin.seeker().handle_heard(channel_, is_answer, silent_since, now, age);
 }
 
 void OutboundConnection::land_replies() {

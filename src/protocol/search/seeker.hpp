@@ -54,14 +54,16 @@ class Seeker {
   /// The target has spoken, and the hello is about to be written.
   void handle_opening(const OriginChannel& channel, Instant now) const;
 
-  /// After the origin has read something. `age()` says how long ago it came, and is seldom asked.
+  /// After the origin has read something. It was `silent_since` then before. `age()` says how long
+  /// ago it came, and is seldom asked.
   template <typename Age>
-  void handle_heard(const OriginChannel& channel, bool is_answer, Instant now,
+  void handle_heard(const OriginChannel& channel, bool is_answer, Instant silent_since, Instant now,
                     const Age& age) const {
     if (!is_answer) return search_.liveness.greeted(now, age);
     search_.liveness.heard(now, age);
     if (search_.lag.lags(now) && channel.is_up())
-      search_.lag.note_answer(place(channel.lane), channel.proved, now - age());
+      search_.lag.note_answer(place(channel.lane), channel.proved, now - age(),
+                              std::max(silent_since, channel.dial.began_at()));
   }
   /// After it has taken in what it read from that port.
   void share_proof(const SocketAddress& from) const;

@@ -25,7 +25,7 @@ class Unheard {
     const bool spares_speakers = speakers_demand_ <= spare / kSpeakersOneIn;
     const std::size_t left = spare - (spares_speakers ? speakers_demand_ : 0);
     const std::size_t each = std::clamp<std::size_t>(left / count_, 1, UINT8_MAX);
-    return {.while_unheard = static_cast<std::uint8_t>(each), .spares_speakers = spares_speakers};
+    return {.spares_speakers = spares_speakers, .while_unheard = static_cast<std::uint8_t>(each)};
   }
   /// How many they then hang up.
   [[nodiscard]] std::size_t surplus(std::size_t spare) const {

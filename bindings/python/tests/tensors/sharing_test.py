@@ -1,5 +1,6 @@
 """Tensors that other threads, and forked children, move into shared memory."""
 
+import threading
 import time
 from typing import Any
 
@@ -7,6 +8,7 @@ import pytest
 import stile
 import torch
 import torch.multiprocessing
+from stile import nixl
 from support import MIB, PATIENCE_S, run_program
 
 
@@ -47,6 +49,35 @@ def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> N
     assert torch.equal(queue.get(timeout=PATIENCE_S), tensor)
     put.wait()
     assert set(pair.memory[:MIB].tobytes()) == {7}
+
+
+def test_nixl_registers_a_tensor_where_a_share_leaves_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    tensor, has_begun = torch.zeros(MIB), threading.Event()
+
+    class Gate:
+        def __enter__(self) -> None:
+            has_begun.set()
+            time.sleep(2)
+
+        def __exit__(self, *_: object) -> None:
+            pass
+
+    monkeypatch.setattr(torch.storage, "_share_memory_lock", Gate())
+    sharer = threading.Thread(target=lambda: tensor.untyped_storage()._share_fd_cpu_())
+    with nixl.nixl_agent("owner") as agent:
+        sharer.start()
+        has_begun.wait()
+        address = agent.register_memory([tensor])[0][0]
+        sharer.join()
+    assert address == tensor.data_ptr()
+
+
+def test_nixl_refuses_descriptors_whose_tensor_has_moved() -> None:
+    with nixl.nixl_agent("owner") as agent:
+        descriptors = agent.get_reg_descs([tensor := torch.zeros(MIB)])
+        tensor.share_memory_()
+        with pytest.raises(nixl.nixlInvalidParamError, match="has moved"):
+            agent.register_memory(descriptors)
 
 
 def in_a_child(steps: str) -> None:
