@@ -49,7 +49,7 @@ TEST_F(ASeeker, FailsTwoSecondsAfterThePeerLastAnsweredAnybody) {
   wait(5s, are_answered());
   ASSERT_FALSE(origin.failure());
   wait(3s, [] {});
-  EXPECT_NEAR((now - began) / 1ms, 7000, 1);
+  EXPECT_LE(std::chrono::abs(now - began - 7s), 1ms);
 }
 
 // See journal/bugs/x19-lagging-endpoint-fails-after-30-s.md.
