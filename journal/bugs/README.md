@@ -1,11 +1,16 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 47 fixed in part and 600 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 47 fixed in part and 620 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+<<<<<<< HEAD
 - [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
+=======
+- [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
+- [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
+>>>>>>> dial-search
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
@@ -25,7 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
-- [On a lagging thread, an endpoint that cannot get through fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
+- [An endpoint that cannot get through where its siblings do fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
 
 ## Fixed in part
 
@@ -128,6 +133,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
+- [A connected cluster never recovered from a partition](warm-cluster-never-recovers-from-a-split.md)
+- [A sender that was short of CPU reported a dead peer seconds late](starved-sender-reports-a-death-late.md)
+- [Slow threads alone made work be sent twice too often](slow-threads-cause-needless-reissues.md)
+- [After one peer restarted, a slow page failed another](slow-page-fails-peer-after-anothers-restart.md)
+- [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
+- [A node that resumed was buried under its peers' abandoned dials](resumed-node-is-buried-under-dead-dials.md)
+- [`peer_failed` gave each lane's error from an earlier outage](peer-failed-names-an-old-cause.md)
+- [A dial that had waited for a descriptor put off the failure of a dead peer](old-news-earns-overtime.md)
 - [On a saturated node, one late burst put off the failure of all a peer's endpoints](late-burst-puts-off-a-crowds-failure.md)
 - [A dial that had waited for ARP was taken for a queue of a second](arp-wait-is-taken-for-a-queue.md)
 - [Large puts that had failed behind a held reset kept later work from being sent](x18-failed-puts-hold-up-work-behind-a-reset.md)
@@ -182,6 +196,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Descriptors
 
+- [A standing fault used up a node's descriptors](standing-fault-uses-up-descriptors.md)
+- [On a ration, an endpoint could dial and hang up without end](rationed-dials-make-way-without-end.md)
 - [A target over its cap hung up on a distant peer before its first operation could arrive](connection-cap-starves-distant-peer.md)
 - [Out of descriptors, a node with under eight connections closed none of the idle ones](few-idle-connections-never-make-room.md)
 - [An endpoint that waited for a slow page held some 60 of the target's descriptors](slow-page-hoards-descriptors.md)
@@ -248,6 +264,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
+- [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
+- [With one lane down, a lookup never recovered from a restart](lookup-fails-for-good-after-restart-with-a-lane-down.md)
 - [A standby ousted a living holder if a backup had that holder's predecessor](restored-predecessor-lets-standby-oust-holder.md)
 - [A neighbour that had most of a restarted peer's ports answered its lookups](neighbour-with-most-ports-answers-lookup.md)
 - [A lookup by a successor's own address was answered by its predecessor](lookup-goes-to-the-predecessor.md)
@@ -541,6 +560,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### libfabric and MPI
 
+- [A rejected `fi_writev` landed in part, if its key was a grant's](vector-write-across-a-grants-gap-lands-in-part.md)
 - [libfabric: a fenced write behind a silent relay's block could wait two seconds twice](fence-behind-a-relay-waits-twice.md)
 - [`FI_FENCE` did not order what went through another spelling of the same peer](fabric-two-spellings-skip-fence.md)
 - [A fenced add that was waiting for its node passed a failed write, if another spelling was answered first](fabric-absorbed-signal-passes-failure.md)
@@ -610,6 +630,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inference engines
 
+- [A handshake with a dead prefill kept decode's blocks for good](vllm-handshake-with-dead-prefill-never-ends.md)
 - [The guard of LMCache's P2P backend broke every get](lmcache-p2p-guard-breaks-every-get.md)
 - [`stile.compat` hides Mooncake's own vLLM connector](compat-hides-mooncakes-vllm-connector.md)
 - [SIGTERM crashed an LMCache server from which a peer was reading](lmcache-crashes-on-sigterm-under-a-read.md)
@@ -659,6 +680,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### GPU memory
 
+- [A transfer that waited for an event on a hung GPU was `held` for ever](x17-transfer-held-for-ever-on-a-hung-gpu.md)
+- [`after=torch.Event()` raised `TypeError`](torch-event-is-refused.md)
+- [An event that was recorded again on another stream started its transfer early](event-recorded-again-starts-push-early.md)
+- [Batches of copies assumed more than CUDA's documents promise](batches-assume-too-much-of-the-driver.md)
 - [An array whose CUDA interface names no stream was sent before it was computed](array-with-no-stream-is-sent-early.md)
 - [CuPy's arrays, and JAX's on a GPU, were refused](cupy-and-jax-arrays-are-refused.md)
 - [A handler that revoked a GPU's grant deadlocked under a landing put](handler-that-revokes-gpu-grant-deadlocks.md)

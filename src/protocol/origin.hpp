@@ -189,6 +189,10 @@ class Origin {
   [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
   [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
+  /// The process last met has answered something that was asked then, or later.
+  [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
+  /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
+  void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));
@@ -388,12 +392,14 @@ class Origin {
   PeerClock clock_;
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
-  ExtraStreams streams_{paths_, tuning_, counters_};
+  [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
+  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
   std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
-  Credit credit_;
+  [[no_unique_address]] Credit credit_;
+  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
 
   // The session.
   const EndpointId id_;
@@ -421,8 +427,6 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
-  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
-  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.

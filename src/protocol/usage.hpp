@@ -21,12 +21,14 @@ struct Usage {
   Instant unheard_from = kNever;
   /// Its peer's port has come back, and it has no descriptor to reach that with.
   bool is_kept_waiting = false;
+  bool is_speaker = false;  ///< As in Seeker.
 };
 
 /// How many connections each endpoint may have. By default, as many as it has a use for.
 struct alignas(2) Ration {
-  bool one_lane = false;  ///< While its peer is heard.
-  /// While its peer is not. Zero is no limit.
+  bool one_lane : 1 = false;         ///< While its peer is heard.
+  bool spares_speakers : 1 = false;  ///< The next is not for each peer's speaker.
+  /// While its peer is not heard. Zero is no limit.
   std::uint8_t while_unheard = 0;
 
   friend bool operator==(Ration, Ration) = default;

@@ -1,4 +1,4 @@
-#include "node/peers/lag_watch.hpp"
+#include "protocol/search/lag_watch.hpp"
 
 #include <algorithm>
 #include <mutex>
@@ -6,12 +6,8 @@
 
 #include "protocol/tuning.hpp"
 
-namespace stile::node {
+namespace stile::protocol {
 namespace {
-
-using protocol::Incarnation;
-using protocol::kLapse;
-using protocol::kLongestWayBack;
 
 /// As close together as one endpoint's last scouts are.
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(4);
@@ -42,20 +38,20 @@ void LagWatch::note_answer(unsigned lane, Incarnation process, Instant arrived_a
     worked_at = {};
   }
   const bool is_prompt = arrived_at - std::max(worked_at, asked_at) < kLongestWayBack;
-  worked_at = std::max({worked_at, is_prompt ? arrived_at : asked_at,
-                        arrived_at + kLongestWayBack - protocol::kPeerDeadline});
+  worked_at = std::max(
+      {worked_at, is_prompt ? arrived_at : asked_at, arrived_at + kLongestWayBack - kPeerDeadline});
   record_->answered_at.at(lane) = std::max(record_->answered_at.at(lane), arrived_at);
 }
 
-protocol::Saturation LagWatch::saturation(Incarnation wanted, Instant now) {
+Saturation LagWatch::saturation(Incarnation wanted, Instant now) {
   if (!lags(now)) return {};
   const std::lock_guard lock(mutex_);
-  protocol::Saturation found{.lag = record_->lag};
+  Saturation found{.lag = record_->lag};
   if (wanted != record_->process && wanted != Incarnation::unknown) return found;
   found.answered_at = record_->worked_at;
   const Instant latest = std::ranges::max(record_->answered_at);
   // The speaker's answers are read at once, so a longer gap is no delay of ours.
-  if (now - latest > protocol::kLongestTimeout) return found;
+  if (now - latest > kLongestTimeout) return found;
   for (std::size_t lane = 0; lane < kMaxLanes; ++lane)
     found.answering[lane] = record_->answered_at[lane] >= latest - kLapse;
   return found;
@@ -70,4 +66,4 @@ bool LagWatch::take_turn_to_ask(Instant now) {
   return true;
 }
 
-}  // namespace stile::node
+}  // namespace stile::protocol
