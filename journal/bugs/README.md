@@ -5,12 +5,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-<<<<<<< HEAD
 - [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
-=======
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
->>>>>>> dial-search
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
