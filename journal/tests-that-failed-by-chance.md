@@ -125,3 +125,8 @@ A wrong lead: a race in `pair --pull` was the loop's own fault, for leaving out 
 
 Left as they are: `SaturationTimed.NoneFailsInAnOutage...` failed once in ten when its thread also lacked a core, and in none of 48 with two cores.
 The second reader notes that those programs no longer fail by the way if Stile blocks their loop, and that a control frame just before the takeover's put would now pass for its probe.
+
+## The rehearsal of flips
+
+Before a history starts its nodes, it flips bits under plain TCP, and wants to receive exactly as many as the kernel counted. On busy cores it once got 117 of 118.
+The likely cause is a flipped retransmission that TCP dropped as a duplicate. The rehearsal is now repeated if retransmissions can explain a shortfall, and must still come out exact.

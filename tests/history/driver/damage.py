@@ -75,25 +75,35 @@ def rehearse(random):
 
     It needs the nodes' port, so it comes before they start.
     """
+    for _ in range(5):
+        counted, received, retransmitted = _rehearse_once(random)
+        # TCP drops a duplicate, and with it a flip that has been counted.
+        if not received < counted <= received + retransmitted:
+            break
+    return counted, received
+
+
+def _rehearse_once(random):
     begin(random, [(0, 1, 0), (1, 0, 0)], PACKETS, 1000)
     program = [sys.executable, "-B", "-m", __name__]
     here = {"cwd": Path(__file__).parents[1], "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([*inside(1), *program, "listen"], **here) as listener:
         listener.stdout.readline()
-        ones = subprocess.run([*inside(0), *program, "dial"], check=True, **here).stdout
-        received = int(ones) + int(listener.stdout.read())
-    return sum(flips for _, flips in end()), received
+        said = subprocess.run([*inside(0), *program, "dial"], check=True, **here).stdout
+        counts = [int(word) for word in (said + listener.stdout.read()).split()]
+    return sum(flips for _, flips in end()), sum(counts[::2]), sum(counts[1::2])
 
 
 def _exchange_zeros(connection):
-    """Takes turns, so that packets come in both sizes. Returns how many ones arrived."""
+    """Takes turns, so that packets come in both sizes. Counts ones, and retransmissions."""
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     ones = 0
     with connection, connection.makefile("rb") as reader:
         for size in (100, 10_000) * 200:
             connection.sendall(bytes(size))
             ones += int.from_bytes(reader.read(size), "big").bit_count()
-    return ones
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)
+    return ones, int.from_bytes(info[100:], sys.byteorder)  # tcpi_total_retrans
 
 
 if __name__ == "__main__":
@@ -101,6 +111,6 @@ if __name__ == "__main__":
     if sys.argv[1] == "listen":
         with socket.create_server((host(1, 0), PORT)) as server:
             print("listening", flush=True)
-            print(_exchange_zeros(server.accept()[0]))
+            print(*_exchange_zeros(server.accept()[0]))
     else:
-        print(_exchange_zeros(socket.create_connection((host(1, 0), PORT))))
+        print(*_exchange_zeros(socket.create_connection((host(1, 0), PORT))))
