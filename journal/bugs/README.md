@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
@@ -33,7 +34,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
-- [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)

@@ -1,6 +1,6 @@
 # After a target had lagged, work stood still for 1.65 s on a silent fabric
 
-**Status:** fixed in part: work that closely follows a late answer can still wait that long.
+**Status:** open. A fix was undone.
 
 **Found by** an independent model that tested the protocol. It came with [one dial schedule](../one-dial-schedule.md).
 
@@ -8,10 +8,7 @@
 
 **Cause.** An endpoint believed the lag in its last acknowledgement for four seconds, and gave each step three times as long.
 
-**Fix.** After a pause as long as that lag, it counts for at most 128 ms. The adds then took 0.4 s.
+**What was tried.** After a pause as long as that lag, it counted for at most 128 ms, and the adds took 0.4 s.
+But [a starved receiver](senders-dial-a-starved-receiver-to-death.md) then failed 84 and 1,410 blocks and resets in two runs, against 0 and 1 without, which is worse.
 
-**Cost.** Senders that pause between blocks probe a target that still lags, and dial it, sooner than those that do not.
-
-**What is left.** With no such pause, a silent lane looks like the lag. To ask sooner is what [overwhelmed a starved receiver](senders-dial-a-starved-receiver-to-death.md).
-
-**Test.** `ATargetThatLags.DoesNotKeepTheFallbackWaitingOnceItHasHadTimeToCatchUp` in tests/protocol/schedule_test.cpp. The `KnownIssue` case beside it shows what is left.
+**Test.** `ATargetThatLags.KnownIssueAFailoverTakesOverASecond` in tests/protocol/schedule_test.cpp.

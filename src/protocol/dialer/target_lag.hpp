@@ -22,8 +22,6 @@ class TargetLag {
   }
   /// Work begins to wait, so long after the peer was last heard or waited for.
   void handle_pause(Duration pause) {
-    // All that was waiting has had time to be served, so the lag may have gone.
-    if (pause >= delay()) units_ = std::min(units_, kMostIfStale);
     if (pause >= 2 * kPeerDeadline) units_ = 0;
   }
 
@@ -38,8 +36,6 @@ class TargetLag {
 
  private:
   static constexpr Duration kUnit = 16ms;
-  /// Two rounds of waiting for so much, and then the fallback, take under a second.
-  static constexpr std::uint8_t kMostIfStale = 8;
 
   std::uint8_t units_ = 0;
 };
