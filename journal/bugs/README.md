@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 46 fixed in part and 620 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 46 fixed in part and 622 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -130,6 +130,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [Redials of a fabric that passed no data kept cancelling the fallback's dial](fabric-redials-cancel-the-fallback.md)
+- [With a key that the peer denied, work failed after 30 s if an older endpoint was busy](wrong-key-beside-a-sibling-takes-30-s.md)
 - [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
 - [A connected cluster never recovered from a partition](warm-cluster-never-recovers-from-a-split.md)
 - [A sender that was short of CPU reported a dead peer seconds late](starved-sender-reports-a-death-late.md)

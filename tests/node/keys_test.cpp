@@ -184,5 +184,26 @@ TEST_F(Keys, NoChangeCanLeaveANodeOpen) {
               FailsWith(Errc::invalid_argument, "without a key"));
 }
 
+TEST(AKeyThatIsDenied, FailsNewWorkThoughAnOlderEndpointIsStillAnswered) {
+  const ClusterKey old = ClusterKey::generate();
+  const Node target = must(Node::start({.key = old}));
+  Node origin = must(Node::start({.key = old}));
+  Endpoint sibling = origin.connect(target.address());
+  must(sibling.ping(Tag{1}));
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+  must(origin.set_keys(std::array{ClusterKey::generate(), old}));
+
+  const auto start = std::chrono::steady_clock::now();
+  Endpoint denied = origin.connect(target.address());
+  must(denied.ping(Tag{2}));
+  Completion done;
+  while (done.tag != Tag{2}) {
+    must(sibling.ping(Tag{1}));
+    done = next_completion(origin.completions());
+  }
+  EXPECT_EQ(done.code, Errc::peer_failed);
+  EXPECT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(20));
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -11,9 +11,10 @@ TEST(AStandingFault, KeepsNoSocketThatItsPeerHasReset) {
   Endpoint endpoint = origin.connect(target.address());
   must(endpoint.ping(Tag{}));
   ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
-  const auto before = open_descriptors();
 
   must(target.inject({.action = FaultAction::drop, .peer = origin.address()}));
+  // No sooner, since the ping's other lanes may connect until the fault begins.
+  const auto before = open_descriptors();
   must(endpoint.reset(Tag{}));
   ASSERT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
   await("the sockets of its dials are closed", [&] { return open_descriptors() <= before; });

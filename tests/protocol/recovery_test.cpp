@@ -478,6 +478,18 @@ TEST(FalseFabric, WhoseConnectionsKeepEndingDoesNotKeepWorkFromTheFallback) {
   EXPECT_LT(std::ranges::max(waits), 1s);
 }
 
+TEST(FalseFabric, NorDoItsRedialsCancelThoseOfTheFallback) {
+  constexpr Duration kRoundTrip = 60ms;
+  FalseLanes network(kRoundTrip);
+  network.from.dials_every_lane = false;
+  const auto waits = network.put_for(3s, [&](OriginEnd& end) {
+    if (network.from.now - end.channel->flights.front().sent_at >= kRoundTrip)
+      network.from.kill(end);
+  });
+  EXPECT_FALSE(network.from.origin.failure());
+  EXPECT_LT(std::ranges::max(waits), 3s);
+}
+
 TEST(FalseFabric, WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong) {
   FalseLanes network(6ms);
   const auto waits = network.put_for(8s, [](OriginEnd&) {});

@@ -71,7 +71,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     [[nodiscard]] protocol::Seeker seeker() const { return outbound_.seeker(); }
     /// For a lane that is about to take work.
     void top_up() const;
-    void note_lane_error(protocol::LaneId lane, std::string_view message) const noexcept;
+    void note_lane_error(protocol::LaneId lane, std::string_view message,
+                         bool is_denial = false) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
       if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
@@ -175,6 +176,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Seeker seeker();
   void heed_queue(Instant now);
   void heed_peer(Instant now);
+  /// On any lane, in the present silence. A sibling's older connection then proves nothing.
+  [[nodiscard]] bool has_been_denied() const;
   void confer(Instant now);
   /// Whose work it has, if that is known.
   [[nodiscard]] protocol::Incarnation owner() const;
@@ -203,6 +206,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   struct LaneError {
     std::string message;
     Instant at{};
+    bool is_denial = false;  // Of our key.
   };
   std::vector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
 

@@ -157,7 +157,8 @@ void OutboundConnection::detach() {
   } else if (is_cut_off()) {
     origin.note_lane_error(channel_.lane, kCutOff);
   } else if (link_ && link_->failure()) {
-    origin.note_lane_error(channel_.lane, link_->failure()->message());
+    origin.note_lane_error(channel_.lane, link_->failure()->message(),
+                           link_->failure()->code() == Errc::access_denied);
     if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
       origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.

@@ -21,19 +21,26 @@ std::string_view noun(protocol::wire::Opcode opcode) {
 
 }  // namespace
 
-void Outbound::Access::note_lane_error(protocol::LaneId lane,
-                                       std::string_view message) const noexcept {
+void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view message,
+                                       bool is_denial) const noexcept {
   std::vector<LaneError>& errors = outbound_.lane_errors_;
   const std::size_t at = protocol::raw(lane);
   try {
     errors.resize(std::max(errors.size(), at + 1));
     errors[at].at = clock_now();
+    errors[at].is_denial = is_denial;
     errors[at].message = message;
   } catch (const std::bad_alloc&) {
     if (at < errors.size()) errors[at].message.clear();
     static_assert(kMaxLanes <= 16);
     outbound_.starved_lanes_ |= 1U << at;
   }
+}
+
+bool Outbound::has_been_denied() const {
+  return std::ranges::any_of(lane_errors_, [&](const LaneError& each) {
+    return each.is_denial && each.at >= origin_.silent_since_unexcused();
+  });
 }
 
 std::string_view Outbound::lane_error(std::size_t lane, Instant since) const {

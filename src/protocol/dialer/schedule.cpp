@@ -166,9 +166,10 @@ Instant Dialer::advances_until(const Path& lane) const {
   return until;
 }
 
-// A fallback may be far longer than the leader's lane.
+// A fallback may be far longer than the leader's lane. Nor does it wait for a fabric that has
+// passed handshakes and no data.
 Instant Dialer::may_wait_until(const Path& lane) const {
-  if (!history_) return {};
+  if (!history_ || (lane.fallback && fabric_on_probation_)) return {};
   return std::min({history_->lead_ends_at, last_moment(lane) - kSlowestTick,
                    lane.fallback ? clock_.due_at() - kLastChance : kNever});
 }
