@@ -9,6 +9,7 @@
 #include "stile/stile.hpp"
 #include "support/blocks.hpp"
 #include "support/checks.hpp"
+#include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 #include "support/scratch_directory.hpp"
 
@@ -197,7 +198,7 @@ TEST(AKeyThatIsDenied, FailsNewWorkThoughAnOlderEndpointIsStillAnswered) {
   Endpoint denied = origin.connect(target.address());
   must(denied.ping(Tag{2}));
   Completion done;
-  while (done.tag != Tag{2}) {
+  while (done.tag != 2) {
     must(sibling.ping(Tag{1}));
     done = next_completion(origin.completions());
   }

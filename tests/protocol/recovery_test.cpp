@@ -444,6 +444,9 @@ TEST_F(NewConnection, ButSmallWorkDoesNotWait) {
 class FalseLanes : public NetworkRig {
  public:
   explicit FalseLanes(Duration rtt) : NetworkRig(rtt / 2) { links[kFallback].delay = 2 * rtt / 3; }
+  FalseLanes(Unmet unmet, Duration rtt) : NetworkRig(unmet, rtt / 2) {
+    links[kFallback].delay = 2 * rtt / 3;
+  }
 
   /// Keeps one put going, and calls `spoil` on each fabric connection that has taken it. Returns
   /// how long each put took.
@@ -480,7 +483,7 @@ TEST(FalseFabric, WhoseConnectionsKeepEndingDoesNotKeepWorkFromTheFallback) {
 
 TEST(FalseFabric, NorDoItsRedialsCancelThoseOfTheFallback) {
   constexpr Duration kRoundTrip = 60ms;
-  FalseLanes network(kRoundTrip);
+  FalseLanes network(NetworkRig::Unmet{}, kRoundTrip);
   network.from.dials_every_lane = false;
   const auto waits = network.put_for(3s, [&](OriginEnd& end) {
     if (network.from.now - end.channel->flights.front().sent_at >= kRoundTrip)
