@@ -98,6 +98,30 @@ TEST_F(ARaceOfLanes, IsNotLedByAFallbackThatIsALittleFaster) {
   EXPECT_EQ(open_ends(), 4);
 }
 
+TEST_F(ARaceOfLanes, CancelsNoFallbackForAFabricThatHasPassedNoData) {
+  advance(4ms);
+  for (; now - began < kPeerDeadline + 100ms; advance(5ms)) {
+    OriginEnd& end = lane(0);
+    if (end.is_closed()) continue;
+    if (!end.challenged) {
+      connect(end);
+      speak(end);
+      tell(end, forge::welcome());
+    }
+    if (end.channel->probe.composed_at() != kNever) tell(end, forge::report(1_s, {0}));
+  }
+  ASSERT_FALSE(origin.failure());
+  for (std::size_t at = ends.size(); at-- > 0;) {
+    if (!ends[at].is_closed()) kill(ends[at]);
+  }
+  while (lane(0).is_closed() || lane(kFallback).is_closed()) advance(kStep);
+  advance(20ms);
+  OriginEnd& fallback = lane(kFallback);
+  ASSERT_FALSE(fallback.is_closed());
+  connect(lane(0));
+  EXPECT_FALSE(fallback.is_closed());
+}
+
 TEST_F(ARaceOfLanes, GivesWayToBulkWhichNeedsThemAll) {
   advance(20ms);
   connect(lane(0));

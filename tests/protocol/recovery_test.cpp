@@ -444,9 +444,6 @@ TEST_F(NewConnection, ButSmallWorkDoesNotWait) {
 class FalseLanes : public NetworkRig {
  public:
   explicit FalseLanes(Duration rtt) : NetworkRig(rtt / 2) { links[kFallback].delay = 2 * rtt / 3; }
-  FalseLanes(Unmet unmet, Duration rtt) : NetworkRig(unmet, rtt / 2) {
-    links[kFallback].delay = 2 * rtt / 3;
-  }
 
   /// Keeps one put going, and calls `spoil` on each fabric connection that has taken it. Returns
   /// how long each put took.
@@ -479,18 +476,6 @@ TEST(FalseFabric, WhoseConnectionsKeepEndingDoesNotKeepWorkFromTheFallback) {
   });
   EXPECT_FALSE(network.from.origin.failure());
   EXPECT_LT(std::ranges::max(waits), 1s);
-}
-
-TEST(FalseFabric, NorDoItsRedialsCancelThoseOfTheFallback) {
-  constexpr Duration kRoundTrip = 60ms;
-  FalseLanes network(NetworkRig::Unmet{}, kRoundTrip);
-  network.from.dials_every_lane = false;
-  const auto waits = network.put_for(3s, [&](OriginEnd& end) {
-    if (network.from.now - end.channel->flights.front().sent_at >= kRoundTrip)
-      network.from.kill(end);
-  });
-  EXPECT_FALSE(network.from.origin.failure());
-  EXPECT_LT(std::ranges::max(waits), 3s);
 }
 
 TEST(FalseFabric, WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong) {
