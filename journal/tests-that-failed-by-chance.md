@@ -130,3 +130,8 @@ The second reader notes that those programs no longer fail by the way if Stile b
 
 Before a history starts its nodes, it flips bits under plain TCP, and wants to receive exactly as many as the kernel counted. On busy cores it once got 117 of 118.
 The likely cause is a flipped retransmission that TCP dropped as a duplicate. The rehearsal is now repeated if retransmissions can explain a shortfall, and must still come out exact.
+
+## An exit under daemons that make garbage
+
+One such program did not exit in 120 s, under ASan on busy cores. By reading, the test is at fault: each finalizer sleeps while eight threads make more cycles, so a collection
+that falls to the main thread hardly ends. The finalizers now sleep only on the daemons, which are what is tested.

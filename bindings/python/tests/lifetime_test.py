@@ -206,8 +206,11 @@ def test_the_interpreter_exits_cleanly_under_daemon_threads_that_are_getting_err
                 def __init__(self):
                     self.itself = self
 
-                def __del__(self, sleep=time.sleep):
-                    sleep(0.001)
+                def __del__(self, sleep=time.sleep, us=threading.get_ident):
+                    if us() != self.main:  # It would never get through the daemons' garbage.
+                        sleep(0.001)
+
+            Cycle.main = threading.get_ident()
 
             def repeat():
                 failing.set()
