@@ -130,6 +130,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [On a full link, `peer_restarted` came over a second after the restart](restart-is-reported-late-on-a-full-link.md)
 - [Redials of a fabric that passed no data kept cancelling the fallback's dial](fabric-redials-cancel-the-fallback.md)
 - [With a key that the peer denied, work failed after 30 s if an older endpoint was busy](wrong-key-beside-a-sibling-takes-30-s.md)
 - [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)

@@ -84,6 +84,8 @@ class Origin {
   }
   /// If so, the two seconds end as handle_replaced() does, and not with peer_failed.
   void set_successor_answered(bool answered) { successor_answered_ = answered; }
+  /// A bit for each lane that has yet to be tried before a successor counts, in this silence.
+  void await_lanes(unsigned lanes, Instant now) { dialer_.await_lanes(lanes, now); }
   /// One that could complete the reset was put off, so the peer's two seconds count from now.
   void wait_for_successor(Instant now) { clock_.wait_for_own_turn(now); }
 

@@ -179,6 +179,26 @@ TEST_F(Pin, ButNotIfItsProcessHasSpokenSince) {
   EXPECT_EQ(dial("Q", Match::whole), "d");
 }
 
+TEST_F(Pin, BoundWorkFailsAtTheFirstAnswerOfARestartOnceEveryLaneHasRefused) {
+  bind();
+  dial("---");
+  EXPECT_EQ(dial("N"), "d");
+  EXPECT_EQ(dial(".Q", Match::whole), ".r");
+}
+
+TEST_F(Pin, OrOnceAnotherEndpointHasTriedThemAll) {
+  bind();
+  state.others_missed_pin = true;
+  EXPECT_EQ(dial("N"), "d");
+  EXPECT_EQ(dial(".Q", Match::whole), ".r");
+}
+
+TEST_F(Pin, ButAPatientEndpointSeesForItself) {
+  bind();
+  state.is_patient = state.others_missed_pin = true;
+  EXPECT_EQ(dial("---QQQ", Match::whole), "---ddr");
+}
+
 TEST_F(Pin, OurOwnStopsDoNotVoidWhatWasFound) {
   bind();
   EXPECT_EQ(dial("QQ"), "dd");

@@ -72,6 +72,24 @@ TEST_F(APeerThatRestarts, IsLookedUpByItsOwnAddressThoughAnIdleEndpointKnowsOnly
   EXPECT_EQ(must(origin.lookup(fresh, "pool")), "new");
 }
 
+using APeerThatRestartsTimed = APeerThatRestarts;
+
+TEST_F(APeerThatRestartsTimed, IsNotSoughtOnEveryLaneByEachEndpoint) {
+  Endpoint second = origin.connect(old);
+  must(second.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::ok);
+  peer.reset();
+  peer = must(Node::start(config_for(old)));
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::peer_restarted);
+
+  must(origin.inject({.action = FaultAction::drop, .lane = 1}));
+  const auto began = std::chrono::steady_clock::now();
+  must(second.ping(Tag{}));
+  EXPECT_EQ(next(), Errc::peer_restarted);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::milliseconds(1900));
+}
+
 TEST_F(APeerThatRestarts, AndThenFallsSilentIsNotSaidToRefuse) {
   peer.reset();
   ASSERT_EQ(reset(), Errc::peer_failed);

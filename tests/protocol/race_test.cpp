@@ -122,6 +122,24 @@ TEST_F(ARaceOfLanes, CancelsNoFallbackForAFabricThatHasPassedNoData) {
   EXPECT_FALSE(fallback.is_closed());
 }
 
+TEST_F(ARaceOfLanes, CancelsNoDialThatASuccessorWaitsFor) {
+  advance(20ms);
+  OriginEnd& slow = lane(2);
+  origin.await_lanes(0b100, now);
+  connect(lane(0));
+  EXPECT_FALSE(slow.is_closed());
+}
+
+TEST_F(ARaceOfLanes, AndThatLaneWaitsForNoTurn) {
+  advance(300ms);
+  origin.await_lanes(0b100, now);
+  const std::size_t awaited = dials(2);
+  const std::size_t other = dials(1);
+  advance(1s);
+  EXPECT_THAT(dials(2) - awaited, testing::AllOf(testing::Ge(3U), testing::Le(7U)));
+  EXPECT_GT(dials(2) - awaited, dials(1) - other);
+}
+
 TEST_F(ARaceOfLanes, GivesWayToBulkWhichNeedsThemAll) {
   advance(20ms);
   connect(lane(0));

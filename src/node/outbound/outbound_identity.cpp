@@ -112,7 +112,12 @@ PeerIdentity::Situation Outbound::situation() const {
 
 void Outbound::note_candidates() {
   const PeerIdentity::Situation now = situation();
-  origin_.set_successor_answered(!now.takes_a_successor() && identity_.has_candidate(now));
+  const bool has_candidate = identity_.has_candidate(now);
+  origin_.set_successor_answered(has_candidate && !now.takes_a_successor());
+  const unsigned untried = identity_.untried_lanes(now);
+  origin_.await_lanes(has_candidate ? untried : 0, now.now);
+  if (untried == 0 && identity_.was_nowhere())
+    peer_->search().absence.note(identity_.pin(), now.now);
 }
 
 lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
@@ -125,8 +130,11 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   const Match match = peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_new = who != outbound_.identity_.pin();
   const bool is_relayed = answerer.recognition == lanes::Recognition::translated;
-  const Verdict verdict =
-      outbound_.identity_.judge(lane, who, match, outbound_.situation(), is_relayed);
+  PeerIdentity::Situation situation = outbound_.situation();
+  const protocol::PeerSearch& search = peer().search();
+  situation.others_missed_pin =
+      is_new && search.absence.holds(outbound_.identity_.pin(), search.proof.read(), situation.now);
+  const Verdict verdict = outbound_.identity_.judge(lane, who, match, situation, is_relayed);
   outbound_.note_candidates();
   if (verdict == Verdict::decline && match != Match::none &&
       outbound_.identity_.keeps_candidate_waiting(outbound_.situation()))

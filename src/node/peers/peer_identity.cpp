@@ -87,10 +87,14 @@ bool PeerIdentity::is_on_every_lane(const Finding& answer, const Situation& situ
 
 PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
                                            const Situation& situation) const {
-  if (!is_lost(situation.owner, situation)) return Verdict::decline;
+  // No other lane could show a better successor, so they need not all be tried again. Only work
+  // that may yet go to it, without a reset, has to see it on each.
+  const bool is_settled = (was_nowhere_ || situation.others_missed_pin) &&
+                          answer.match == Match::whole &&
+                          (situation.is_resetting || situation.is_bound);
+  const bool owner_was_nowhere = is_settled && situation.is_bound && situation.owner == pin_;
+  if (!owner_was_nowhere && !is_lost(situation.owner, situation)) return Verdict::decline;
   if (answer.who == pin_) return Verdict::accept;
-  // No other lane could show a better successor, so a reset need not try them all again.
-  const bool is_settled = was_nowhere_ && situation.is_resetting && answer.match == Match::whole;
   if (!fell_silent_ && !is_settled && !is_lost(pin_, situation)) return Verdict::decline;
   if (!is_good_enough(answer, situation) || !may_succeed(answer.who, situation))
     return Verdict::decline;
@@ -161,9 +165,13 @@ bool PeerIdentity::is_turned_away(const Situation& situation) const {
 }
 
 bool PeerIdentity::has_tried_every_lane(const Situation& situation) const {
+  return untried_lanes(situation) == 0;
+}
+
+unsigned PeerIdentity::untried_lanes(const Situation& situation) const {
   unsigned untried = situation.lanes;
   for (const Finding& each : findings_) untried &= ~(1U << raw(each.lane));
-  return untried == 0;
+  return untried;
 }
 
 unsigned PeerIdentity::lanes_to(Incarnation process) const {

@@ -68,6 +68,8 @@ class Dialer {
   void set_target_crowded(bool crowded) { target_crowded_ = crowded; }
   [[nodiscard]] TargetLag& target_lag() { return target_lag_; }
   [[nodiscard]] const TargetLag& target_lag() const { return target_lag_; }
+  /// As in Origin.
+  void await_lanes(unsigned lanes, Instant now);
   /// Until the next welcome, new work gets no benefit of the doubt.
   void handle_peer_failed() { given_up_ = true; }
 
@@ -130,6 +132,8 @@ class Dialer {
     std::array<Dials, kMaxLanes> lanes{};
     Instant spoke_at{};  ///< The target, in any handshake.
     Instant lead_ends_at{};
+    Instant awaited_at{};
+    unsigned awaited = 0;  ///< A bit for each lane that keeps a successor waiting.
     Saturation saturation;
   };
 
@@ -176,6 +180,7 @@ class Dialer {
   [[nodiscard]] Instant may_wait_until(const Path& lane) const;
   void end_search_if_led();
   [[nodiscard]] Instant next_turn_at(const Path& lane, Instant now) const;
+  [[nodiscard]] unsigned awaited_lanes() const;
   /// At which a dial can still succeed.
   [[nodiscard]] Instant last_moment(const Path& lane) const;
   [[nodiscard]] Instant in_time_for_the_queue() const;

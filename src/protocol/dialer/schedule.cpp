@@ -7,6 +7,9 @@
 //    in RFC 8305, and none is added while it keeps its pace.
 // 3. While nothing answers, the lanes take turns.
 // 4. Each lane has its last calls before the deadline, whatever the first three say.
+//
+// Lanes wait for each other only because any one would do. Once a successor has answered, that is
+// no longer so: each of the rest has to show where it leads.
 #include "protocol/dialer/dialer.hpp"
 #include "protocol/markers.hpp"
 
@@ -41,8 +44,20 @@ Instant stepped_at(const OriginChannel& channel) {
 }  // namespace
 
 Instant Dialer::next_dial_at(const Path& lane, Instant now) const {
-  return std::max({lane.redials.retry_at_, is_queued_until(lane, now), is_led_until(lane),
-                   next_turn_at(lane, now)});
+  Instant at = std::max({is_queued_until(lane, now), is_led_until(lane), next_turn_at(lane, now)});
+  if ((awaited_lanes() >> (&lane - paths_.lanes().data()) & 1U) != 0)
+    at = std::min(at, dials(lane).dialled_at + std::max(kAskAgain, patience()));
+  return std::max(lane.redials.retry_at_, at);
+}
+
+void Dialer::await_lanes(unsigned lanes, Instant now) {
+  if (!history_) return;
+  history_->awaited = lanes;
+  history_->awaited_at = now;
+}
+
+unsigned Dialer::awaited_lanes() const {
+  return history_ && history_->awaited_at > clock_.since_but_for_stops() ? history_->awaited : 0;
 }
 
 // 1. Known delays.
@@ -142,7 +157,8 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
 // dials are not given up for a fallback that is a little faster.
 bool Dialer::may_lead(const OriginChannel& channel) const {
   return (width_ == Width::searching || is_behind_a_queue()) && ration_ == Ration{} &&
-         !target_crowded_ && !is_saturated() && (!paths_[channel].fallback || channel.dial.rival_);
+         !target_crowded_ && !is_saturated() && awaited_lanes() == 0 &&
+         (!paths_[channel].fallback || channel.dial.rival_);
 }
 
 OriginChannel* Dialer::leader() const {

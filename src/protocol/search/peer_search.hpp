@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/search/lag_watch.hpp"
+#include "protocol/search/last_absence.hpp"
 #include "protocol/search/last_proof.hpp"
 #include "protocol/search/liveness.hpp"
 #include "protocol/search/silent_ports.hpp"
@@ -12,6 +13,7 @@ namespace stile::protocol {
 struct PeerSearch {
   LastProof proof;    ///< That it lives.
   Liveness liveness;  ///< That it has failed, and which endpoint asks for the rest.
+  LastAbsence absence;
   LagWatch lag;
   SilentPorts ports;
 };
