@@ -130,6 +130,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Deadlines and failover
 
+- [A failover to a busy target's fallback took six times that target's lag](lag-is-counted-twice-in-a-failover.md)
+- [Endpoints whose key was denied still failed late beside a busy sibling](denied-crowd-still-takes-30-s.md)
+- [One lane that passed only small packets kept the work from a far fallback](rivals-keep-work-from-a-far-fallback.md)
+- [Behind a queue, a false fabric still cancelled the dials of the fallback](false-fabric-still-cancels-the-fallback.md)
+- [After a far fallback had connected, a fabric that was back in time was not dialled](far-fallback-shortens-fabrics-deadline.md)
 - [On a full link, `peer_restarted` came over a second after the restart](restart-is-reported-late-on-a-full-link.md)
 - [Redials of a fabric that passed no data kept cancelling the fallback's dial](fabric-redials-cancel-the-fallback.md)
 - [With a key that the peer denied, work failed after 30 s if an older endpoint was busy](wrong-key-beside-a-sibling-takes-30-s.md)
@@ -714,6 +719,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inboxes and transfers
 
+- [A check or an empty put froze `Grant::advanced_at()`](check-freezes-advanced-at.md)
 - [Abandoning one transfer gives another `peer_failed` from a healthy peer](abandon-fails-a-cancelled-sibling.md)
 - [Abandoning one transfer restarted the deadline of a silent peer's others](abandon-puts-off-others-deadline.md)
 - [Stopping an agent overwrote blocks that its programs held](agent-stop-overwrites-held-blocks.md)

@@ -10,4 +10,4 @@
 
 **Fix.** The fallback waits for no leader while the fabric is on probation.
 
-**Test.** `ARaceOfLanes.CancelsNoFallbackForAFabricThatHasPassedNoData` in tests/protocol. The older test's rig dials every lane, and so never searches.
+**Test.** `ARaceBehindAnyQueue.CancelsNoFallbackForAFabricThatHasPassedNoData` in tests/protocol. The older test's rig dials every lane, and so never searches.

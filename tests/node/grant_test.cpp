@@ -55,6 +55,16 @@ TEST_F(Grants, ARefusedPutIsNoProgressAndHidesNone) {
   EXPECT_GT(pages.advanced_at(), refused_at);
 }
 
+TEST_F(Grants, NorIsACheck) {
+  const Grant pages = grant({{0, 2 * kPage}});
+  EXPECT_EQ(outcome(endpoint_.check(Rights::write, pages.handle().at(0), 2 * kPage, Tag{})),
+            Errc::ok);
+  const auto checked_at = pages.advanced_at();
+  EXPECT_EQ(checked_at.time_since_epoch().count(), 0);
+  EXPECT_EQ(put(pages.handle(), 0, kPage), Errc::ok);
+  EXPECT_GT(pages.advanced_at(), checked_at);
+}
+
 TEST_F(Grants, ACheckCoversAllOfItsRangeAndMovesNothing) {
   const Grant pages = grant({{0, kPage}, {2 * kPage, kPage}});
   for (const Rights right : {Rights::read, Rights::write}) {

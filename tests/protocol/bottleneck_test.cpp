@@ -112,7 +112,9 @@ class Bottleneck {
   void handle_syn_ack(Pair& pair, OriginEnd& near, Connection& connection) {
     if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
     connection.is_open = true;
-    pair.gauge->observe(pair.machine, now_ - connection.syn_at, now_);
+    const Duration round_trip = now_ - connection.syn_at;
+    pair.gauge->observe(pair.machine, round_trip, now_,
+                        pair.from.origin.may_only_be_longer(near.channel->lane, round_trip));
     pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
     pair.from.origin.handle_connected(*near.channel, now_);
     send(pair, Way::out, 2, [&, this] {

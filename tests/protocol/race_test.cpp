@@ -98,7 +98,9 @@ TEST_F(ARaceOfLanes, IsNotLedByAFallbackThatIsALittleFaster) {
   EXPECT_EQ(open_ends(), 4);
 }
 
-TEST_F(ARaceOfLanes, CancelsNoFallbackForAFabricThatHasPassedNoData) {
+class ARaceBehindAnyQueue : public ARaceOfLanes, public testing::WithParamInterface<int> {};
+
+TEST_P(ARaceBehindAnyQueue, CancelsNoFallbackForAFabricThatHasPassedNoData) {
   advance(4ms);
   for (; now - began < kPeerDeadline + 100ms; advance(5ms)) {
     OriginEnd& end = lane(0);
@@ -118,9 +120,12 @@ TEST_F(ARaceOfLanes, CancelsNoFallbackForAFabricThatHasPassedNoData) {
   advance(20ms);
   OriginEnd& fallback = lane(kFallback);
   ASSERT_FALSE(fallback.is_closed());
+  origin.set_queue({.delay = GetParam() * 1ms, .is_fresh = true});
   connect(lane(0));
   EXPECT_FALSE(fallback.is_closed());
 }
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ARaceBehindAnyQueue, testing::Values(0, 12));
 
 TEST_F(ARaceOfLanes, CancelsNoDialThatASuccessorWaitsFor) {
   advance(20ms);

@@ -485,6 +485,18 @@ TEST(FalseFabric, WhichLosesLargePacketsHoldsTheWorkUpOnceAndNotForLong) {
   EXPECT_LE(std::ranges::count_if(waits, [](Duration wait) { return wait > kLongestTimeout; }), 1);
 }
 
+TEST(FalseFabric, WithOneLaneLeftDoesNotKeepWorkFromAFarFallback) {
+  for (Duration way = 100ms; way <= 200ms; way += 10ms) {
+    FalseLanes network(1ms);
+    network.links[kFallback].delay = way;
+    for (const unsigned dead : {0U, 1U})
+      network.links.at(dead).stalled = network.links.at(dead).mute = true;
+    const auto waits = network.put_for(1ms, [](OriginEnd&) {});
+    EXPECT_LT(waits.front(), 5s) << way / 1ms;
+    EXPECT_FALSE(network.from.origin.failure());
+  }
+}
+
 TEST(FalseFabric, HasAllTheWorkBackOnceItIsMended) {
   FalseLanes network(6ms);
   network.put_for(3s, [](OriginEnd&) {});

@@ -117,6 +117,39 @@ TEST(OneSchedule, NoLaneGoesUntriedHoweverLongTheQueueSeems) {
   }
 }
 
+TEST(ALateConnect, ShowsAQueueOnAFabricThatIsUnknownButNotOnItsFallback) {
+  const OriginRig rig;
+  EXPECT_FALSE(rig.origin.may_only_be_longer(LaneId{0}, 200ms));
+  EXPECT_TRUE(rig.origin.may_only_be_longer(LaneId{3}, 200ms));
+  EXPECT_FALSE(rig.origin.may_only_be_longer(LaneId{3}, 1ms));
+}
+
+TEST(ALateConnect, BesideANearLaneShowsOneOnlyOnThatLane) {
+  BehindAQueue rig(1ms);
+  rig.add(1);
+  rig.send();
+  rig.shake_hands();
+  const unsigned near = rig.ends.front().lane;
+  for (std::uint8_t lane = 0; lane < 4; ++lane)
+    EXPECT_EQ(rig.origin.may_only_be_longer(LaneId{lane}, 200ms), lane != near);
+}
+
+TEST(AnEndpointThatIsDenied, FailsOnTimeWhateverItsSiblingsHear) {
+  BehindAQueue rig(0ms);
+  rig.add(1);
+  rig.send();
+  const Instant began = rig.now;
+  for (; rig.now - began < kPeerDeadline + 50ms; rig.advance(10ms)) {
+    rig.origin.handle_siblings_proof(rig.now);
+    if (rig.now - began == 200ms) {
+      rig.origin.forget_siblings_proof();
+      rig.origin.set_turned_away(true);
+    }
+    if (rig.now - began > 200ms) rig.origin.set_saturation({.answered_at = rig.now});
+  }
+  EXPECT_TRUE(rig.origin.failure());
+}
+
 constexpr QueueGauge::Machine kFar{1};
 constexpr QueueGauge::Machine kNear{2};
 
@@ -221,6 +254,14 @@ TEST_F(ATargetThatLags, KnownIssueAFailoverTakesOverASecond) {
   learn_of(400ms);
   probes_within(1s);
   EXPECT_EQ(dials(3), 0U);
+}
+
+TEST_F(ATargetThatLags, IsGivenNoMoreTimeForThatToTakeAConnection) {
+  learn_of(192ms);
+  probes_within(560ms);
+  EXPECT_THAT(ends, SizeIs(3));
+  advance(90ms);
+  EXPECT_EQ(dials(3), 1U);
 }
 
 TEST_F(ATargetThatLags, IsTakenForPromptAgainAfterAPause) {

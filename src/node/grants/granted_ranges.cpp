@@ -28,7 +28,7 @@ bool GrantedRanges::pin() {
 Errc GrantedRanges::admit(ByteRange request, ByteRange piece) {
   if (!ranges_.contains(request)) return Errc::out_of_bounds;
   if (const std::uint64_t end = piece.offset + piece.size_bytes;
-      end > reached_.load(std::memory_order_relaxed)) {
+      piece.size_bytes > 0 && end > reached_.load(std::memory_order_relaxed)) {
     reached_.store(end, std::memory_order_relaxed);
     advanced_at_.store(Instant::clock::now(), std::memory_order_relaxed);
   }

@@ -168,7 +168,10 @@ void Outbound::heed_peer(Instant now) {
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
   seeker().heed_ports(now);
-  if (!identity_.is_turned_away(situation()) && !has_been_denied()) seeker().heed_proof();
+  const bool is_denied = has_been_denied();
+  if (is_denied) origin_.forget_siblings_proof();
+  origin_.set_turned_away(is_denied || identity_.is_turned_away(situation()));
+  seeker().heed_proof();
 }
 
 // With the peer's other endpoints, after each timeout.

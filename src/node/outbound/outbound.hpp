@@ -176,7 +176,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Seeker seeker();
   void heed_queue(Instant now);
   void heed_peer(Instant now);
-  /// On any lane, in the present silence. A sibling's older connection then proves nothing.
+  /// In the present silence. A sibling's older connection then proves nothing.
   [[nodiscard]] bool has_been_denied() const;
   void confer(Instant now);
   /// Whose work it has, if that is known.

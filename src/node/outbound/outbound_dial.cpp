@@ -147,7 +147,8 @@ void OutboundConnection::note_connected() {
   // The kernel may have no measure of a dial that it had to repeat.
   if (round_trip > Duration() && leaves_the_machine()) {
     const Address& peer = origin.peer_lanes().address();
-    context_.delays.observe_connect(peer, round_trip, now);
+    context_.delays.observe_connect(peer, round_trip, now,
+                                    origin->may_only_be_longer(channel_.lane, round_trip));
     origin->set_queue(context_.delays.queue(peer, now));
   }
   origin.seeker().handle_connected(channel_, dialled_, round_trip, now);

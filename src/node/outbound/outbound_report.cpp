@@ -37,10 +37,16 @@ void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view m
   }
 }
 
+// Only the port that answers the others counts, since another may lead to a stranger.
 bool Outbound::has_been_denied() const {
-  return std::ranges::any_of(lane_errors_, [&](const LaneError& each) {
-    return each.is_denial && each.at >= origin_.silent_since_unexcused();
-  });
+  const std::size_t count = std::min(lane_errors_.size(), lanes_.address().lanes.size());
+  for (std::size_t at = 0; at < count; ++at) {
+    const LaneError& error = lane_errors_[at];
+    if (!error.is_denial || error.at < origin_.silent_since_unexcused()) continue;
+    const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
+    if (lanes_.socket(lane) == peer_->search().proof.read().port) return true;
+  }
+  return false;
 }
 
 std::string_view Outbound::lane_error(std::size_t lane, Instant since) const {

@@ -34,9 +34,10 @@ class AnswerDelays {
   }
 
   /// TCP has connected to another machine.
-  void observe_connect(const Address& peer, Duration round_trip, Instant now) {
+  void observe_connect(const Address& peer, Duration round_trip, Instant now,
+                       bool may_only_be_longer) {
     const std::lock_guard lock(mutex_);
-    gauge_.observe(machine_of(peer), round_trip, now);
+    gauge_.observe(machine_of(peer), round_trip, now, may_only_be_longer);
     is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
   }
   /// The peer has spoken so long after that.

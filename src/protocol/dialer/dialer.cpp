@@ -132,13 +132,20 @@ void Dialer::tend_lane(Path& lane, Instant now) {
   }
   if (!is_time_for_a_rival(lane, now)) return;
   if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
-    lane.redials.lost_connection_ |= lane.is_up();
-    paths_.hang_up(*lane.current);
+    give_way_to_rival(lane, now);
   } else if (lane.rival != nullptr && lane.rival->state != State::dialling) {
     paths_.hang_up(*lane.rival);
   }
   // One that has not said hello goes on as a scout.
   lane.rival = dial(lane, now);
+}
+
+// A fabric that has passed no data has had its try, or each new connection would take the work
+// back.
+void Dialer::give_way_to_rival(Path& lane, Instant now) {
+  lane.redials.lost_connection_ |= lane.is_up();
+  if (fabric_on_probation_ && !lane.current->flights.empty()) lane.lost_work_at = now;
+  paths_.hang_up(*lane.current);
 }
 
 Duration Dialer::longest_timeout() const {
@@ -242,8 +249,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
   }
   if (&channel == path.rival) {
     STILE_RARE("lanes: rival wins");
-    path.redials.lost_connection_ |= path.is_up();
-    paths_.hang_up(*path.current);
+    give_way_to_rival(path, now);
   } else if (path.rival != nullptr) {
     // The rival's handshake would have been waited for, and this one is further on.
     if (const OriginChannel& rival = *path.rival;

@@ -62,6 +62,7 @@ class Dialer {
   /// As in Origin.
   [[nodiscard]] std::size_t preferred_lane() const;
   void set_queue(const QueueGauge::Reading& queue);
+  [[nodiscard]] bool may_only_be_longer(LaneId id, Duration round_trip) const;
   void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
   /// As the target last said.
@@ -142,6 +143,7 @@ class Dialer {
   [[nodiscard]] bool one_lane_will_do(const Times& times) const;
   void tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
+  void give_way_to_rival(Path& lane, Instant now);
   [[nodiscard]] Duration longest_timeout() const;
   /// It is a scout, unless the caller makes it the lane's current connection or its rival.
   [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
@@ -163,6 +165,7 @@ class Dialer {
   [[nodiscard]] Duration own_delay() const { return kLagsPerDial * own_lag_; }
   /// When the search for the peer last got further. Zero if it has no connection.
   [[nodiscard]] Instant last_advance() const;
+  [[nodiscard]] Instant next_advance_due(Instant advanced_at) const;
   [[nodiscard]] Instant is_queued_until(const Path& lane, Instant now) const;
   /// It would not get through the queue before the deadline.
   [[nodiscard]] bool is_too_late(Instant to_dial_at) const;
@@ -171,6 +174,7 @@ class Dialer {
   void follow(const OriginChannel& leader, Instant now);
   [[nodiscard]] bool may_lead(const OriginChannel& channel) const;
   [[nodiscard]] OriginChannel* leader() const;
+  [[nodiscard]] bool follows_leaders(const Path& lane) const;
   [[nodiscard]] Instant next_step_due(const OriginChannel& channel) const;
   /// Until then a handshake on that lane is keeping its pace, and another would gain nothing.
   [[nodiscard]] Instant advances_until(const Path& lane) const;

@@ -20,7 +20,8 @@ class QueueGauge {
     bool is_fresh = false;  ///< A dial to that very machine has met it in the last two seconds.
   };
 
-  void observe(Machine to, Duration round_trip, Instant now) {
+  /// If the lane `may_only_be_longer` than its peer's others, the queue does not count as met.
+  void observe(Machine to, Duration round_trip, Instant now, bool may_only_be_longer = false) {
     if (round_trip <= least_ || now - observed_at_ >= kLongestDoubt) {
       least_ = round_trip;
       observed_at_ = now;
@@ -30,7 +31,8 @@ class QueueGauge {
     if (!is_queued(now)) return;
     auto* place = std::ranges::find(witnesses_, to, &Witness::machine);
     if (place == witnesses_.end()) place = std::ranges::min_element(witnesses_, {}, &Witness::at);
-    *place = {to, now};
+    if (place->machine != to) *place = {to};
+    place->at = std::max(place->at, may_only_be_longer ? now - kPeerDeadline : now);
   }
   /// A later round trip took no longer. The first may have had a wait for ARP in it.
   void observe_at_most(Duration round_trip) {

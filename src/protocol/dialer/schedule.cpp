@@ -68,6 +68,17 @@ void Dialer::set_queue(const QueueGauge::Reading& queue) {
   queue_is_fresh_ = queue.is_fresh;
 }
 
+bool Dialer::may_only_be_longer(LaneId id, Duration round_trip) const {
+  const auto was_quicker = [&](const Path& each) {
+    return each.is_measured() && 2 * each.rtt.least_ever() <= round_trip;
+  };
+  const Path& lane = paths_[id];
+  if (round_trip < kFabricGrace || was_quicker(lane)) return false;
+  return lane.is_measured() || std::ranges::any_of(paths_.lanes(), [&](const Path& other) {
+           return !other.gone && (was_quicker(other) || (lane.fallback && !other.fallback));
+         });
+}
+
 Duration Dialer::queue_delay() const {
   return std::max<Duration>(network_delay_, target_lag_.delay());
 }
@@ -96,6 +107,16 @@ Instant Dialer::last_advance() const {
   return best != nullptr ? std::max(at, stepped_at(*best)) : at;
 }
 
+// The target's kernel takes a connection however far behind its thread is.
+Instant Dialer::next_advance_due(Instant advanced_at) const {
+  const bool has_connected =
+      std::ranges::any_of(paths_.lanes(), [&](const Path& lane) { return led_nowhere(lane); });
+  if (has_connected) return advanced_at + patience();
+  const Duration to_connect = std::max<Duration>(kTimeoutPerStep * network_delay_, kSlowestTick);
+  return std::clamp(clock_.since() + patience(), advanced_at + std::min(to_connect, patience()),
+                    advanced_at + patience());
+}
+
 Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
   if (!is_behind_a_queue()) return {};
   const Instant advanced_at = last_advance();
@@ -104,8 +125,8 @@ Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
   const bool is_wanted =
       hears_the_peer(now) &&
       (lane.fallback ? now < fabric_distrusted_until_ : needs_every_lane() || !fabric_works());
-  const Instant at =
-      std::max(dials(lane).dialled_at, is_wanted ? Instant{} : advanced_at) + patience();
+  const Instant at = std::max(dials(lane).dialled_at + patience(),
+                              is_wanted ? Instant{} : next_advance_due(advanced_at));
   return is_too_late(at) ? kNever : at;
 }
 
@@ -149,7 +170,7 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
     const bool can_wait = is_behind_a_queue()
                               ? history_->spoke_at == now || now < in_time_for_the_queue()
                               : now < may_wait_until(paths_[*channel]);
-    if (is_behind && can_wait) paths_.hang_up(*channel);
+    if (is_behind && can_wait && follows_leaders(paths_[*channel])) paths_.hang_up(*channel);
   }
 }
 
@@ -182,10 +203,14 @@ Instant Dialer::advances_until(const Path& lane) const {
   return until;
 }
 
-// A fallback may be far longer than the leader's lane. Nor does it wait for a fabric that has
-// passed handshakes and no data.
+// A fallback does not wait for a fabric that has passed handshakes and no data.
+bool Dialer::follows_leaders(const Path& lane) const {
+  return !lane.fallback || !fabric_on_probation_;
+}
+
+// A fallback may be far longer than the leader's lane.
 Instant Dialer::may_wait_until(const Path& lane) const {
-  if (!history_ || (lane.fallback && fabric_on_probation_)) return {};
+  if (!history_ || !follows_leaders(lane)) return {};
   return std::min({history_->lead_ends_at, last_moment(lane) - kSlowestTick,
                    lane.fallback ? clock_.due_at() - kLastChance : kNever});
 }
