@@ -40,7 +40,16 @@ enum class Service : std::uint16_t {
   /// once in 60 when the node has made 100,000 regions and grants, and almost always after 2
   /// million.
   keys,
+  /// Every node after 0.3.0 has it. The request is empty, and the result is an Intake.
+  intake,
   first_free = 1024,
+};
+
+/// Lets a sender that is held tell a long line from a receiver that takes nothing. Only a change
+/// means anything.
+struct Intake {
+  std::uint64_t notifications = 0;  ///< Grows as one is taken, unless that had been set aside.
+  std::uint64_t blocks = 0;         ///< Grows as one arrives in the inbox, and as it is taken.
 };
 
 /// Stands for a key in a question to a process that must not learn it.

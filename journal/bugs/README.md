@@ -21,7 +21,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
-- [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
@@ -743,6 +742,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Python's `flush()` raised a failure again, if a later block had failed too](flush-repeats-a-failure.md)
 - [Python's `flush()` succeeded for a lost block that another task waited for](flush-succeeds-beside-a-waiter.md)
 - [An exit cancelled work that was only waiting its turn](exit-cancels-work-that-is-moving.md)
+- [An exit cancelled work that waited 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)

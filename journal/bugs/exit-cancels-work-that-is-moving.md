@@ -12,6 +12,6 @@ that queues behind others does not move.
 
 **Fix.** A peer has one clock, which starts again whenever any of the process's work to it advances or ends. Work that
 other threads issue later does not count, so they cannot prolong the exit. A turn behind [other
-processes](exit-cancels-work-behind-other-senders.md) is still taken for a standstill.
+processes](exit-cancels-work-behind-other-senders.md) needed a fix of its own.
 
 **Test.** `test_an_exit_waits_for_work_that_awaits_its_turn` in confirmed_work_test.py.

@@ -162,6 +162,7 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   context.editions.common.identity.address.incarnation = raw(context.incarnation);
   context.regions->set_owner(raw(context.incarnation));
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
+  std::ignore = context.services->add(Service::intake, agent->intake_);
   agent->directory->set_incarnation(raw(context.incarnation));
 
   Scheduler& scheduler = context.scheduler;

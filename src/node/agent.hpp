@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "node/calls/intake_handler.hpp"
 #include "node/context.hpp"
 #include "node/directory.hpp"
 #include "node/keys/key_keeper.hpp"
@@ -43,6 +44,7 @@ class Agent {
   KeyKeeper keys{*context};
 
  private:
+  IntakeHandler intake_{*context->notifications, *tally};
   std::unique_ptr<PortKeeper> keeper_;
 };
 

@@ -25,11 +25,15 @@ void Tally::watch(const void* inbox, std::function<InboxStatus()> status) {
   inbox_status_ = std::move(status);
 }
 
+InboxStatus Tally::inbox() {
+  const std::lock_guard lock(mutex_);
+  return inbox_status_ ? inbox_status_() : InboxStatus();
+}
+
 void Tally::describe(Snapshot& snapshot) {
   snapshot.transfers = transfers.read();
   snapshot.outbox_blocks = blocks.read();
-  const std::lock_guard lock(mutex_);
-  if (inbox_status_) snapshot.inbox = inbox_status_();
+  snapshot.inbox = inbox();
 }
 
 }  // namespace stile::node

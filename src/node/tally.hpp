@@ -34,6 +34,8 @@ class Tally {
 
   /// It is not called again once this has been given another for the same `inbox`, or nothing.
   void watch(const void* inbox, std::function<InboxStatus()> status);
+  /// All zeros if there is none.
+  [[nodiscard]] InboxStatus inbox();
   void describe(Snapshot& snapshot);
 
   Work transfers;

@@ -42,6 +42,7 @@ void bind_unfinished_work(py::class_<Self>& endpoint) {
   endpoint
       .def("last_outstanding",
            [](const Self& self) { return self.inherited() ? nullptr : self->last_outstanding(); })
+      .def("held_at", [](const Self& self) { return self->held_at(); })
       .def("is_settled",
            [](const Self& self) {
              if (!self.inherited() && self->last_outstanding()) return false;

@@ -92,7 +92,8 @@ class OwnedTransfer {
     if (is_running()) held_.release();  // The package keeps us until then, if it can.
   }
 
-  void begin(Transfer transfer, py::object held) {
+  void begin(Transfer transfer, std::uint64_t size_bytes, py::object held) {
+    size_bytes_ = size_bytes;
     transfer_ = std::move(transfer);
     held_ = std::move(held);
   }
@@ -104,6 +105,7 @@ class OwnedTransfer {
   [[nodiscard]] bool is_running() const { return transfer_ && !transfer_->done(); }
   [[nodiscard]] bool is_done() const { return transfer_ && transfer_->done(); }
   [[nodiscard]] bool is_settled() const { return !is_running() && unheard_outcome(); }
+  [[nodiscard]] bool has_landed() const { return get().landed_bytes() == size_bytes_; }
 
   /// False if it is still running.
   [[nodiscard]] bool wait(double seconds) const {
@@ -142,6 +144,7 @@ class OwnedTransfer {
 
   Birth birth_;
   std::optional<Transfer> transfer_;
+  std::uint64_t size_bytes_ = 0;
   py::object held_;
   bool heard_ = false;
 };
@@ -164,6 +167,7 @@ void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& tra
   options.deadline = from_seconds(deadline_s > 0 ? std::min(deadline_s, kCenturyS) : 0);
   if (notify) options.notify = std::as_bytes(std::span(*notify));
   Transfers& transfers = self->transfers;
+  const std::uint64_t size_bytes = pairs.local.size_bytes();
   Result<Transfer> started = node.unlocked([&](Node& /*kept*/) {
     Pages& from = pull ? pairs.remote : pairs.local;
     Pages& to = pull ? pairs.local : pairs.remote;
@@ -174,7 +178,7 @@ void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& tra
     return pull ? transfers.pull(address, std::move(from), std::move(to), options)
                 : transfers.push(address, std::move(from), std::move(to), options);
   });
-  transfer.begin(must(std::move(started)), std::move(held));
+  transfer.begin(must(std::move(started)), size_bytes, std::move(held));
 }
 
 PagePool local_pool(const Memory& memory, std::uint64_t offset_bytes, std::uint64_t size_bytes,
@@ -229,6 +233,7 @@ void bind_transfers(py::module_& module) {
       .def(py::init<>())
       .def("is_done", &OwnedTransfer::is_done)
       .def("is_settled", &OwnedTransfer::is_settled)
+      .def("has_landed", &OwnedTransfer::has_landed)
       .def("wait", &OwnedTransfer::wait)
       .def("raise_error", &OwnedTransfer::raise_error)
       .def("cancel", &OwnedTransfer::cancel)

@@ -29,6 +29,7 @@ void bind_grants(py::module_& module);
 void bind_transfers(py::module_& module);
 void bind_inbox(py::module_& module);
 void bind_outbox(py::module_& module);
+void bind_intake(py::module_& module);
 void bind_services(py::module_& module);
 void bind_mooncake(py::module_& module);
 

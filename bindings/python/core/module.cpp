@@ -202,6 +202,7 @@ PYBIND11_MODULE(_core, module) {
   bind_transfers(module);
   bind_inbox(module);
   bind_outbox(module);
+  bind_intake(module);
   bind_services(module);
   bind_mooncake(module);
   bind_nixl(module);

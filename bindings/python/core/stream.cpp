@@ -7,6 +7,7 @@
 
 #include "failure.hpp"
 #include "interpreter.hpp"
+#include "node/outbound/aftermath.hpp"
 
 namespace stile::python {
 
@@ -100,6 +101,12 @@ void Stream::close() {
 SharedOutcome Stream::last_outstanding() {
   collect();
   return pending_.empty() ? nullptr : pending_.back().outcome;
+}
+
+std::optional<std::uint64_t> Stream::held_at() {
+  collect();
+  if (pending_.empty() || !node::Aftermath::of(endpoint_).is_held) return std::nullopt;
+  return pending_.front().outcome->number;
 }
 
 std::optional<Loss>& Stream::loss() {

@@ -60,6 +60,8 @@ class Stream {
 
   /// Null if everything has finished.
   [[nodiscard]] SharedOutcome last_outstanding();
+  /// The number of the notification that waits for room at the peer, if one does.
+  [[nodiscard]] std::optional<std::uint64_t> held_at();
   [[nodiscard]] std::optional<Loss>& loss();
   /// Errors stick, so a caller who is given one has heard of every failure up to the next reset.
   void note_heard();

@@ -14,7 +14,7 @@ from ._memory import Buffer, borrow
 from ._parent import Parent, expect_node
 from ._transfer import TransferState
 from ._values import Address, to_address
-from ._work import DroppableWork
+from ._work import DroppableWork, Room
 
 
 class _OutboxWork(DroppableWork):
@@ -36,6 +36,9 @@ class _OutboxWork(DroppableWork):
     def standstill(self) -> Hashable:
         is_held = TransferState(self.core.state()) is TransferState.HELD
         return self.core.sent() - self.core.pending() if is_held else None
+
+    def awaits(self) -> Room | None:
+        return Room.BLOCKS
 
     def has_sent(self, count: int, seconds: float = 0) -> bool:
         while self.core.reap():

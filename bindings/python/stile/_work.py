@@ -13,6 +13,7 @@ from __future__ import annotations
 import _thread
 import abc
 import contextlib
+import enum
 import functools
 import logging
 import os
@@ -21,7 +22,7 @@ import time
 import weakref
 from collections.abc import Callable, Hashable
 
-from . import _core, _snapshot, _waiting
+from . import _core, _waiting
 from ._errors import Closed
 from ._values import Address
 
@@ -36,7 +37,16 @@ _LONGEST_LOGGING_S = 1
 # For how long work may be held, and get no further, before the process's end cancels it.
 _LONGEST_STANDSTILL_S: float = 30
 _LOOK_FOR_STANDSTILLS_EVERY_S = 0.5
+# No more than this of the time between two looks counts: the process may have been paused.
+_LONGEST_ABSENCE_S = 2
 _HELD = 1  # As in TransferState.
+
+
+class Room(enum.Enum):
+    """What a peer can run out of room for."""
+
+    NOTIFICATIONS = enum.auto()
+    BLOCKS = enum.auto()
 
 
 class Work(abc.ABC):
@@ -106,6 +116,12 @@ class DroppableWork(Work):
             return self.core.landed_bytes()
         return None
 
+    def awaits(self) -> Room | None:
+        """What it lacks at its peer while it is held. None if it waits for a GPU's event."""
+        if isinstance(self.core, _core.PageTransfer) and not self.core.has_landed():
+            return None
+        return Room.NOTIFICATIONS
+
     def give_up(self) -> None:
         """Cancels what is held, and no other work."""
         if isinstance(self.core, _core.PageTransfer):  # Abandoning one ends all of its node's.
@@ -162,16 +178,7 @@ class EndpointWork(DroppableWork):
         return lambda seconds: last is None or self.core.wait(last, seconds)
 
     def standstill(self) -> Hashable:
-        if self.wait(0):
-            return None
-        # A snapshot does not say which endpoint is this one, so all to its peer must stand still.
-        busy = [
-            (each.held, each.queued_operations, each.unacknowledged_operations)
-            for each in _snapshot.from_core(getattr(self.node, "_core").snapshot()).endpoints
-            if each.queued_operations + each.unacknowledged_operations > 0
-            and not set(each.peer.lanes).isdisjoint(self.peer.lanes)
-        ]
-        return tuple(busy) if busy and all(held != "no" for held, _, _ in busy) else None
+        return self.core.held_at()
 
     def abandon(self) -> None:
         self.core.close()
@@ -232,7 +239,8 @@ class _Watch:
 
     def __init__(self, work: DroppableWork):
         self.work = work
-        self.held_since = time.monotonic()
+        self.held_since = 0.0
+        self.is_held = False
         self.is_done = False
         self.is_given_up = False
         self._wait = work.end_waiter()  # So other threads cannot keep it moving for ever.
@@ -243,6 +251,7 @@ class _Watch:
         """Since the last call."""
         self.is_done = self._wait(0)
         before, mark = self._mark, None if self.is_done else self.work.standstill()
+        self.is_held = mark is not None
         if mark is None or mark != before:
             self.held_since = now
         if mark is not None:
@@ -253,8 +262,26 @@ class _Watch:
         return not self.is_given_up and (self.is_done or has_moved)
 
 
+class _Line:
+    """The senders, of any process, that wait for one kind of room at one peer."""
+
+    def __init__(self, node: object, peer: Address, room: Room):
+        self._watch = _core.IntakeWatch(getattr(node, "_core"), peer.text)
+        self._room = room
+        self._count: int | None = None
+        self._asked_at = self._moved_at = 0.0
+
+    def moved_at(self, now: float) -> float:
+        """The peer's first answer counts, since nothing is known of the time before it."""
+        if self._asked_at != now:
+            self._asked_at = now
+            if (count := self._watch.poll(self._room is Room.BLOCKS)) != self._count:
+                self._count, self._moved_at = count, now
+        return self._moved_at
+
+
 class _Standstills:
-    """Cancels work that stays held, while no other work to its peer gets any further either.
+    """Cancels work that stays held, while neither its line nor other work to its peer moves.
 
     Otherwise it may only be waiting its turn. All is watched at once, so that times do not add up.
     """
@@ -262,15 +289,18 @@ class _Standstills:
     def __init__(self, cancellable: list[Work]):
         self._cancellable = set(cancellable)
         self._advanced_at: dict[str, float] = {}  # By a peer's lane.
+        self._lines: dict[tuple[object, str, Room], _Line] = {}
         self._looked_at = time.monotonic()
+        self._watched_s = 0.0  # The clock for all but `_looked_at`.
         self._watches: list[_Watch] | None = None
 
     def wait(self, waiter: Callable[[float], bool], seconds: float) -> bool:
         if waiter(seconds):
             return True
-        is_due = time.monotonic() - self._looked_at >= _LOOK_FOR_STANDSTILLS_EVERY_S
-        if is_due and self._cancellable:
-            self._look(time.monotonic())
+        away_s = time.monotonic() - self._looked_at
+        if away_s >= _LOOK_FOR_STANDSTILLS_EVERY_S and self._cancellable:
+            self._watched_s += min(away_s, _LONGEST_ABSENCE_S)
+            self._look(self._watched_s)
             self._looked_at = time.monotonic()
         return False
 
@@ -285,13 +315,22 @@ class _Standstills:
         self._watches = [watch for watch in self._watches if not watch.is_done]
         for watch in self._watches:
             advances = (self._advanced_at.get(lane, 0) for lane in watch.work.peer.lanes)
-            still_s = now - max(watch.held_since, *advances)
+            still_s = now - max(watch.held_since, self._line_moved_at(watch, now), *advances)
             if still_s >= _LONGEST_STANDSTILL_S and watch.work in self._cancellable:
                 line = "the process is ending, so it cancels %s: held for %d s with no progress"
                 _log.error(line, str(watch.work), still_s)
                 watch.is_given_up = True
                 with contextlib.suppress(Closed):
                     watch.work.give_up()
+
+    def _line_moved_at(self, watch: _Watch, now: float) -> float:
+        with contextlib.suppress(Closed):
+            if watch.is_held and (room := watch.work.awaits()):
+                node, peer = watch.work.node, watch.work.peer
+                if (name := (node, peer.text, room)) not in self._lines:
+                    self._lines[name] = _Line(node, peer, room)
+                return self._lines[name].moved_at(now)
+        return 0
 
 
 def _end(works: list[Work], *, may_cancel: bool = True) -> None:

@@ -1,8 +1,6 @@
 """Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
 
 import subprocess
-import sys
-import time
 
 import numpy as np
 import pytest
@@ -69,31 +67,6 @@ def test_a_confirmed_block_outlasts_a_receiver_that_had_not_taken_it():
         with on_the_ports_of(address) as restarted:
             if stile.Inbox(restarted, slots=2, block_bytes=PAGE).poll() is None:
                 raise StillOpen
-
-
-_EXITING_SENDER = """
-import stile, sys
-stile._work._LONGEST_STANDSTILL_S = 1
-stile.Outbox(stile.Node(), sys.argv[1], deadline=600).send(b"last", 1)
-"""
-
-
-@known_issue("exit-cancels-work-behind-other-senders")
-def test_an_exit_waits_behind_other_senders_at_an_inbox_that_moves():
-    node = stile.Node()
-    inbox = stile.Inbox(node, slots=1, block_bytes=8)
-    others = [stile.Outbox(node, node.address, deadline=600) for _ in range(2 * PATIENCE_S)]
-    sent = [outbox.send(b"other") for outbox in others]
-    command = [sys.executable, "-c", _EXITING_SENDER, str(node.address)]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as sender:
-        while sender.poll() is None:
-            inbox.poll()
-            time.sleep(0.5)
-        for each in sent:
-            each.cancel()
-        node.close()
-        if "so it cancels" in sender.stderr.read():
-            raise StillOpen
 
 
 @known_issue("nixl-inner-deregistration-breaks-pool", raises=nixl.nixlBackendError)

@@ -90,6 +90,7 @@ std::optional<Notification> NotificationQueue::poll() {
   const auto latest = latest_.find(notification.sender.incarnation);
   if (latest != latest_.end() && latest->second == &oldest) latest_.erase(latest);
   entries_.pop_front();
+  taken_.store(taken() + 1, std::memory_order_relaxed);
   changed();
   return notification;
 }

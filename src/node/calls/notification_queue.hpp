@@ -50,6 +50,7 @@ class NotificationQueue {
   [[nodiscard]] Result<bool> wait(std::chrono::nanoseconds timeout);
   [[nodiscard]] Result<int> descriptor();
   [[nodiscard]] std::size_t size() const { return size_.load(); }
+  [[nodiscard]] std::uint64_t taken() const { return taken_.load(std::memory_order_relaxed); }
 
   /// With those that are set aside.
   [[nodiscard]] std::size_t total_size();
@@ -81,6 +82,7 @@ class NotificationQueue {
   // These change under the lock, and are read without it.
   std::atomic<bool> closed_{false};
   std::atomic<std::size_t> size_{0};
+  std::atomic<std::uint64_t> taken_{0};
   // With those that are set aside.
   std::shared_ptr<std::atomic<std::size_t>> queued_bytes_ =
       std::make_shared<std::atomic<std::size_t>>();
