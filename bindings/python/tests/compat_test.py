@@ -208,6 +208,28 @@ def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fa
     assert asyncio.run(backend._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks == 0
 
 
+@pytest.mark.parametrize("known_agent, read_chunks", [("mover", 1), ("successor", 0)])
+def test_lmcaches_move_reads_only_its_own_senders_pages(known_agent: str, read_chunks: int) -> None:
+    class Backend:
+        transfer_channel = Record(nixl_agent=Record(name="mover"))
+        transfer_channel.remote_xfer_handlers_dict = {"url": Record(_owner=known_agent)}
+
+        async def async_batched_submit_put_task(self, keys, objs, transfer_spec):
+            move = Record(sender_id="url", keys=keys, offsets=transfer_spec["offsets"])
+            return (await self._handle_batched_lookup_and_put(move)).num_read_chunks
+
+        async def _handle_batched_lookup_and_put(self, msg):
+            return Record(num_read_chunks=len(msg.keys))
+
+        _ensure_peer_connection = _cleanup_memory_objects = _handle_batched_lookup_and_get = print
+        batched_get_non_blocking = print
+
+    answers = {f"BatchedLookupAnd{kind}RetMsg": Record for kind in ("Get", "Put")}
+    _lmcache_p2p.guard(Record(P2PBackend=Backend, **answers))
+    move = Backend().async_batched_submit_put_task(["key"], [0], transfer_spec={"offsets": [256]})
+    assert asyncio.run(move) == read_chunks
+
+
 def guard_mooncakes_connector(worker):
     module = Record(MooncakeConnectorWorker=worker, RecvReqMeta=Record(remote_request_id=None))
     module.MooncakeConnector = Record()

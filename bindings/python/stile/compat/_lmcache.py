@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from . import _lmcache_p2p, _lmcache_pd
+from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async
 from ._patching import around, when_imported
 
 _Call = Callable[..., Any]
@@ -78,4 +78,5 @@ def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
 when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)
 when_imported("lmcache.v1.distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
 when_imported("lmcache.v1.storage_backend.pd_backend", _lmcache_pd.guard)
+when_imported("lmcache.v1.storage_backend.pd_backend_async", _lmcache_pd_async.guard)
 when_imported("lmcache.v1.storage_backend.p2p_backend", _lmcache_p2p.guard)

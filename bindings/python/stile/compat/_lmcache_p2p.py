@@ -8,6 +8,7 @@ one. It serves one at a time, so an answer shows that all earlier requests are o
 import collections
 import contextvars
 import dataclasses
+import hashlib
 import itertools
 import logging
 from collections.abc import Callable
@@ -45,6 +46,8 @@ def guard(module: Any) -> None:
 
     _guard_asking(owner)
     _guard_serving(owner, module.BatchedLookupAndGetRetMsg)
+    if hasattr(owner, "_handle_batched_lookup_and_put"):
+        _guard_moves(owner, module.BatchedLookupAndPutRetMsg)
 
 
 def _adopt(backend: Any) -> None:
@@ -136,3 +139,32 @@ def _guard_serving(owner: Any, answer: _Call) -> None:
         if int(number) < latest or getattr(pages, "_owner", agent) != agent or not msg.keys:
             return answer(num_hit_chunks=0)
         return await old(msg)
+
+
+def _guard_moves(owner: Any, answer: _Call) -> None:
+    """A move names its sender by a URL, so one that waited could read a successor's pages.
+
+    Its agent's mark follows its offsets, where a peer without this guard does not look.
+    """
+
+    @around(owner)
+    async def async_batched_submit_put_task(
+        self: Any, old: _Call, keys: Any, objs: Any, transfer_spec: Any, *rest: Any, **more: Any
+    ) -> Any:
+        if agent := getattr(self.transfer_channel, "nixl_agent", None):
+            offsets = [*transfer_spec["offsets"], _mark_of(agent.name)]
+            transfer_spec = transfer_spec | {"offsets": offsets}
+        return await old(keys, objs, transfer_spec, *rest, **more)
+
+    @around(owner)
+    async def _handle_batched_lookup_and_put(self: Any, old: _Call, msg: Any) -> Any:
+        pages = getattr(self.transfer_channel, "remote_xfer_handlers_dict", {}).get(msg.sender_id)
+        mark, known_agent = min(msg.offsets, default=0), getattr(pages, "_owner", None)
+        if mark < 0 and known_agent is not None and mark != _mark_of(known_agent):
+            return answer(num_read_chunks=0)
+        return await old(msg)
+
+
+def _mark_of(agent: str) -> int:
+    """It is negative, as no offset is."""
+    return ~int.from_bytes(hashlib.sha256(agent.encode()).digest()[:7], "little")

@@ -14,8 +14,8 @@ from typing import Any
 
 from ._patching import around
 
-_MARK = b"stile-pd"
-_SLOTS_FOR_A_WRITE = 500  # So that they fit a notification that goes with the WRITE.
+WRITTEN = b"stile-pd"
+SLOTS_FOR_A_WRITE = 500  # So that they fit a notification that goes with the WRITE.
 _Call = Callable[..., Any]
 
 
@@ -58,8 +58,8 @@ class _Chunks(dict[Any, Any]):
     def hear(self) -> None:
         for notes in self._agent.get_new_notifs().values():
             for note in notes:
-                if note.startswith(_MARK):
-                    for slot in array.array("Q", note[len(_MARK) :]):
+                if note.startswith(WRITTEN):
+                    for slot in array.array("Q", note[len(WRITTEN) :]):
                         self._end_write(slot)
 
     def _awaited(self, key: Any) -> _Held | None:
@@ -133,12 +133,12 @@ def _notify_of_writes(channel: Any) -> None:
     write, prepare = channel.batched_write, channel.nixl_agent.make_prepped_xfer
 
     def make_prepped_xfer(operation: str, ours: Any, pages: Any, theirs: Any, slots: Any) -> Any:
-        note = _MARK + array.array("Q", slots).tobytes() if operation == "WRITE" else b""
+        note = WRITTEN + array.array("Q", slots).tobytes() if operation == "WRITE" else b""
         return prepare(operation, ours, pages, theirs, slots, note)
 
     def batched_write(objects: Any, transfer_spec: dict[str, Any]) -> int:
-        for first in range(0, len(objects), _SLOTS_FOR_A_WRITE):
-            part = slice(first, first + _SLOTS_FOR_A_WRITE)
+        for first in range(0, len(objects), SLOTS_FOR_A_WRITE):
+            part = slice(first, first + SLOTS_FOR_A_WRITE)
             slots = transfer_spec["remote_indexes"][part]
             write(objects[part], transfer_spec | {"remote_indexes": slots})
         return len(objects)

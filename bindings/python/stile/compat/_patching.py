@@ -7,17 +7,17 @@ from importlib.machinery import PathFinder
 from typing import Any
 
 
-def around(owner: Any) -> Callable[[Callable[..., Any]], None]:
-    """Replaces the method of the function's name. The function gets `self`, then the old method."""
+def around(owner: Any, name: str = "") -> Callable[[Callable[..., Any]], None]:
+    """Replaces the method of that name, or the function's. That gets `self`, then the old one."""
 
     def replace(new: Callable[..., Any]) -> None:
-        old = getattr(owner, new.__name__)
+        old = getattr(owner, name or new.__name__)
 
         @functools.wraps(old)
         def method(self: Any, *arguments: Any, **keywords: Any) -> Any:
             return new(self, functools.partial(old, self), *arguments, **keywords)
 
-        setattr(owner, new.__name__, method)
+        setattr(owner, name or new.__name__, method)
 
     return replace
 

@@ -1,0 +1,179 @@
+"""In the asynchronous PD backend of LMCache 0.4, decode lists a chunk only once it has arrived.
+
+LMCache lists a chunk as soon as it has room for it, in place of any other of that key. It frees
+that one's slot, which a request may be about to read or a sender still be writing. With this a new
+chunk is kept aside until its sender says that the WRITE has succeeded, or can no longer land.
+"""
+
+import array
+import asyncio
+import collections
+import itertools
+import logging
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from ._lmcache_pd import SLOTS_FOR_A_WRITE, WRITTEN
+from ._patching import around
+
+# Either mark is followed by the WRITE's slots, and then by its number, which is no slot's.
+_FAILED = b"stile-failed-pd"
+_FIRST_NUMBER = 1 << 63
+_NUMBERS_KEPT = 1024
+_Call = Callable[..., Any]
+_log = logging.getLogger("stile.compat")
+
+
+@dataclass
+class _Awaited:
+    key: Any
+    chunk: Any
+    task: object  # The one that allocated it.
+
+
+class _Arrivals:
+    """One sender's. A WRITE that failed may have arrived, and its slots be another's by now."""
+
+    def __init__(self) -> None:
+        self._latest: collections.deque[int] = collections.deque()
+        self._forgotten = 0
+
+    def add(self, number: int) -> None:
+        self._latest.append(number)
+        if len(self._latest) > _NUMBERS_KEPT:
+            self._forgotten = max(self._forgotten, self._latest.popleft())
+
+    def may_have(self, number: int) -> bool:
+        return number <= self._forgotten or number in self._latest
+
+
+class _Decode:
+    """The chunks that are kept aside. Hold LMCache's `data_lock` for every call."""
+
+    def __init__(self, backend: Any):
+        self._backend = backend
+        self._awaited: dict[int, _Awaited] = {}  # By slot.
+        self._wanted: dict[Any, set[int]] = {}  # By key, the slots allocated since its removal.
+        self._arrivals: dict[str, _Arrivals] = collections.defaultdict(_Arrivals)
+
+    def expect(self, key: Any, chunk: Any) -> None:
+        self._awaited[chunk.meta.address] = _Awaited(key, chunk, asyncio.current_task())
+        self._wanted.setdefault(key, set()).add(chunk.meta.address)
+
+    def remove(self, key: Any) -> None:
+        self._wanted.pop(key, None)
+
+    def undo_allocation(self) -> None:
+        """That of this task, whose slots no sender has been told."""
+        task = asyncio.current_task()
+        self._end([at for at, each in self._awaited.items() if each.task is task], arrived=False)
+
+    def hear(self) -> None:
+        for sender, notes in self._backend.transfer_channel.nixl_agent.get_new_notifs().items():
+            for note in notes:
+                if note.startswith(WRITTEN):
+                    words = array.array("Q", note[len(WRITTEN) :])
+                    self._arrivals[sender].add(words[-1])
+                    self._end(words, arrived=True)
+                elif note.startswith(_FAILED):
+                    words = array.array("Q", note[len(_FAILED) :])
+                    if not self._arrivals[sender].may_have(words[-1]):
+                        self._end(words, arrived=False)
+
+    def _end(self, slots: Iterable[int], *, arrived: bool) -> None:
+        for slot in slots:
+            if (awaited := self._awaited.pop(slot, None)) is None:
+                continue
+            wanted = self._wanted.get(awaited.key, set())
+            if arrived and slot in wanted and awaited.key not in self._backend.data:
+                self._backend.data[awaited.key] = awaited.chunk
+            else:
+                awaited.chunk.ref_count_down()
+            wanted.discard(slot)
+            if not wanted:
+                self.remove(awaited.key)
+
+
+def guard(module: Any) -> None:
+    owner: Any = getattr(module, "PDBackendAsync", None)
+    hooks = "_init_sender", "_init_receiver", "_async_allocate_and_put", "allocate", "put"
+    if not all(hasattr(owner, name) for name in (*hooks, "contains", "get_blocking", "remove")):
+        _log.warning("In this LMCache, the PD backend may serve chunks that have not been written.")
+        return
+    owner._stile = None
+
+    @around(owner)
+    def _init_sender(self: Any, old: _Call) -> None:
+        if hasattr(self.transfer_channel, "nixl_agent"):
+            _notify_of_outcomes(self.transfer_channel)
+        old()
+
+    @around(owner)
+    def _init_receiver(self: Any, old: _Call) -> None:
+        if hasattr(self.transfer_channel, "nixl_agent"):
+            self._stile = _Decode(self)
+        old()
+
+    @around(owner)
+    async def _async_allocate_and_put(self: Any, old: _Call, request: Any) -> Any:
+        try:
+            return await old(request)
+        except BaseException:
+            if self._stile:
+                with self.data_lock:
+                    self._stile.undo_allocation()
+            raise
+
+    @around(owner)
+    def put(self: Any, old: _Call, key: Any, mem_obj: Any) -> None:
+        if not self._stile:
+            old(key, mem_obj)
+            return
+        with self.data_lock:
+            self._stile.expect(key, mem_obj)
+
+    @around(owner)
+    def remove(self: Any, old: _Call, key: Any, *arguments: Any, **keywords: Any) -> Any:
+        if self._stile:
+            with self.data_lock:
+                self._stile.hear()
+                self._stile.remove(key)
+        return old(key, *arguments, **keywords)
+
+    def having_heard(self: Any, old: _Call, *arguments: Any, **keywords: Any) -> Any:
+        if self._stile:
+            with self.data_lock:
+                self._stile.hear()
+        return old(*arguments, **keywords)
+
+    for name in ("allocate", "contains", "get_blocking"):
+        around(owner, name)(having_heard)
+
+
+def _notify_of_outcomes(channel: Any) -> None:
+    agent, numbers = channel.nixl_agent, itertools.count(_FIRST_NUMBER)
+    write, prepare = channel.async_batched_write, agent.make_prepped_xfer
+
+    def make_prepped_xfer(operation: str, ours: Any, pages: Any, theirs: Any, words: Any) -> Any:
+        note = WRITTEN + array.array("Q", words).tobytes()
+        return prepare(operation, ours, pages, theirs, words[:-1], note)
+
+    async def async_batched_write(objects: Any, transfer_spec: dict[str, Any]) -> int:
+        starts = range(0, len(objects), SLOTS_FOR_A_WRITE)
+        parts = (slice(first, first + SLOTS_FOR_A_WRITE) for first in starts)
+        slots = transfer_spec["remote_indexes"]
+        left = [(objects[part], [*slots[part], next(numbers)]) for part in parts]
+        try:
+            while left:
+                chunks, words = left[0]
+                await write(chunks, transfer_spec | {"remote_indexes": words})
+                del left[0]
+        except Exception:  # Not a task that is cancelled, since its WRITE goes on.
+            decode = channel.remote_xfer_handlers_dict[transfer_spec["receiver_id"]]
+            for _, words in left:
+                agent.send_notif(decode._owner, _FAILED + array.array("Q", words).tobytes())
+            raise
+        return len(objects)
+
+    agent.make_prepped_xfer, channel.async_batched_write = make_prepped_xfer, async_batched_write

@@ -1,0 +1,149 @@
+"""The guard for LMCache's asynchronous PD backend, on a stand-in for that backend."""
+
+import asyncio
+import contextlib
+import threading
+from types import SimpleNamespace as Record
+from typing import Any
+
+import pytest
+from stile.compat import _lmcache_pd_async
+
+SLOTS = 1200
+
+
+class Channel:
+    """It is its own agent, and its own peer."""
+
+    def __init__(self) -> None:
+        self.nixl_agent = self
+        self.remote_xfer_handlers_dict = {"decode": Record(_owner="decode")}
+        self.notes: list[bytes] = []
+        self.fate = "succeeds"
+
+    def make_prepped_xfer(self, *arguments: Any) -> None:
+        _, _, chunks, _, slots, note = arguments
+        assert len(chunks) == len(slots)
+        if self.fate != "fails":
+            self.notes.append(note)
+
+    async def async_batched_write(self, objects: Any, transfer_spec: Any) -> None:
+        self.make_prepped_xfer("WRITE", None, objects, None, transfer_spec["remote_indexes"])
+        if self.fate != "succeeds":
+            raise ConnectionError
+
+    def send_notif(self, _peer: str, note: bytes) -> None:
+        self.notes.append(note)
+
+    def get_new_notifs(self) -> dict[str, list[bytes]]:
+        notes, self.notes = self.notes, []
+        return {"prefill": notes}
+
+
+class Unguarded:
+    def __init__(self) -> None:
+        self.data: dict[Any, Any] = {}
+        self.data_lock, self.transfer_channel = threading.Lock(), Channel()
+        self.free = list(range(SLOTS))
+        self._init_sender()
+        self._init_receiver()
+
+    def _init_sender(self) -> None:
+        pass
+
+    _init_receiver = _init_sender
+
+    def allocate(self) -> Any:
+        slot = self.free.pop()
+        return Record(meta=Record(address=slot), ref_count_down=lambda: self.free.append(slot))
+
+    async def _async_allocate_and_put(self, keys: Any) -> list[int]:
+        slots = []
+        for key in keys:
+            self.put(key, chunk := self.allocate())
+            slots.append(chunk.meta.address)
+        return slots
+
+    def put(self, key: Any, chunk: Any) -> None:
+        self.remove(key)
+        self.data[key] = chunk
+
+    def contains(self, key: Any) -> bool:
+        return key in self.data
+
+    def get_blocking(self, key: Any) -> Any:
+        return self.data[key]
+
+    def remove(self, key: Any) -> None:
+        if key in self.data:
+            self.data.pop(key).ref_count_down()
+
+
+@pytest.fixture
+def backend() -> Unguarded:
+    class Backend(Unguarded):
+        pass
+
+    _lmcache_pd_async.guard(Record(PDBackendAsync=Backend))
+    return Backend()
+
+
+def allocate(backend: Unguarded, keys: Any) -> list[int]:
+    return asyncio.run(backend._async_allocate_and_put(keys))
+
+
+def write(backend: Unguarded, slots: list[int], fate: str = "succeeds") -> None:
+    backend.transfer_channel.fate, spec = fate, {"receiver_id": "decode", "remote_indexes": slots}
+    with contextlib.nullcontext() if fate == "succeeds" else pytest.raises(ConnectionError):
+        asyncio.run(backend.transfer_channel.async_batched_write(objects=slots, transfer_spec=spec))
+
+
+def used_slots(backend: Unguarded) -> set[int]:
+    backend.contains(None)
+    assert len(set(backend.free)) == len(backend.free)
+    return set(range(SLOTS)) - set(backend.free)
+
+
+def test_a_chunk_that_has_arrived_is_not_replaced(backend: Unguarded) -> None:
+    first = allocate(backend, "a")
+    assert not backend.contains("a")
+    write(backend, first)
+    second = allocate(backend, "a")
+    assert [backend.get_blocking("a").meta.address] == first
+    write(backend, second)
+    assert [backend.get_blocking("a").meta.address] == first == list(used_slots(backend))
+
+
+def test_a_slot_is_kept_until_its_sender_has_written_it(backend: Unguarded) -> None:
+    slow, quick = allocate(backend, "a"), allocate(backend, "a")
+    write(backend, quick)
+    assert [backend.get_blocking("a").meta.address] == quick
+    backend.remove("a")
+    assert used_slots(backend) == set(slow)
+    write(backend, slow)
+    assert not backend.contains("a") and not used_slots(backend)
+
+
+@pytest.mark.parametrize("count", [1, SLOTS])
+def test_a_write_that_fails_gives_back_its_slots(backend: Unguarded, count: int) -> None:
+    write(backend, allocate(backend, range(count)), "fails")
+    assert not backend.contains(0) and not used_slots(backend)
+
+
+def test_so_does_an_allocation_that_fails(backend: Unguarded) -> None:
+    kept = allocate(backend, "a")
+    with pytest.raises(IndexError):
+        allocate(backend, range(SLOTS))
+    assert used_slots(backend) == set(kept)
+
+
+@pytest.mark.parametrize("others", [0, 1100])
+def test_a_failed_write_that_arrived_frees_no_later_use(backend: Unguarded, others: int) -> None:
+    write(backend, slots := allocate(backend, "a"), "arrives, but fails")
+    late = backend.transfer_channel.notes.pop()
+    for _ in range(others):
+        write(backend, [SLOTS])
+    backend.remove("a")
+    assert allocate(backend, "b") == slots
+    backend.transfer_channel.notes.append(late)
+    assert used_slots(backend) == set(slots)
