@@ -5,6 +5,7 @@ tests/vllm has the tests with the real 0.10.2.
 
 import importlib.metadata
 import sys
+import threading
 from types import SimpleNamespace as Record
 
 import pytest
@@ -182,3 +183,28 @@ def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guard
         prefill.add_request(Record(request_id="a", kv_transfer_params={"do_remote_decode": True}))
         names.update(prefill.requests)
     assert len(names) == 2
+
+
+def test_decode_shakes_hands_again_with_a_restarted_prefill_of_the_same_id(rank) -> None:
+    worker = Record(nixl_wrapper=rank("decode").agent, engine_id="decode", tp_rank=0)
+    worker._handshake_lock, worker._recving_transfers = threading.Lock(), {}
+    guard, posted = nixl._Rank(worker), []
+
+    def shake_hands(run: str) -> None:
+        name = worker.nixl_wrapper.add_remote_agent(rank(run).agent.get_agent_metadata())
+        worker._remote_agents, worker._tp_size = {"p": {0: name}}, {"p": 1, "decode": 1}
+        worker.dst_xfer_side_handles, worker.dst_num_blocks = {"p": None}, {"p": 8}
+        guard.runs["p"], guard.tables["p"] = run, 1
+
+    def is_known_after(run: str) -> bool:
+        guard.forget_predecessor(Record(remote_engine_id="p", stile_run=run))
+        return bool(worker._remote_agents or worker.dst_xfer_side_handles or worker.dst_num_blocks)
+
+    shake_hands("first")
+    assert is_known_after("first") and not is_known_after("second")
+    shake_hands("second")
+    assert is_known_after("second") and is_known_after("first")
+    for run in ("first", "second"):
+        meta = Record(remote_engine_id="p", stile_run=run, stile_number=1, local_block_ids=[1])
+        guard.begin(run, meta, lambda name, _: posted.append(name))
+    assert posted == ["second"]

@@ -41,6 +41,7 @@ class _Rank:
         self.runs: dict[str, str] = {}  # Likewise, the run that the table is of.
         self.failed: set[str] = set()
         self._worker, self._agent = worker, worker.nixl_wrapper
+        self._former_runs: set[str] = set()
         self._reads: dict[str, _Read] = {}
         self._words = array.array("Q", bytes(2 * _WORDS * _WORD_BYTES))  # The table, then slots.
         self._slots = list(range(_WORDS, 2 * _WORDS))
@@ -52,12 +53,28 @@ class _Rank:
         number = self.numbers.pop(name)
         self._words[number % _WORDS] = max(number, self._words[number % _WORDS])
 
+    def forget_predecessor(self, meta: Any) -> None:
+        """vLLM shakes hands once for each engine id, though a new run may have that id."""
+        worker, engine = self._worker, meta.remote_engine_id
+        with worker._handshake_lock:
+            if engine not in worker._remote_agents or not isinstance(meta.stile_run, str):
+                return
+            if meta.stile_run == self.runs[engine] or meta.stile_run in self._former_runs:
+                return
+            self._former_runs.add(self.runs.pop(engine))
+            for name in worker._remote_agents.pop(engine).values():
+                self._agent.remove_remote_agent(name)
+            del worker.dst_xfer_side_handles[engine]
+            if engine != worker.engine_id:
+                del worker._tp_size[engine], worker.dst_num_blocks[engine]
+
     def begin(self, name: str, meta: Any, post: _Call) -> None:
         if not meta.local_block_ids:
             self._worker._recving_metadata.pop(name, None)
             return self._notify(meta)
         read = self._reads[name] = _Read(meta)
         try:
+            self._check_run(meta)
             post(name, meta)
             [(read.handle, _)] = self._worker._recving_transfers.pop(name)
         except Exception as error:
@@ -88,14 +105,11 @@ class _Rank:
         if (state := self._agent.check_xfer_state(read.handle)) != "DONE":
             return None if state == "PROC" else False
         number, table = read.meta.stile_number, self.tables[read.meta.remote_engine_id]
+        self._check_run(read.meta)
         if not table:
             return True
-        if not isinstance(number, int) or read.meta.stile_run is None:
-            raise ValueError(f"the proxy has dropped {_NUMBER} or {_RUN} from kv_transfer_params")
-        if read.meta.stile_run != self.runs[read.meta.remote_engine_id]:
-            raise ValueError("another prefill process has had its engine id")
         if read.slot is not None:
-            return self._words[read.slot] < number
+            return bool(self._words[read.slot] < number)
         self._agent.release_xfer_handle(read.handle)
         read.slot = self._slots.pop()
         ours, theirs = (
@@ -105,6 +119,14 @@ class _Rank:
         read.handle = self._agent.initialize_xfer("READ", ours, theirs, self._source(read.meta)[0])
         self._agent.transfer(read.handle)
         return None
+
+    def _check_run(self, meta: Any) -> None:
+        """A prefill that lacks this plugin has no run, and gives none to its handoffs."""
+        run = self.runs[meta.remote_engine_id]
+        if run and (not isinstance(meta.stile_number, int) or meta.stile_run is None):
+            raise ValueError(f"the proxy has dropped {_NUMBER} or {_RUN} from kv_transfer_params")
+        if (meta.stile_run or "") != run:
+            raise ValueError("another prefill process has had its engine id")
 
     def _source(self, meta: Any) -> tuple[Any, int]:
         """The agent that this rank reads from, and how many ranks do."""
@@ -207,6 +229,8 @@ def _guard_transfers(module: Any) -> None:
     @around(owner)
     def start_load_kv(self: Any, old: _Call, step: Any) -> None:
         self._stile.numbers.update(step.stile_numbers)
+        for meta in step.reqs_to_recv.values():
+            self._stile.forget_predecessor(meta)
         old(step)
 
     @around(owner)
