@@ -197,3 +197,24 @@ def test_a_sender_with_no_descriptor_left_to_ask_etcd_does_not_outstay_its_lease
         """
     )
     assert output.split() == ["0", "-1", "0"]
+
+
+@pytest.mark.parametrize("limit", ["RLIMIT_AS", "RLIMIT_DATA"])
+def test_freed_managed_buffers_leave_a_limited_process_its_room(limit: str) -> None:
+    source = f"""
+        import ctypes, mmap, resource, stile
+        memory, size = stile._core.ManagedMemory(1 << 16, 4 << 30), 32 << 20
+        with open("/proc/self/statm") as sizes:
+            used = int(sizes.read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.{limit}, (used + (1 << 30),) * 2)
+        starts = []
+        for _ in range(400):
+            starts.append(start := memory.allocate(size))
+            last = ctypes.c_char.from_address(start + size - 1)
+            assert last.value == bytes(1) and start not in starts[-128:-1]
+            last.value = b"x"
+            memory.free(start)
+            mmap.mmap(-1, 512 << 20, mmap.MAP_PRIVATE).close()
+        assert len(set(starts)) < 140
+    """
+    run_program(source)

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstring>
 #include <tuple>
 
@@ -16,6 +18,8 @@ namespace {
 
 constexpr std::uintptr_t kFirst = std::uintptr_t{32} << 40;
 constexpr std::uintptr_t kChoiceBytes = std::uintptr_t{48} << 40;
+/// Each costs a mapping, and by default a process can have four times as many.
+constexpr std::size_t kMostHoles = 1 << 14;
 
 std::size_t page_bytes() {
   return static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
@@ -36,13 +40,24 @@ void* map(std::uintptr_t hint, std::size_t size_bytes, int flags) {
                 MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
 }
 
+bool has_limit_on_mappings() {
+  rlimit all{};
+  rlimit data{};
+  return ::getrlimit(RLIMIT_AS, &all) == 0 && ::getrlimit(RLIMIT_DATA, &data) == 0 &&
+         (all.rlim_cur != RLIM_INFINITY || data.rlim_cur != RLIM_INFINITY);
+}
+
+auto range(std::uintptr_t start, std::size_t size_bytes) {
+  return boost::icl::interval<std::uintptr_t>::right_open(start, start + size_bytes);
+}
+
 }  // namespace
 
 ManagedMemory::ManagedMemory(std::size_t most_resting, std::size_t most_resting_bytes)
     : most_resting_(most_resting), most_resting_bytes_(most_resting_bytes), top_(random_start()) {}
 
 ManagedMemory::~ManagedMemory() {
-  for (const auto& [start, size_bytes] : mapped_) ::munmap(pointer_to(start), size_bytes);
+  for (const auto& each : mapped_) ::munmap(pointer_to(each.lower()), boost::icl::length(each));
 }
 
 std::uintptr_t ManagedMemory::allocate(std::size_t size_bytes) {
@@ -51,16 +66,23 @@ std::uintptr_t ManagedMemory::allocate(std::size_t size_bytes) {
   };
   if (size_bytes == 0 || size_bytes > kChoiceBytes) throw refusal();
   size_bytes += -size_bytes % page_bytes();
-  if (!has_gap(size_bytes) && !grow(size_bytes)) {
-    if (size_bytes > resting_bytes_) throw refusal();
-    while (!has_gap(size_bytes) && !resting_.empty()) end_oldest_rest();
-    if (!has_gap(size_bytes)) throw refusal();
+  for (;;) {
+    if (!has_gap(size_bytes)) {
+      if (grow(size_bytes)) continue;
+      // Addresses that are not mapped have no room to give.
+      if (size_bytes > resting_bytes_ || !unmapped_.empty()) throw refusal();
+      while (!has_gap(size_bytes) && !resting_.empty()) end_oldest_rest();
+      if (!has_gap(size_bytes)) throw refusal();
+    }
+    const auto [gap_bytes, start] = *gaps_by_size_.lower_bound({size_bytes, 0});
+    const int error = map_again(start, size_bytes);
+    if (error != 0 && error != EEXIST) throw refusal();
+    close(gaps_.find(start));
+    if (gap_bytes > size_bytes) open(start + size_bytes, gap_bytes - size_bytes);
+    if (error == EEXIST) continue;  // Those addresses are lost to us.
+    allocated_.emplace(start, size_bytes);
+    return start;
   }
-  const auto [gap_bytes, start] = *gaps_by_size_.lower_bound({size_bytes, 0});
-  close(gaps_.find(start));
-  if (gap_bytes > size_bytes) open(start + size_bytes, gap_bytes - size_bytes);
-  allocated_.emplace(start, size_bytes);
-  return start;
 }
 
 void ManagedMemory::free(std::uintptr_t start) {
@@ -70,8 +92,8 @@ void ManagedMemory::free(std::uintptr_t start) {
   resting_.emplace_back(start, size_bytes);
   resting_bytes_ += size_bytes;
   allocated_.erase(found);
-  // It fails for pages that are locked.
-  if (::madvise(pointer_to(start), size_bytes, MADV_DONTNEED) != 0)
+  // The advice fails for pages that are locked.
+  if (!unmap(start, size_bytes) && ::madvise(pointer_to(start), size_bytes, MADV_DONTNEED) != 0)
     std::memset(pointer_to(start), 0, size_bytes);
   while (resting_.size() > most_resting_ ||
          resting_bytes_ - resting_.front().second > most_resting_bytes_) {
@@ -94,14 +116,36 @@ bool ManagedMemory::grow(std::size_t size_bytes) {
   if (mapping == MAP_FAILED) return false;
   const auto start = reinterpret_cast<std::uintptr_t>(mapping);
   top_ += size_bytes;
-  const auto next = mapped_.lower_bound(start);
-  if (next != mapped_.begin() && std::prev(next)->first + std::prev(next)->second == start) {
-    std::prev(next)->second += size_bytes;
-  } else {
-    mapped_.emplace(start, size_bytes);
+  mapped_ += range(start, size_bytes);
+  // If the kernel has chosen another place, that may be one that is resting.
+  if (boost::icl::intersects(unmapped_, range(start, size_bytes))) {
+    unmapped_ -= range(start, size_bytes);
+    return true;
   }
   open(start, size_bytes);
   return true;
+}
+
+int ManagedMemory::map_again(std::uintptr_t start, std::size_t size_bytes) {
+  for (const auto& hole : unmapped_& range(start, size_bytes)) {
+    const std::size_t hole_bytes = boost::icl::length(hole);
+    void* const mapping = map(hole.lower(), hole_bytes, MAP_NORESERVE | MAP_FIXED_NOREPLACE);
+    if (mapping == MAP_FAILED) return errno;
+    if (mapping != pointer_to(hole.lower())) {  // Before Linux 4.17, the place is only a hint.
+      ::munmap(mapping, hole_bytes);
+      return EEXIST;
+    }
+    mapped_ += hole;
+    unmapped_ -= hole;
+  }
+  return 0;
+}
+
+bool ManagedMemory::unmap(std::uintptr_t start, std::size_t size_bytes) {
+  if (!has_limit_on_mappings() || unmapped_.iterative_size() >= kMostHoles) return false;
+  unmapped_ += range(start, size_bytes);
+  mapped_ -= range(start, size_bytes);
+  return ::munmap(pointer_to(start), size_bytes) == 0;
 }
 
 /// If memory runs out here, addresses are lost, but none is ever given out twice.

@@ -7,9 +7,11 @@
 // A sender may not have heard that a buffer is free. So its address rests before it is used again.
 //
 // The stretch stays mapped, and only its pages are given back: a process can have few mappings.
+// But under `ulimit -v` or `-d` the program needs that room, so free addresses are unmapped.
 // The interpreter's lock guards all of this.
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -34,9 +36,13 @@ class ManagedMemory {
 
  private:
   using Sizes = std::map<std::uintptr_t, std::size_t>;  // By start.
+  using Addresses = boost::icl::interval_set<std::uintptr_t>;
 
   [[nodiscard]] bool has_gap(std::size_t size_bytes) const;
   [[nodiscard]] bool grow(std::size_t size_bytes);
+  /// Gives 0, or the errno.
+  [[nodiscard]] int map_again(std::uintptr_t start, std::size_t size_bytes);
+  [[nodiscard]] bool unmap(std::uintptr_t start, std::size_t size_bytes);
   void open(std::uintptr_t start, std::size_t size_bytes);
   void close(Sizes::iterator gap);
   void end_oldest_rest();
@@ -44,7 +50,8 @@ class ManagedMemory {
   const std::size_t most_resting_;
   const std::size_t most_resting_bytes_;
   std::uintptr_t top_;  // Where it asks for the next mapping.
-  Sizes mapped_;
+  Addresses mapped_;
+  Addresses unmapped_;  // They rest or are in gaps, unless another has mapped them since.
   Sizes allocated_;
   std::list<std::pair<std::uintptr_t, std::size_t>> resting_;
   std::size_t resting_bytes_ = 0;
