@@ -743,6 +743,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Python's `flush()` succeeded for a lost block that another task waited for](flush-succeeds-beside-a-waiter.md)
 - [An exit cancelled work that was only waiting its turn](exit-cancels-work-that-is-moving.md)
 - [An exit cancelled work that waited 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
+- [LMCache's asynchronous PD backend served unwritten chunks, or another prompt's](lmcache-async-pd-serves-wrong-chunks.md)
+- [A move in LMCache read the pages of its sender's successor](lmcache-p2p-move-reads-restarted-senders-pages.md)
+- [A NIXL write to a paused peer was lost in silence at the end of a pool, or at exec](nixl-write-lost-silently-at-pool-end-or-exec.md)
+- [An exit hung while a daemon thread kept putting to the same peer](exit-hangs-beside-a-daemon-threads-puts.md)
+- [Freed managed buffers used up the address space under `ulimit -v`](mooncake-freed-buffers-exhaust-address-space.md)
+- [The innermost of three NIXL registrations was revoked though the middle one remained](nixl-inner-of-three-registrations-is-revoked.md)
+- [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)

@@ -10,5 +10,7 @@
 
 **Fix.** The owner keeps a view's key for as long as the pool's, if whoever got the one got the other too. So no key opens memory that its holder could not reach anyway. A view whose key was given out before the pool was registered is still revoked at once, and so are views beyond 65,536. A transfer to exactly such a view fails until newer metadata is added.
 
-**Test.** The last two tests in bindings/python/tests/nixl_answers_test.py.
+**What was considered for the rest,** and not built. The owner cannot tell a peer that has only the view's key from one that has the pool's too. A second key for the view, given out with the pool's, would tell them apart. But each pool that comes and goes around a lasting view would add a key that cannot be revoked. A sender could try the pool's key after `bad_key`, but a `WRITE` that is posted again could land over a later one. To choose the pool's key for such views brings back nixl-outer-deregistration-breaks-inner.
+
+**Test.** `test_a_pools_page_outlasts_the_view_…` and the test after it in bindings/python/tests/nixl_answers_test.py.
 `test_a_pools_page_outlasts_a_view_…` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -40,16 +40,15 @@ Status Agent::register_one(ByteRange range) {
   if (const auto found = local_.find(place); found != local_.end()) {
     if (found->second.times++ > 0) return {};
     --outliving_;
-    ++edition_;
+    found->second.registered_at = ++edition_;
     coverage_.reset();
     return {};
   }
   // The entry is made first, so that no region is left open if there is no memory for it.
   decltype(local_) entry{{place, {}}};
   return backend_->register_memory(range.offset, range.size_bytes).map([&](Registration made) {
-    entry.begin()->second = {made, 1};
+    entry.begin()->second = {made, 1, ++edition_};
     local_.merge(entry);
-    ++edition_;
     coverage_.reset();
   });
 }
@@ -63,6 +62,7 @@ Status Agent::deregister_one(ByteRange range) {
                                              range.size_bytes, range.offset));
   }
   Local& local = found->second;
+  if (local.times == 1) pass_on_views(local.registration);
   if (--local.times > 0) return {};
   ++edition_;
   coverage_.reset();
@@ -90,6 +90,30 @@ Status Agent::deregister_one(ByteRange range) {
   return status;
 }
 
+// To the registrations between them and a pool that is about to end. An heir has no other pool, so
+// it never outlives its registration, and its end is that of its views.
+void Agent::pass_on_views(const Registration& pool) {
+  std::vector<Local*> views;
+  std::vector<Registration> candidates;
+  for (auto next = local_.lower_bound({pool.address, 0});
+       next != local_.end() && next->first.first < pool.end(); ++next) {
+    Local& each = next->second;
+    const bool is_view = each.pool && each.pool->key == pool.key;
+    if (is_view) views.push_back(&each);
+    if (each.times == 0 || each.registration.key == pool.key) continue;
+    if (is_view || !each.pool || !is_registered(*each.pool))
+      candidates.push_back(each.registration);
+  }
+  const Coverage heirs(std::move(candidates));
+  for (Local* const view : views) {
+    const Registration& own = view->registration;
+    const Registration* const heir = heirs.find_outermost(own.address, own.size_bytes);
+    if (heir == nullptr || heir->key == own.key) continue;
+    if (local_.at({heir->address, heir->size_bytes}).registered_at <= view->published_at)
+      view->pool = *heir;
+  }
+}
+
 std::vector<Registration> Agent::registrations() const {
   std::vector<Registration> all;
   all.reserve(local_.size());
@@ -109,7 +133,8 @@ const std::shared_ptr<const Coverage>& Agent::publish() {
   if (coverage_) return coverage_;
   coverage_ = std::make_shared<const Coverage>(registrations());
   for (auto& [place, local] : local_) {
-    if (std::exchange(local.is_published, true)) continue;
+    if (local.published_at != 0) continue;
+    local.published_at = edition_;
     const Registration* const outermost = coverage_->find_outermost(place.first, place.second);
     if (outermost->key != local.registration.key) local.pool = *outermost;
   }

@@ -42,8 +42,9 @@ class Agent {
   /// around it. So that key outlives the view's registration, for as long as that pool's lasts.
   struct Local {
     Registration registration;
-    std::size_t times = 0;  ///< 0 for a view that has outlived its registration.
-    bool is_published = false;
+    std::size_t times = 0;            ///< 0 for a view that has outlived its registration.
+    std::uint64_t registered_at = 0;  ///< The edition since which it has been, without a break.
+    std::uint64_t published_at = 0;   ///< The first edition in which its key was given out, or 0.
     /// One around it, whose key has been given out whenever its own has.
     std::optional<Registration> pool{};
   };
@@ -54,6 +55,7 @@ class Agent {
 
   [[nodiscard]] Status register_one(ByteRange range);
   [[nodiscard]] Status deregister_one(ByteRange range);
+  void pass_on_views(const Registration& pool);
   [[nodiscard]] std::vector<Registration> registrations() const;
   [[nodiscard]] const std::shared_ptr<const Coverage>& publish();
   [[nodiscard]] bool is_registered(const Registration& registration) const;

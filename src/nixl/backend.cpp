@@ -88,6 +88,7 @@ Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) tr
 
 Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
     : node_(node),
+      deadline_(deadline),
       self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process())),
       transfers_(node, &doorbell_),
       sequencer_(transfers_, doorbell_, self_->address_space, deadline),
@@ -285,6 +286,19 @@ void Backend::wait() {
     }
   }
   messenger_.wait(TransferOptions::kLeastDeadline);
+}
+
+void Backend::log_unfinished() {
+  std::vector<Running> all = running();
+  std::erase_if(all, [](const Running& each) { return each.heard->load(); });
+  const auto count = std::erase_if(all, [](const Running& each) { return !each.outcome(); });
+  log_unheard(all);
+  if (count > 0) {
+    const std::string line =
+        fmt::format("stile: {} NIXL transfer(s) may be lost if this process ends now\n", count);
+    std::fputs(line.c_str(), stderr);
+  }
+  messenger_.log_waiting();
 }
 
 Status Backend::close() {

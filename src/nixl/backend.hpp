@@ -47,6 +47,7 @@ class Backend {
   ~Backend() { close(); }
 
   [[nodiscard]] const std::shared_ptr<const Peer>& self() const { return self_; }
+  [[nodiscard]] std::chrono::nanoseconds deadline() const { return deadline_; }
   /// With no registrations.
   [[nodiscard]] Result<Metadata> metadata() const;
 
@@ -77,6 +78,8 @@ class Backend {
   void flush();
   /// The same, for a process that may go on: it gives no message up, and logs nothing.
   void wait();
+  /// For such a process. Logs what has failed unheard, and what its end would cut off.
+  void log_unfinished();
   /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
   /// It can fail only as Region::revoke() does.
   Status close();
@@ -94,6 +97,7 @@ class Backend {
   [[nodiscard]] std::vector<Running> running() const;
 
   Node& node_;
+  const std::chrono::nanoseconds deadline_;
   const std::shared_ptr<const Peer> self_;
   const std::uint64_t host_ = this_host();
   Doorbell doorbell_;

@@ -87,6 +87,23 @@ void Messenger::flush(std::chrono::nanoseconds timeout) {
   std::fputs(complaints.c_str(), stderr);
 }
 
+void Messenger::log_waiting() {
+  std::unique_lock lock(mutex_);
+  for (auto& [incarnation, queue] : queues_) {
+    std::size_t count = 0;
+    for (Message& each : queue.messages) {
+      if (!each.receipt && !each.has_ended && !std::exchange(each.is_logged, true)) ++count;
+    }
+    if (count == 0) continue;
+    complaints_ +=
+        fmt::format("stile: {} notification(s) to agent {} may be lost if this process ends now\n",
+                    count, values::quote(queue.peer->name));
+  }
+  const std::string complaints = std::exchange(complaints_, {});
+  lock.unlock();
+  std::fputs(complaints.c_str(), stderr);
+}
+
 void Messenger::close() {
   {
     const std::lock_guard lock(mutex_);

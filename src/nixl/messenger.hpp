@@ -52,6 +52,8 @@ class Messenger {
   void wait(std::chrono::nanoseconds timeout);
   /// The same. Lone messages that take longer than this fail.
   void flush(std::chrono::nanoseconds timeout);
+  /// Logs, once for each, the lone messages that have yet to arrive. They are still tried.
+  void log_waiting();
   /// For when the transfers have been closed, which fails whatever is left.
   void close();
 
@@ -62,6 +64,7 @@ class Messenger {
     std::shared_ptr<Receipt> receipt{};
     std::optional<Transfer> after{};
     bool has_ended = false;  ///< Then it only waits to reach the front of its queue.
+    bool is_logged = false;  ///< By log_waiting().
 
     [[nodiscard]] std::size_t cost_bytes() const { return sizeof(Message) + text.size(); }
     void end(const Status& outcome);

@@ -69,6 +69,15 @@ class OwnedAgent {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().wait(); });
   }
 
+  void log_unfinished() const {
+    if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().log_unfinished(); });
+  }
+
+  [[nodiscard]] double deadline_s() const {
+    const auto deadline = unlocked([](Agent& agent) { return agent.backend().deadline(); });
+    return std::chrono::duration<double>(deadline).count();
+  }
+
   void flush() const {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
   }
@@ -246,6 +255,8 @@ void bind_nixl(py::module_& module) {
       .def("receive", &OwnedAgent::receive)
       .def("put_back", &OwnedAgent::put_back)
       .def("wait", &OwnedAgent::wait)
+      .def("log_unfinished", &OwnedAgent::log_unfinished)
+      .def("deadline_s", &OwnedAgent::deadline_s)
       .def("flush", &OwnedAgent::flush)
       .def("close", [](OwnedAgent& self, const py::dict& held, bool raises) {
         const Status losses = self.close(held);

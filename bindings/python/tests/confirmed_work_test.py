@@ -169,6 +169,25 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
     run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
 
 
+def test_a_daemon_threads_puts_do_not_prolong_an_exit() -> None:
+    source = """
+        import contextlib, stile, threading
+        stile._work._LONGEST_STANDSTILL_S = 1
+        node, peer = stile.Node(), stile.Node()
+        end, other = node.connect(peer.address), node.connect(peer.address)
+        held = [end.notify(bytes(4096)) for _ in range(3000)]
+        region, block = peer.register(bytearray(1 << 20)), bytes(1 << 20)
+        def put():
+            with contextlib.suppress(stile.Error):
+                window = [other.put(block, region.handle.at(0)) for _ in range(64)]
+                while True:
+                    window.pop(0).wait()
+                    window.append(other.put(block, region.handle.at(0)))
+        threading.Thread(target=put, daemon=True).start()
+    """
+    run_program(source, stderr=r"the process is ending, .*\n(.* cancelled: .*\n)+")
+
+
 @pytest.mark.parametrize(
     "work, count, take",
     [

@@ -99,7 +99,7 @@ def scene(tmp_path: Path) -> Iterator[Scene]:
 
 
 @pytest.mark.parametrize("work", WORK)
-def test_an_exit_waits_behind_other_senders_at_a_receiver_that_moves(scene: Scene, work: str) -> None:
+def test_an_exit_waits_behind_others_at_a_receiver_that_moves(scene: Scene, work: str) -> None:
     scene.start(work)
     scene.let_pass(50, scene.replace_block if work == "block" else scene.replace_notification)
     scene.expect_all_to_arrive()

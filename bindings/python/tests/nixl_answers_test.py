@@ -1,5 +1,6 @@
 """NIXL's agent moves the bytes that were asked for, and loses or reorders no notification."""
 
+import itertools
 import threading
 
 import pytest
@@ -126,3 +127,27 @@ def test_a_view_does_not_outlast_its_registration_for_a_pool_that_its_peer_never
     receiver.agent.deregister_memory(view)
     with pytest.raises(nixl.nixlBackendError, match="revoked"):
         sender.move("WRITE", [0], [0])
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_the_innermost_of_three_registrations_works_while_any_is_left(ranks, order) -> None:
+    sender, receiver = ranks
+    places = [receiver.pages[1], (receiver.base, 3 * PAGE, 0)]
+    nest = [*(receiver.agent.register_memory([at], "DRAM") for at in places), receiver.registered]
+    sender.meet(receiver)
+    for each in order:
+        sender.move("WRITE", [1], [1])
+        receiver.agent.deregister_memory(nest[each])
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])
+
+
+def test_a_view_does_not_pass_to_a_registration_that_its_peer_never_got(ranks) -> None:
+    sender, receiver = ranks
+    view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    sender.meet(receiver)
+    receiver.agent.register_memory([(receiver.base, 3 * PAGE, 0)], "DRAM")
+    for each in (receiver.registered, view):
+        receiver.agent.deregister_memory(each)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])

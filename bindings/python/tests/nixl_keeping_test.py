@@ -9,6 +9,8 @@ import pytest
 from stile import nixl
 from support import at_every_step, interrupt, run_program
 
+LANES = r"(.* lane \d to .*\n)*"
+
 
 class Tensor:
     """As one of torch, it does not borrow a mapping that it lies in."""
@@ -66,8 +68,35 @@ def test_an_exec_that_fails_gives_no_notification_up(rank):
         agent.node.clear_faults()
         agent.send_notif("receiver", b"second")
     """
-    run_program(source, stderr=r"(.* lane \d to .*\n)*")
+    run_program(source, stderr=rf"{LANES}stile: 1 notification.* may be lost if .*\n{LANES}")
     assert receiver.hear("sender", 2) == [b"first", b"second"]
+
+
+def write_and_exec(receiver, *, deadline_s: int, silence_s: int | None) -> str:
+    return f"""
+        import ctypes, os, stile
+        from stile.nixl import nixl_agent
+        os.environ["STILE_NIXL_DEADLINE_S"] = "{deadline_s}"
+        agent, page = nixl_agent("sender"), ctypes.create_string_buffer(8)
+        agent.register_memory(ours := [(ctypes.addressof(page), 8, 0)], "DRAM")
+        agent.add_remote_agent({receiver.agent.get_agent_metadata()!r})
+        agent.node.inject(stile.Fault.STALL, seconds={silence_s})
+        lists = (agent.get_xfer_descs(each, "DRAM") for each in (ours, [({receiver.base}, 8, 0)]))
+        agent.transfer(agent.initialize_xfer("WRITE", *lists, "receiver", b"written"))
+        agent.send_notif("receiver", b"alone")
+        os.execv("/bin/true", ["true"])
+    """
+
+
+def test_an_exec_waits_for_a_peer_that_is_silent_for_less_than_the_deadline(rank) -> None:
+    receiver = rank("receiver")
+    run_program(write_and_exec(receiver, deadline_s=60, silence_s=8), stderr=LANES)
+    assert sorted(receiver.hear("sender", 2)) == [b"alone", b"written"]
+
+
+def test_an_exec_logs_what_a_silent_peer_has_not_got(rank) -> None:
+    logged = rf"{LANES}stile: 1 NIXL transfer.*\n{LANES}stile: 1 notification.*\n{LANES}"
+    run_program(write_and_exec(rank("receiver"), deadline_s=2, silence_s=None), stderr=logged)
 
 
 @pytest.mark.parametrize("end", ["deregister", "close"])

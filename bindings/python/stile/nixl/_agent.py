@@ -1,12 +1,14 @@
 """NIXL's agent. The logic is in src/nixl; this gives it NIXL's names and exceptions."""
 
+import contextlib
+import time
 from collections.abc import Sequence
 from typing import Any
 
-from .. import _core, _work
+from .. import _core, _waiting, _work
 from .._closing import Closing
 from .._config import Config
-from .._errors import NotFound
+from .._errors import Closed, NotFound
 from .._node import Node
 from .._services import Monitoring
 from . import _descriptors
@@ -35,6 +37,8 @@ class _Session(Closing, _work.Work):
     def __init__(self, node: Node, name: Name):
         self.registrations = Registrations()
         self._core = _core.NixlAgent(node._core, name)
+        self._node_core = node._core
+        self._has_outwaited_a_peer = False
         node._adopt(self)
         _work.Work.__init__(self, None)  # The process's end waits for it, and its node's does not.
 
@@ -43,9 +47,24 @@ class _Session(Closing, _work.Work):
             self._core.flush()
         else:  # The process may go on, so no notification is given up.
             self._core.wait()
+            with contextlib.suppress(Closed):
+                self._wait_for_silent_peers()
+
+    def _wait_for_silent_peers(self) -> None:
+        """Once for each silence. A notification is tried for ten minutes, as many tasks end."""
+
+        def all_answer(seconds: float) -> bool:
+            time.sleep(seconds)
+            return not self._node_core.snapshot()["transfers"]["retrying"]
+
+        if all_answer(0):
+            self._has_outwaited_a_peer = False
+        elif not self._has_outwaited_a_peer:
+            self._has_outwaited_a_peer = not _waiting.block(all_answer, self._core.deadline_s())
+            self._core.wait()
 
     def report(self) -> None:
-        """The core logs failures as it flushes and as it closes."""
+        self._core.log_unfinished()
 
     def abandon(self) -> None:
         self.close()
