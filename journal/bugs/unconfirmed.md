@@ -10,6 +10,5 @@ These were seen on older code, or inferred from the design. None has a test.
 - Memory [grew by 8%](../08-the-history-check.md) in one soak test, and an idle peer [took 30.6 KiB](../measuring-release-0.3.md) among 512 nodes, where the bound is 14.
 - Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md). Two tests of slow lanes have failed by chance: [one in 24 runs under TSan](../one-rule-for-a-late-lane.md#what-is-left), and [the other once](../a-gate-that-can-be-trusted.md).
 - A container that gets a new `boot_id` at each start would look rebooted, so a killed agent's blocks would be discarded.
-- An LMCache writer that is paused past its peer's write TTL might resume before Stile's guard cancels it.
 - After a peer and its neighbour on a bridge both restarted, one or two transfers by a typed address gave `peer_restarted` though the peer was back.
 - On a target with an eighth of a core and 1,500 busy endpoints, 400 of 600 first contacts failed in one run, and 201 with 0.3.0.

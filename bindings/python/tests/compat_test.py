@@ -66,6 +66,20 @@ def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
     assert [Adapter().query_load_result(name) for name in ("prompt", "late")] == ["hit", "miss"]
 
 
+@pytest.mark.parametrize("tag, is_kept", [("p2p", True), ("engine", False)])
+def test_lmcache_keeps_pages_until_the_peer_that_writes_them_is_done(tag, is_kept) -> None:
+    class Manager:
+        def _put_staging(self, key, tag, entry):
+            pass
+
+    _lmcache.guard_reservations(Record(BaseL1Manager=Manager))
+    entry = Record(write_lock=Record(is_locked=bool, unlock=bool))  # It has expired.
+    Manager()._put_staging("key", tag, entry)
+    assert entry.write_lock.is_locked() == is_kept
+    entry.write_lock.unlock()
+    assert not entry.write_lock.is_locked()
+
+
 def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
     assert near.write(far.register(), SIZE - PAGE) == 0
     near.node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)

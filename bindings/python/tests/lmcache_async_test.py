@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 from stile.compat import _lmcache_pd_async
+from support import StillOpen
 
 SLOTS = 1200
 
@@ -147,3 +148,13 @@ def test_a_failed_write_that_arrived_frees_no_later_use(backend: Unguarded, othe
     assert allocate(backend, "b") == slots
     backend.transfer_channel.notes.append(late)
     assert used_slots(backend) == set(slots)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="journal/bugs/lmcache-dead-writers-pages-stay-taken.md"
+)
+def test_a_dead_senders_slot_is_freed_when_its_chunk_comes_again(backend: Unguarded) -> None:
+    allocate(backend, "a")
+    write(backend, second := allocate(backend, "a"))
+    if used_slots(backend) != set(second):
+        raise StillOpen

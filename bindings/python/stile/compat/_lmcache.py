@@ -2,7 +2,8 @@
 
 At its own timeout LMCache frees them, here or at the peer, and lets the transfer run on. With this
 it cancels the transfer first, and waits for the end. A load that ends late is still a miss, since
-the owner's lock on its pages may have expired.
+the owner's lock on its pages may have expired. Pages that are reserved for a peer's write never
+expire, since a writer that has been paused goes on before it can cancel anything.
 """
 
 import logging
@@ -14,6 +15,7 @@ from typing import Any
 from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async
 from ._patching import around, when_imported
 
+_PEERS_TAG = "p2p"
 _Call = Callable[..., Any]
 
 
@@ -59,6 +61,39 @@ def guard_mooncake(module: Any) -> None:
         return False
 
 
+class _LastingLock:
+    """LMCache's TTLLock, locked once, and with no TTL."""
+
+    def __init__(self) -> None:
+        self._count = 1
+
+    def lock(self) -> None:
+        self._count += 1
+
+    def unlock(self) -> None:
+        self._count = max(self._count - 1, 0)
+
+    def reset(self) -> None:
+        self._count = 0
+
+    def is_locked(self) -> bool:
+        return self._count > 0
+
+
+def guard_reservations(module: Any) -> None:
+    owner = getattr(module, "BaseL1Manager", None)
+    if not hasattr(owner, "_put_staging"):
+        log = logging.getLogger("stile.compat")
+        log.warning("In this LMCache, a writer that has been paused may overwrite another's cache.")
+        return
+
+    @around(owner)
+    def _put_staging(self: Any, old: _Call, key: Any, tag: str, entry: Any) -> None:
+        if tag == _PEERS_TAG:
+            entry.write_lock = _LastingLock()
+        old(key, tag, entry)
+
+
 def _without_deadline(task: Any, poll: _Call) -> Any:
     deadline, task.deadline = task.deadline, math.inf
     try:
@@ -77,6 +112,7 @@ def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
 
 when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)
 when_imported("lmcache.v1.distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
+when_imported("lmcache.v1.distributed.l1_manager.base", guard_reservations)
 when_imported("lmcache.v1.storage_backend.pd_backend", _lmcache_pd.guard)
 when_imported("lmcache.v1.storage_backend.pd_backend_async", _lmcache_pd_async.guard)
 when_imported("lmcache.v1.storage_backend.p2p_backend", _lmcache_p2p.guard)
