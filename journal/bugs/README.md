@@ -21,6 +21,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
+- [In LMCache, the pages that a dead peer was writing stay taken](lmcache-dead-writers-pages-stay-taken.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
@@ -743,6 +744,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Python's `flush()` succeeded for a lost block that another task waited for](flush-succeeds-beside-a-waiter.md)
 - [An exit cancelled work that was only waiting its turn](exit-cancels-work-that-is-moving.md)
 - [An exit cancelled work that waited 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
+- [An exit hung on a Mooncake transfer whose notification was held](mooncake-exit-hangs-on-a-held-notification.md)
+- [An LMCache writer that had been paused overwrote its peer's cache](lmcache-paused-writer-poisons-peer.md)
 - [LMCache's asynchronous PD backend served unwritten chunks, or another prompt's](lmcache-async-pd-serves-wrong-chunks.md)
 - [A move in LMCache read the pages of its sender's successor](lmcache-p2p-move-reads-restarted-senders-pages.md)
 - [A NIXL write to a paused peer was lost in silence at the end of a pool, or at exec](nixl-write-lost-silently-at-pool-end-or-exec.md)

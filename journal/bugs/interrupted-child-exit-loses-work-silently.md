@@ -8,6 +8,6 @@
 
 **Cause.** The exception skipped the report.
 
-**Fix.** `_work._end` cancels and reports first.
+**Fix.** `_work.end` cancels and reports first.
 
 **Test.** In confirmed_work_test.py.

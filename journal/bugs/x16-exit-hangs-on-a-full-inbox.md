@@ -8,6 +8,6 @@
 
 **Cause.** Held work runs no deadline.
 
-**Fix.** `_work._end` cancels and logs work that stays held for 30 s.
+**Fix.** `_work.end` cancels and logs work that stays held for 30 s.
 
 **Test.** In confirmed_work_test.py.

@@ -353,6 +353,16 @@ void bind_requests(py::module_& module) {
                         .peer = nullptr, .kind = write ? Kind::write : Kind::read, .spans = spans});
                   })
       .def_readonly("is_deferred", &Request::is_deferred)
+      .def_property_readonly("notifies",
+                             [](const Request& self) { return self.notification.has_value(); })
+      .def("is_held",
+           [](const Request& self) {
+             return self.transfer && self.transfer->state() == TransferState::held;
+           })
+      .def("peer",
+           [](const Request& self) {
+             return self.peer ? std::optional(self.peer->address.to_string()) : std::nullopt;
+           })
       .def("cancel",
            [](Request& self) {
              give_up(self, Error(Errc::cancelled));

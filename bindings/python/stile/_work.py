@@ -20,7 +20,8 @@ import os
 import sys
 import time
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
+from typing import Protocol
 
 from . import _core, _waiting
 from ._errors import Closed
@@ -49,6 +50,30 @@ class Room(enum.Enum):
     BLOCKS = enum.auto()
 
 
+class Holdable(Protocol):
+    """Work to one peer, which that peer can hold for any time. DroppableWork explains each call."""
+
+    @property
+    def node(self) -> object:
+        ...
+
+    @property
+    def peer(self) -> Address | None:
+        """It may have none before it has begun, or once it has ended."""
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        ...
+
+    def standstill(self) -> Hashable:
+        ...
+
+    def awaits(self) -> Room | None:
+        ...
+
+    def give_up(self) -> None:
+        ...
+
+
 class Work(abc.ABC):
     """What a node has accepted, and what its end or the process's must therefore see to."""
 
@@ -68,6 +93,10 @@ class Work(abc.ABC):
             return True
 
         return wait
+
+    def parts(self) -> Sequence[Holdable]:
+        """Those that the process's end must watch for a standstill."""
+        return ()
 
     @abc.abstractmethod
     def report(self) -> None:
@@ -110,6 +139,9 @@ class DroppableWork(Work):
     def end_waiter(self) -> Callable[[float], bool]:
         return self.wait
 
+    def parts(self) -> Sequence[Holdable]:
+        return (self,)
+
     def standstill(self) -> Hashable:
         """While it is held, and so runs no deadline, a mark of how far it has got. Or else None."""
         if isinstance(self.core, _core.PageTransfer) and self.core.state() == _HELD:
@@ -149,7 +181,7 @@ class DroppableWork(Work):
         if self.core.is_settled():
             return
         if is_exiting():  # Nobody would wait for the thread.
-            _end([self])
+            end([self])
         if self.wait(0):
             self.report()
             return
@@ -237,8 +269,9 @@ def start_thread(call: Callable[[], None]) -> int | None:
 class _Watch:
     """How far one piece of work has got, and since when it has been held there."""
 
-    def __init__(self, work: DroppableWork):
+    def __init__(self, work: Holdable, may_cancel: bool = False):
         self.work = work
+        self.may_cancel = may_cancel
         self.held_since = 0.0
         self.is_held = False
         self.is_done = False
@@ -246,6 +279,9 @@ class _Watch:
         self._wait = work.end_waiter()  # So other threads cannot keep it moving for ever.
         self._mark: Hashable = None
         self._was_moving = False
+
+    def lanes(self) -> tuple[str, ...]:
+        return peer.lanes if (peer := self.work.peer) else ()
 
     def has_advanced(self, now: float) -> bool:
         """Since the last call."""
@@ -292,31 +328,38 @@ class _Standstills:
         self._lines: dict[tuple[object, str, Room], _Line] = {}
         self._looked_at = time.monotonic()
         self._watched_s = 0.0  # The clock for all but `_looked_at`.
-        self._watches: list[_Watch] | None = None
+        self._watches: list[_Watch] = []
+        self._awaited: Work | None = None  # At the last look.
 
-    def wait(self, waiter: Callable[[float], bool], seconds: float) -> bool:
+    def wait(self, work: Work, waiter: Callable[[float], bool], seconds: float) -> bool:
         if waiter(seconds):
             return True
         away_s = time.monotonic() - self._looked_at
         if away_s >= _LOOK_FOR_STANDSTILLS_EVERY_S and self._cancellable:
             self._watched_s += min(away_s, _LONGEST_ABSENCE_S)
+            if work is not self._awaited:  # Other threads may have added to it since.
+                self._watch([work] if self._awaited else [*of(None), *self._cancellable])
+                self._awaited = work
             self._look(self._watched_s)
             self._looked_at = time.monotonic()
         return False
 
+    def _watch(self, works: list[Work]) -> None:
+        watched = {watch.work for watch in self._watches}
+        for work in dict.fromkeys(works):
+            parts = (part for part in work.parts() if part not in watched)
+            self._watches += [_Watch(part, work in self._cancellable) for part in parts]
+
     def _look(self, now: float) -> None:
-        if self._watches is None:
-            works = dict.fromkeys([*of(None), *self._cancellable])
-            self._watches = [_Watch(work) for work in works if isinstance(work, DroppableWork)]
         for watch in self._watches:
             with contextlib.suppress(Closed):
                 if watch.has_advanced(now):
-                    self._advanced_at.update(dict.fromkeys(watch.work.peer.lanes, now))
+                    self._advanced_at.update(dict.fromkeys(watch.lanes(), now))
         self._watches = [watch for watch in self._watches if not watch.is_done]
         for watch in self._watches:
-            advances = (self._advanced_at.get(lane, 0) for lane in watch.work.peer.lanes)
+            advances = (self._advanced_at.get(lane, 0) for lane in watch.lanes())
             still_s = now - max(watch.held_since, self._line_moved_at(watch, now), *advances)
-            if still_s >= _LONGEST_STANDSTILL_S and watch.work in self._cancellable:
+            if still_s >= _LONGEST_STANDSTILL_S and watch.may_cancel:
                 line = "the process is ending, so it cancels %s: held for %d s with no progress"
                 _log.error(line, str(watch.work), still_s)
                 watch.is_given_up = True
@@ -325,20 +368,20 @@ class _Standstills:
 
     def _line_moved_at(self, watch: _Watch, now: float) -> float:
         with contextlib.suppress(Closed):
-            if watch.is_held and (room := watch.work.awaits()):
-                node, peer = watch.work.node, watch.work.peer
+            node, peer = watch.work.node, watch.work.peer
+            if watch.is_held and peer and (room := watch.work.awaits()):
                 if (name := (node, peer.text, room)) not in self._lines:
                     self._lines[name] = _Line(node, peer, room)
                 return self._lines[name].moved_at(now)
         return 0
 
 
-def _end(works: list[Work], *, may_cancel: bool = True) -> None:
+def end(works: list[Work], *, may_cancel: bool = True) -> None:
     """Sees each to its outcome, and logs failures. Every way for a process to end comes here."""
     try:
         standstills = _Standstills(works if may_cancel else [])
         for work in works:
-            _waiting.block(functools.partial(standstills.wait, work.end_waiter()), None)
+            _waiting.block(functools.partial(standstills.wait, work, work.end_waiter()), None)
             work.report()
     except BaseException:
         for work in works if is_exiting() else ():  # Or else the process goes on, and so do they.
@@ -353,7 +396,7 @@ def before_a_sudden_end(
     """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
     if is_finalizing():  # The nodes are closed, and this module's names may be gone.
         return
-    _end(of(None), may_cancel=may_cancel)
+    end(of(None), may_cancel=may_cancel)
     # A signal handler may have interrupted `logging`, whose lock the sweep is then waiting for.
     give_up_at = time.monotonic() + _LONGEST_LOGGING_S
     while _sweeping.locked() and time.monotonic() < give_up_at:
@@ -372,7 +415,7 @@ def at_exit() -> None:
     """Other exit handlers may yet make more work."""
     global _exiting
     _exiting = True
-    _end(of(None))
+    end(of(None))
     with _sweeping:
         pass
     give_up_at = time.monotonic() + _LONGEST_START_S

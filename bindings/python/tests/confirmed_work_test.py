@@ -169,6 +169,26 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
     run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
 
 
+def test_an_exit_cancels_a_mooncake_transfer_that_stays_held() -> None:
+    source = """
+        import stile, threading, time
+        from stile.mooncake import TransferEngine, TransferNotify
+        stile._work._LONGEST_STANDSTILL_S = 1
+        stile.mooncake._setup.log.disabled = True  # A daemon thread must not write at exit.
+        engines = near, far = TransferEngine(), TransferEngine()
+        assert not any(each.initialize("127.0.0.1", "P2PHANDSHAKE", "", "") for each in engines)
+        buffers = [each.allocate_managed_buffer(8) for each in engines]
+        name, note = f"127.0.0.1:{far.get_rpc_port()}", TransferNotify("", "x" * 4000)
+        def send():
+            while near.transfer_sync(name, *buffers, 8, 1, note) == 0:
+                pass
+        threading.Thread(target=send, daemon=True).start()
+        while not near._running().node.snapshot().transfers["held"]:
+            time.sleep(0.01)
+    """
+    run_program(source, stderr=r"the process is ending, so it cancels a transfer .*\n")
+
+
 def test_a_daemon_threads_puts_do_not_prolong_an_exit() -> None:
     source = """
         import contextlib, stile, threading

@@ -7,9 +7,10 @@ import itertools
 import operator
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass
 
-from .. import Closed, InvalidArgument, Node, _core, _waiting, _work
+from .. import Address, Closed, InvalidArgument, Node, _core, _waiting, _work
 from .._services import Monitoring
 from . import _setup
 from ._deferred import Deferred
@@ -40,6 +41,34 @@ def check_numbers(*sequences: Sequence[int]) -> None:
     for number in map(operator.index, itertools.chain(*sequences)):
         if not 0 <= number < 1 << 64:
             raise InvalidArgument(f"{number} is neither an address nor a length") from None
+
+
+@dataclass(frozen=True)
+class _Announced:
+    """A transfer with a notification, as the process's end watches it."""
+
+    node: Node
+    transfer: _core.Transfer
+
+    @property
+    def peer(self) -> Address | None:
+        text = self.transfer.peer()
+        return None if text is None else Address(text)
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        return self.transfer.wait
+
+    def standstill(self) -> Hashable:
+        return self.transfer.is_held() or None
+
+    def awaits(self) -> _work.Room:
+        return _work.Room.NOTIFICATIONS
+
+    def give_up(self) -> None:
+        self.transfer.cancel()
+
+    def __str__(self) -> str:
+        return f"a transfer to {self.peer}"
 
 
 class Running(_work.Work):
@@ -79,7 +108,7 @@ class Running(_work.Work):
         if hasattr(self, "core"):  # Unless __init__ raised.
             try:
                 if _work.is_exiting():
-                    self.finish()
+                    _work.end([self])
                 else:
                     with contextlib.suppress(Closed):  # By another thread.
                         self.core.end_doubts(_LAST_RESET_S)
@@ -132,9 +161,23 @@ class Running(_work.Work):
         self._managed.free(address)
 
     def finish(self) -> None:
-        for transfer in self.core.unfinished():
-            self.deferred.keep_going()
-            _waiting.block(transfer.wait, None)
+        _waiting.block(self.end_waiter(), None)
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        left = self.core.unfinished()
+
+        def wait(seconds: float) -> bool:
+            while left:
+                self.deferred.keep_going()
+                if not left[-1].wait(seconds):
+                    return False
+                left.pop()
+            return True
+
+        return wait
+
+    def parts(self) -> Sequence[_work.Holdable]:
+        return [_Announced(self.node, it) for it in self.core.unfinished() if it.notifies]
 
     def report(self) -> None:
         if os.getpid() != self._pid:  # The transfers are the parent's.
