@@ -10,7 +10,7 @@ Handlers::Handlers(World& world, Memory& memory, Ledger& ledger)
   perhaps_fill_up();
 }
 
-CallResult Handlers::handle(Service service, Bytes request) noexcept {
+CallResult Handlers::handle(Service service, Bytes request, protocol::Expiry /*expiry*/) noexcept {
   CallResult result{.status = world_.random.pick({Errc::ok, Errc::ok, Errc::bad_key}),
                     .size = world_.random.pick<std::uint8_t>({0, 9, kMaxResultBytes})};
   Shortage::exempt([&] {
@@ -20,7 +20,7 @@ CallResult Handlers::handle(Service service, Bytes request) noexcept {
   return result;
 }
 
-void Handlers::notify(Bytes data) {
+bool Handlers::notify(Bytes data, protocol::Expiry /*expiry*/) {
   last_ = std::vector(data.begin(), data.end());  // Memory may run out, as in the node.
   Shortage::exempt([&] {
     ledger_.handled(memory_, Service::notifications, data, {});
@@ -29,6 +29,7 @@ void Handlers::notify(Bytes data) {
     world_.require(excess_bytes_ <= world_.scenario.tuning.credit_bytes, Checker::isolation,
                    "a full queue has been brought {} more bytes", excess_bytes_);
   });
+  return true;
 }
 
 // Now and then for longer than any deadline.

@@ -1,6 +1,6 @@
 # Puts, adds and notifications landed after a reset
 
-**Status:** fixed in part: for puts and atomics in host memory. It is open for one call or notification that a stopped thread
+**Status:** fixed in part: for notifications, and for puts and atomics in host memory. It is open for one call that a stopped thread
 had begun, for [a GPU's copies](gpu-copy-cannot-be-recalled.md), and for [a paused machine](paused-machine-applies-old-writes.md).
 
 **Found by** an independent model that tested stress.
@@ -11,13 +11,12 @@ notifications.
 **Cause.** The clock was read once a turn.
 
 **Fix.** Each put and atomic in host memory is [a restartable sequence](../writes-that-cannot-be-late.md) that
-reads the clock first. The clock is also read before each call, notification and call to a GPU's driver.
+reads the clock first. The clock is also read before each call, and each call to a GPU's driver.
+For a notification it is read under the queue's lock, and whoever looks at the queue meanwhile waits for that lock. So no look after a reset can miss one that a later look finds. One that has expired is held, or refused with `try_again` if a call brought it. That costs one more reading of the clock.
 
 **Attempts to refute it.** An independent model found no fix for a call. A handler is the program's own code, so a pause can come after any check and before its effect. A reset that waited for the old process would never end if that were dead.
-A notification has a fix left to try: read the clock under the queue's lock, and have `poll()` take that lock while a push is under way. The protocol must then be able to hold a notification that the queue turns down.
-It gains little, since the program can still take, after the reset, any that were queued before the pause.
 
-**Test.** `StoppedTarget.*` in tests/protocol and `Timely.*` in tests/values. The device history now excuses
+**Test.** `StoppedTarget.*` in tests/protocol, `LateNotification.*` in tests/calls and `Timely.*` in tests/values. The device history now excuses
 only an unconfirmed put into a stopped and replaced process, whose copy the driver had before the reset completed, by
 the driver's own record. Each condition has a forgery. A first version excused any put from before the stop, and a
 second reader rejected it: it would have missed a broken check of expiry. A thread that stops in the few instructions

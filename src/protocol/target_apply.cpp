@@ -88,6 +88,7 @@ bool Target::apply(TargetChannel& channel, const Arrival& arrival, bool was_held
     apply_call(channel, arrival);
   } else if (arrival.descriptor.opcode == Opcode::notify) {
     apply_notification(channel, arrival);
+    return !lease_.has_expired();
   } else if (const Resolved to = channel.pins.resolve(arrival); to.error != Errc::ok) {
     reject(channel, arrival.sequence, to.error);
   } else if (to.device != nullptr) {

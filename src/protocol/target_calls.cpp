@@ -23,17 +23,19 @@ void Target::apply_call(TargetChannel& channel, const Arrival& call) {
   channel.pins.release();  // The handler may revoke the key that was last used.
   host_.regions.finish_unpinning();
   const auto service = static_cast<Service>(call.descriptor.key);
-  log.log_result(call.sequence, host_.calls.handle(service, {call.data, call.descriptor.length}));
+  log.log_result(call.sequence, host_.calls.handle(service, {call.data, call.descriptor.length},
+                                                   {host_.clock, lease_.deadline()}));
   mark_applied(call);
 }
 
+// It has been dealt with, unless the lease has expired on return.
 void Target::apply_notification(TargetChannel& channel, const Arrival& notification) {
   const Bytes data(notification.data, notification.descriptor.length);
   if (!credit_.covers(data.size())) {
     return reject(channel, notification.sequence, Errc::access_denied);
   }
   applied_.make_room();
-  host_.calls.notify(data);
+  if (!host_.calls.notify(data, {host_.clock, lease_.deadline()})) return lease_.read(host_.clock);
   credit_.spend(data.size());
   mark_applied(notification);
 }

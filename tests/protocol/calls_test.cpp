@@ -104,6 +104,15 @@ TEST_F(Calling, ANotificationNeedsNoTimerToGetItsFirstCredit) {
   EXPECT_EQ(from.origin.counters().holds, 0U);
 }
 
+TEST_F(Calling, ANotificationThatExpiresOnItsWayToTheQueueIsHeldUntilTheLeaseIsRenewed) {
+  to.calls.on_notify = [this, waking = to.now + 3s] { to.now = std::max(to.now, waking); };
+  notify(1);
+  pair.send();
+  pair.advance(1500ms);
+  EXPECT_THAT(from.succeeded(), ElementsAre(1));
+  EXPECT_THAT(to.calls.notifications, SizeIs(1));
+}
+
 TEST_F(Calling, AcksBringCreditForFarMoreThanOneWindow) {
   for (std::uint64_t tag = 0; tag < 100; ++tag)
     notify(tag, static_cast<char>(tag), kMaxNotificationBytes);

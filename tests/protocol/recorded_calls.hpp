@@ -13,7 +13,7 @@ namespace stile::protocol {
 inline constexpr Service kEcho = Service::first_free;
 
 struct RecordedCalls final : Calls {
-  CallResult handle(Service service, Bytes request) noexcept override {
+  CallResult handle(Service service, Bytes request, Expiry /*expiry*/) noexcept override {
     if (service != kEcho) return {.status = Errc::not_found};
     if (on_call) on_call();
     handled.emplace_back(request.begin(), request.end());
@@ -22,9 +22,15 @@ struct RecordedCalls final : Calls {
     return result;
   }
   [[nodiscard]] bool has_room_for_notifications() const noexcept override { return has_room; }
-  void notify(Bytes data) override { notifications.emplace_back(data.begin(), data.end()); }
+  bool notify(Bytes data, Expiry expiry) override {
+    if (on_notify) on_notify();
+    if (expiry.has_passed()) return false;
+    notifications.emplace_back(data.begin(), data.end());
+    return true;
+  }
 
   std::function<void()> on_call;
+  std::function<void()> on_notify;
   bool has_room = true;
   std::vector<Buffer> handled;
   std::vector<Buffer> notifications;

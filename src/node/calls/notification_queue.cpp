@@ -14,16 +14,33 @@
 namespace stile {
 namespace node {
 
-void NotificationQueue::push(const std::shared_ptr<Sender>& sender, Bytes data) {
+bool NotificationQueue::push(const std::shared_ptr<Sender>& sender, Bytes data,
+                             protocol::Expiry expiry) {
   Entry entry{sender, {data.begin(), data.end()}};
   const std::lock_guard lock(mutex_);
   const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
-  if (!aside_ || !text.starts_with(prefix_)) return add(std::move(entry));
+  if (!aside_ || !text.starts_with(prefix_)) return add_in_time(std::move(entry), expiry);
   {
     const std::lock_guard its_lock(aside_->mutex_);
-    aside_->add(std::move(entry));
+    if (!aside_->add_in_time(std::move(entry), expiry)) return false;
   }
   aside_->announce();
+  return true;
+}
+
+bool NotificationQueue::add_in_time(Entry entry, protocol::Expiry expiry) {
+  is_adding_ = true;  // Before the clock is read.
+  const auto clear = [](std::atomic<bool>* flag) { flag->store(false, std::memory_order_release); };
+  const std::unique_ptr<std::atomic<bool>, decltype(clear)> adding(&is_adding_, clear);
+  if (expiry.has_passed()) return false;
+  add(std::move(entry));
+  return true;
+}
+
+std::size_t NotificationQueue::size() {
+  if (!is_adding_) return size_;
+  const std::lock_guard lock(mutex_);
+  return size_;
 }
 
 void NotificationQueue::add(Entry entry) {

@@ -12,6 +12,7 @@
 
 #include "node/calls/notification_ledger.hpp"
 #include "node/mutex.hpp"
+#include "protocol/calls.hpp"
 #include "stile/doorbell.hpp"
 #include "stile/notifications.hpp"
 #include "values/bytes.hpp"
@@ -40,8 +41,10 @@ class NotificationQueue {
   }
 
   /// In two steps, so that nobody is woken into a lock that the caller still holds. If the first
-  /// throws, nothing has changed.
-  void push(const std::shared_ptr<Sender>& sender, Bytes data);
+  /// throws, nothing has changed. Nor has it if that gives false, since it has expired. Otherwise
+  /// whoever looks after the expiry sees it, even if this thread is stopped on the way.
+  [[nodiscard]] bool push(const std::shared_ptr<Sender>& sender, Bytes data,
+                          protocol::Expiry expiry);
   void announce() { doorbell_.ring(); }
   /// No more will come.
   void close();
@@ -49,7 +52,7 @@ class NotificationQueue {
   [[nodiscard]] std::optional<Notification> poll();
   [[nodiscard]] Result<bool> wait(std::chrono::nanoseconds timeout);
   [[nodiscard]] Result<int> descriptor();
-  [[nodiscard]] std::size_t size() const { return size_.load(); }
+  [[nodiscard]] std::size_t size();
   [[nodiscard]] std::uint64_t taken() const { return taken_.load(std::memory_order_relaxed); }
 
   /// With those that are set aside.
@@ -66,6 +69,7 @@ class NotificationQueue {
     std::size_t repeats = 0;
   };
 
+  [[nodiscard]] bool add_in_time(Entry entry, protocol::Expiry expiry);
   void add(Entry entry);
   void changed();
 
@@ -80,6 +84,7 @@ class NotificationQueue {
   bool event_is_readable_ = false;
   Doorbell doorbell_;
   // These change under the lock, and are read without it.
+  std::atomic<bool> is_adding_{false};
   std::atomic<bool> closed_{false};
   std::atomic<std::size_t> size_{0};
   std::atomic<std::uint64_t> taken_{0};

@@ -5,36 +5,37 @@
 
 namespace stile::node {
 
-CallResult SessionCalls::handle(Service service, Bytes request) noexcept {
+CallResult SessionCalls::handle(Service service, Bytes request, protocol::Expiry expiry) noexcept {
   try {
-    if (service == Service::notifications) return {.status = try_notify(request)};
-    if (service == Service::transfers) return {.status = notify_once(request)};
+    if (service == Service::notifications) return {.status = try_notify(request, expiry)};
+    if (service == Service::transfers) return {.status = notify_once(request, expiry)};
   } catch (const std::bad_alloc&) {
     return {.status = Errc::try_again};
   }
   return services_.handle(service, {caller_, protocol::raw(session_)}, request, ring_);
 }
 
-Errc SessionCalls::try_notify(Bytes data) {
+Errc SessionCalls::try_notify(Bytes data, protocol::Expiry expiry) {
   if (data.size() > kMaxNotificationBytes) return Errc::invalid_argument;
   if (!has_room_for_notifications()) return Errc::try_again;
-  notify(data);
-  return Errc::ok;
+  return notify(data, expiry) ? Errc::ok : Errc::try_again;
 }
 
-Errc SessionCalls::notify_once(Bytes request) {
+Errc SessionCalls::notify_once(Bytes request, protocol::Expiry expiry) {
   NotificationNumber number;
   static_assert(sizeof number + kMaxNotificationBytes <= kMaxCallBytes);
   if (request.size() < sizeof number) return Errc::invalid_argument;
   std::memcpy(static_cast<void*>(&number), request.data(), sizeof number);
-  return notifications_.ledger.once(caller_.incarnation, number,
-                                    [&] { return try_notify(request.subspan(sizeof number)); });
+  return notifications_.ledger.once(caller_.incarnation, number, [&] {
+    return try_notify(request.subspan(sizeof number), expiry);
+  });
 }
 
-void SessionCalls::notify(Bytes data) {
+bool SessionCalls::notify(Bytes data, protocol::Expiry expiry) {
   if (!sender_) sender_ = std::make_shared<NotificationQueue::Sender>(caller_);
-  notifications_.push(sender_, data);
+  if (!notifications_.push(sender_, data, expiry)) return false;
   news_ = true;
+  return true;
 }
 
 }  // namespace stile::node

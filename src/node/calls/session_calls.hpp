@@ -28,15 +28,15 @@ class SessionCalls final : public protocol::Calls {
   /// Likewise.
   [[nodiscard]] Services::DueRing take_ring() { return std::move(ring_); }
 
-  CallResult handle(Service service, Bytes request) noexcept override;
+  CallResult handle(Service service, Bytes request, protocol::Expiry expiry) noexcept override;
   [[nodiscard]] bool has_room_for_notifications() const noexcept override {
     return notifications_.has_room_for(sender_.get());
   }
-  void notify(Bytes data) override;
+  bool notify(Bytes data, protocol::Expiry expiry) override;
 
  private:
-  [[nodiscard]] Errc try_notify(Bytes data);
-  [[nodiscard]] Errc notify_once(Bytes request);
+  [[nodiscard]] Errc try_notify(Bytes data, protocol::Expiry expiry);
+  [[nodiscard]] Errc notify_once(Bytes request, protocol::Expiry expiry);
 
   Services& services_;
   NotificationQueue& notifications_;
