@@ -13,15 +13,17 @@ from __future__ import annotations
 import _thread
 import abc
 import contextlib
+import enum
 import functools
 import logging
 import os
 import sys
 import time
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
+from typing import Protocol
 
-from . import _core, _snapshot, _waiting
+from . import _core, _waiting
 from ._errors import Closed
 from ._values import Address
 
@@ -36,7 +38,40 @@ _LONGEST_LOGGING_S = 1
 # For how long work may be held, and get no further, before the process's end cancels it.
 _LONGEST_STANDSTILL_S: float = 30
 _LOOK_FOR_STANDSTILLS_EVERY_S = 0.5
+# No more than this of the time between two looks counts: the process may have been paused.
+_LONGEST_ABSENCE_S = 2
 _HELD = 1  # As in TransferState.
+
+
+class Room(enum.Enum):
+    """What a peer can run out of room for."""
+
+    NOTIFICATIONS = enum.auto()
+    BLOCKS = enum.auto()
+
+
+class Holdable(Protocol):
+    """Work to one peer, which that peer can hold for any time. DroppableWork explains each call."""
+
+    @property
+    def node(self) -> object:
+        ...
+
+    @property
+    def peer(self) -> Address | None:
+        """It may have none before it has begun, or once it has ended."""
+
+    def end_waiter(self) -> Callable[[float], bool]:
+        ...
+
+    def standstill(self) -> Hashable:
+        ...
+
+    def awaits(self) -> Room | None:
+        ...
+
+    def give_up(self) -> None:
+        ...
 
 
 class Work(abc.ABC):
@@ -58,6 +93,10 @@ class Work(abc.ABC):
             return True
 
         return wait
+
+    def parts(self) -> Sequence[Holdable]:
+        """Those that the process's end must watch for a standstill."""
+        return ()
 
     @abc.abstractmethod
     def report(self) -> None:
@@ -100,11 +139,20 @@ class DroppableWork(Work):
     def end_waiter(self) -> Callable[[float], bool]:
         return self.wait
 
+    def parts(self) -> Sequence[Holdable]:
+        return (self,)
+
     def standstill(self) -> Hashable:
         """While it is held, and so runs no deadline, a mark of how far it has got. Or else None."""
         if isinstance(self.core, _core.PageTransfer) and self.core.state() == _HELD:
             return self.core.landed_bytes()
         return None
+
+    def awaits(self) -> Room | None:
+        """What it lacks at its peer while it is held. None if it waits for a GPU's event."""
+        if isinstance(self.core, _core.PageTransfer) and not self.core.has_landed():
+            return None
+        return Room.NOTIFICATIONS
 
     def give_up(self) -> None:
         """Cancels what is held, and no other work."""
@@ -133,7 +181,7 @@ class DroppableWork(Work):
         if self.core.is_settled():
             return
         if is_exiting():  # Nobody would wait for the thread.
-            _end([self])
+            end([self])
         if self.wait(0):
             self.report()
             return
@@ -162,16 +210,7 @@ class EndpointWork(DroppableWork):
         return lambda seconds: last is None or self.core.wait(last, seconds)
 
     def standstill(self) -> Hashable:
-        if self.wait(0):
-            return None
-        # A snapshot does not say which endpoint is this one, so all to its peer must stand still.
-        busy = [
-            (each.held, each.queued_operations, each.unacknowledged_operations)
-            for each in _snapshot.from_core(getattr(self.node, "_core").snapshot()).endpoints
-            if each.queued_operations + each.unacknowledged_operations > 0
-            and not set(each.peer.lanes).isdisjoint(self.peer.lanes)
-        ]
-        return tuple(busy) if busy and all(held != "no" for held, _, _ in busy) else None
+        return self.core.held_at()
 
     def abandon(self) -> None:
         self.core.close()
@@ -230,19 +269,25 @@ def start_thread(call: Callable[[], None]) -> int | None:
 class _Watch:
     """How far one piece of work has got, and since when it has been held there."""
 
-    def __init__(self, work: DroppableWork):
+    def __init__(self, work: Holdable, may_cancel: bool = False):
         self.work = work
-        self.held_since = time.monotonic()
+        self.may_cancel = may_cancel
+        self.held_since = 0.0
+        self.is_held = False
         self.is_done = False
         self.is_given_up = False
         self._wait = work.end_waiter()  # So other threads cannot keep it moving for ever.
         self._mark: Hashable = None
         self._was_moving = False
 
+    def lanes(self) -> tuple[str, ...]:
+        return peer.lanes if (peer := self.work.peer) else ()
+
     def has_advanced(self, now: float) -> bool:
         """Since the last call."""
         self.is_done = self._wait(0)
         before, mark = self._mark, None if self.is_done else self.work.standstill()
+        self.is_held = mark is not None
         if mark is None or mark != before:
             self.held_since = now
         if mark is not None:
@@ -253,8 +298,26 @@ class _Watch:
         return not self.is_given_up and (self.is_done or has_moved)
 
 
+class _Line:
+    """The senders, of any process, that wait for one kind of room at one peer."""
+
+    def __init__(self, node: object, peer: Address, room: Room):
+        self._watch = _core.IntakeWatch(getattr(node, "_core"), peer.text)
+        self._room = room
+        self._count: int | None = None
+        self._asked_at = self._moved_at = 0.0
+
+    def moved_at(self, now: float) -> float:
+        """The peer's first answer counts, since nothing is known of the time before it."""
+        if self._asked_at != now:
+            self._asked_at = now
+            if (count := self._watch.poll(self._room is Room.BLOCKS)) != self._count:
+                self._count, self._moved_at = count, now
+        return self._moved_at
+
+
 class _Standstills:
-    """Cancels work that stays held, while no other work to its peer gets any further either.
+    """Cancels work that stays held, while neither its line nor other work to its peer moves.
 
     Otherwise it may only be waiting its turn. All is watched at once, so that times do not add up.
     """
@@ -262,44 +325,63 @@ class _Standstills:
     def __init__(self, cancellable: list[Work]):
         self._cancellable = set(cancellable)
         self._advanced_at: dict[str, float] = {}  # By a peer's lane.
+        self._lines: dict[tuple[object, str, Room], _Line] = {}
         self._looked_at = time.monotonic()
-        self._watches: list[_Watch] | None = None
+        self._watched_s = 0.0  # The clock for all but `_looked_at`.
+        self._watches: list[_Watch] = []
+        self._awaited: Work | None = None  # At the last look.
 
-    def wait(self, waiter: Callable[[float], bool], seconds: float) -> bool:
+    def wait(self, work: Work, waiter: Callable[[float], bool], seconds: float) -> bool:
         if waiter(seconds):
             return True
-        is_due = time.monotonic() - self._looked_at >= _LOOK_FOR_STANDSTILLS_EVERY_S
-        if is_due and self._cancellable:
-            self._look(time.monotonic())
+        away_s = time.monotonic() - self._looked_at
+        if away_s >= _LOOK_FOR_STANDSTILLS_EVERY_S and self._cancellable:
+            self._watched_s += min(away_s, _LONGEST_ABSENCE_S)
+            if work is not self._awaited:  # Other threads may have added to it since.
+                self._watch([work] if self._awaited else [*of(None), *self._cancellable])
+                self._awaited = work
+            self._look(self._watched_s)
             self._looked_at = time.monotonic()
         return False
 
+    def _watch(self, works: list[Work]) -> None:
+        watched = {watch.work for watch in self._watches}
+        for work in dict.fromkeys(works):
+            parts = (part for part in work.parts() if part not in watched)
+            self._watches += [_Watch(part, work in self._cancellable) for part in parts]
+
     def _look(self, now: float) -> None:
-        if self._watches is None:
-            works = dict.fromkeys([*of(None), *self._cancellable])
-            self._watches = [_Watch(work) for work in works if isinstance(work, DroppableWork)]
         for watch in self._watches:
             with contextlib.suppress(Closed):
                 if watch.has_advanced(now):
-                    self._advanced_at.update(dict.fromkeys(watch.work.peer.lanes, now))
+                    self._advanced_at.update(dict.fromkeys(watch.lanes(), now))
         self._watches = [watch for watch in self._watches if not watch.is_done]
         for watch in self._watches:
-            advances = (self._advanced_at.get(lane, 0) for lane in watch.work.peer.lanes)
-            still_s = now - max(watch.held_since, *advances)
-            if still_s >= _LONGEST_STANDSTILL_S and watch.work in self._cancellable:
+            advances = (self._advanced_at.get(lane, 0) for lane in watch.lanes())
+            still_s = now - max(watch.held_since, self._line_moved_at(watch, now), *advances)
+            if still_s >= _LONGEST_STANDSTILL_S and watch.may_cancel:
                 line = "the process is ending, so it cancels %s: held for %d s with no progress"
                 _log.error(line, str(watch.work), still_s)
                 watch.is_given_up = True
                 with contextlib.suppress(Closed):
                     watch.work.give_up()
 
+    def _line_moved_at(self, watch: _Watch, now: float) -> float:
+        with contextlib.suppress(Closed):
+            node, peer = watch.work.node, watch.work.peer
+            if watch.is_held and peer and (room := watch.work.awaits()):
+                if (name := (node, peer.text, room)) not in self._lines:
+                    self._lines[name] = _Line(node, peer, room)
+                return self._lines[name].moved_at(now)
+        return 0
 
-def _end(works: list[Work], *, may_cancel: bool = True) -> None:
+
+def end(works: list[Work], *, may_cancel: bool = True) -> None:
     """Sees each to its outcome, and logs failures. Every way for a process to end comes here."""
     try:
         standstills = _Standstills(works if may_cancel else [])
         for work in works:
-            _waiting.block(functools.partial(standstills.wait, work.end_waiter()), None)
+            _waiting.block(functools.partial(standstills.wait, work, work.end_waiter()), None)
             work.report()
     except BaseException:
         for work in works if is_exiting() else ():  # Or else the process goes on, and so do they.
@@ -314,7 +396,7 @@ def before_a_sudden_end(
     """Waits for all work, and reports what failed. The process may go on, as when an exec fails."""
     if is_finalizing():  # The nodes are closed, and this module's names may be gone.
         return
-    _end(of(None), may_cancel=may_cancel)
+    end(of(None), may_cancel=may_cancel)
     # A signal handler may have interrupted `logging`, whose lock the sweep is then waiting for.
     give_up_at = time.monotonic() + _LONGEST_LOGGING_S
     while _sweeping.locked() and time.monotonic() < give_up_at:
@@ -333,7 +415,7 @@ def at_exit() -> None:
     """Other exit handlers may yet make more work."""
     global _exiting
     _exiting = True
-    _end(of(None))
+    end(of(None))
     with _sweeping:
         pass
     give_up_at = time.monotonic() + _LONGEST_START_S

@@ -66,6 +66,20 @@ def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
     assert [Adapter().query_load_result(name) for name in ("prompt", "late")] == ["hit", "miss"]
 
 
+@pytest.mark.parametrize("tag, is_kept", [("p2p", True), ("engine", False)])
+def test_lmcache_keeps_pages_until_the_peer_that_writes_them_is_done(tag, is_kept) -> None:
+    class Manager:
+        def _put_staging(self, key, tag, entry):
+            pass
+
+    _lmcache.guard_reservations(Record(BaseL1Manager=Manager))
+    entry = Record(write_lock=Record(is_locked=bool, unlock=bool))  # It has expired.
+    Manager()._put_staging("key", tag, entry)
+    assert entry.write_lock.is_locked() == is_kept
+    entry.write_lock.unlock()
+    assert not entry.write_lock.is_locked()
+
+
 def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
     assert near.write(far.register(), SIZE - PAGE) == 0
     near.node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
@@ -206,6 +220,28 @@ def test_lmcaches_p2p_backend_keeps_pages_until_no_peer_will_write_them(rank, fa
     successors = rank("successor").here
     backend.transfer_channel.remote_xfer_handlers_dict = {"asker": successors}
     assert asyncio.run(backend._handle_batched_lookup_and_get(sent[-1])).num_hit_chunks == 0
+
+
+@pytest.mark.parametrize("known_agent, read_chunks", [("mover", 1), ("successor", 0)])
+def test_lmcaches_move_reads_only_its_own_senders_pages(known_agent: str, read_chunks: int) -> None:
+    class Backend:
+        transfer_channel = Record(nixl_agent=Record(name="mover"))
+        transfer_channel.remote_xfer_handlers_dict = {"url": Record(_owner=known_agent)}
+
+        async def async_batched_submit_put_task(self, keys, objs, transfer_spec):
+            move = Record(sender_id="url", keys=keys, offsets=transfer_spec["offsets"])
+            return (await self._handle_batched_lookup_and_put(move)).num_read_chunks
+
+        async def _handle_batched_lookup_and_put(self, msg):
+            return Record(num_read_chunks=len(msg.keys))
+
+        _ensure_peer_connection = _cleanup_memory_objects = _handle_batched_lookup_and_get = print
+        batched_get_non_blocking = print
+
+    answers = {f"BatchedLookupAnd{kind}RetMsg": Record for kind in ("Get", "Put")}
+    _lmcache_p2p.guard(Record(P2PBackend=Backend, **answers))
+    move = Backend().async_batched_submit_put_task(["key"], [0], transfer_spec={"offsets": [256]})
+    assert asyncio.run(move) == read_chunks
 
 
 def guard_mooncakes_connector(worker):
