@@ -9,7 +9,6 @@ These were seen on older code, or inferred from the design. None has a test.
 - Over Soft-RoCE, [some steps broke the rules on time](../rdma-lanes.md), which may be the emulator's doing. Its kernel can also panic.
 - Memory [grew by 8%](../08-the-history-check.md) in one soak test, and an idle peer [took 30.6 KiB](../measuring-release-0.3.md) among 512 nodes, where the bound is 14.
 - Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md). Two tests of slow lanes have failed by chance: [one in 24 runs under TSan](../one-rule-for-a-late-lane.md#what-is-left), and [the other once](../a-gate-that-can-be-trusted.md).
-- A container that gets a new `boot_id` at each start would look rebooted, so a killed agent's blocks would be discarded.
 - With a fixed `engine_id`, vLLM's decode may keep a restarted prefill's dead agent, and compute every prompt itself.
 - An LMCache writer that is paused past its peer's write TTL might resume before Stile's guard cancels it.
 - With three nested NIXL registrations, dropping the outer and then the inner may revoke the inner's key, though the middle one remains.

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -165,3 +166,94 @@ def test_an_interrupt_while_the_agent_is_asked_takes_no_block(agent: Agent) -> N
         thread.join()
         signal.signal(signal.SIGUSR1, old)
         assert second.receive(PATIENCE_S).id == 7
+
+
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
+BOOT_ID_AT, BOOT_TIME_AT = 4096 + 32, 4096 + 80  # In the slots' file.
+
+
+def enter_a_new_container(folder: Path) -> None:
+    """One with a boot id of its own. The test must have its own mount namespace."""
+    made_up = folder / str(uuid.uuid4())
+    made_up.write_text(f"{made_up.name}\n")
+    subprocess.run(["mount", "--bind", made_up, BOOT_ID], check=True)
+
+
+def killed_with_three_blocks(folder: Path) -> Agent:
+    agent = Agent(folder)
+    agent.start()
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            for number in range(3):
+                outbox.send(b"block", number).wait()
+    finally:
+        agent.end(signal.SIGKILL)
+    return agent
+
+
+def inherited_by(agent: Agent) -> list[int]:
+    ids = []
+    agent.start()
+    try:
+        with stile.Inbox.attach(agent.socket) as inbox:
+            while inbox.status().ready:
+                with inbox.receive(PATIENCE_S) as block:
+                    assert block.data == b"block"
+                    ids.append(block.id)
+    finally:
+        agent.end(signal.SIGKILL)
+    return ids
+
+
+def change_a_word(agent: Agent, offset: int, by: int) -> None:
+    with open(f"{agent.socket}.slots", "r+b") as file:
+        word = int.from_bytes(os.pread(file.fileno(), 8, offset), sys.byteorder)
+        os.pwrite(file.fileno(), (word + by).to_bytes(8, sys.byteorder), offset)
+
+
+@pytest.fixture
+def disk(tmp_path: Path) -> Path:
+    if subprocess.check_output(["stat", "-fc%T", tmp_path]).strip() in (b"tmpfs", b"ramfs"):
+        pytest.skip("this needs a temporary directory on a disk")
+    return tmp_path
+
+
+def test_blocks_on_tmpfs_outlive_a_container_whatever_the_clock_has_done(
+    isolated: bool, tmp_path: Path
+) -> None:
+    if not isolated:
+        return
+    subprocess.run(["mount", "-t", "tmpfs", "volume", tmp_path], check=True)
+    agent = killed_with_three_blocks(tmp_path)
+    change_a_word(agent, BOOT_TIME_AT, 10**9)
+    enter_a_new_container(tmp_path)
+    assert inherited_by(agent) == [0, 1, 2]
+
+
+def test_blocks_on_a_disk_outlive_a_container(isolated: bool, disk: Path) -> None:
+    if not isolated:
+        return
+    enter_a_new_container(disk)
+    agent = killed_with_three_blocks(disk)
+    enter_a_new_container(disk)
+    assert inherited_by(agent) == [0, 1, 2]
+
+
+def test_but_not_a_crash_of_the_machine_which_may_have_torn_them(disk: Path) -> None:
+    agent = killed_with_three_blocks(disk)
+    change_a_word(agent, BOOT_ID_AT, 1)
+    change_a_word(agent, BOOT_TIME_AT, 10**9)
+    assert inherited_by(agent) == []
+
+
+def test_known_issue_a_new_container_and_a_step_of_the_clock_look_like_a_crash(
+    isolated: bool, disk: Path
+) -> None:
+    """It passes only if it sees its bug: journal/bugs/container-restart-discards-blocks.md."""
+    if not isolated:
+        return
+    enter_a_new_container(disk)
+    agent = killed_with_three_blocks(disk)
+    change_a_word(agent, BOOT_TIME_AT, 10**9)
+    enter_a_new_container(disk)
+    assert inherited_by(agent) == []

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <tuple>
 
+#include "control/inbox/boot.hpp"
 #include "stile/endpoint.hpp"
 #include "values/file.hpp"
 #include "values/page_faults.hpp"
@@ -25,7 +26,6 @@ using values::cannot;
 using values::File;
 using values::RegionLabel;
 using Word = std::atomic<std::uint64_t>;
-using BootId = std::array<char, 32>;
 
 constexpr std::array<char, 8> kMagic = {'S', 'T', 'I', 'L', 'E', 'I', 'N', 'B'};
 /// Every later release must still copy the blocks out of a file of each earlier version.
@@ -45,13 +45,6 @@ constexpr Phase phase_of(std::uint64_t word) {
 }
 constexpr std::uint64_t number_of(std::uint64_t word) {
   return word >> 2U;
-}
-
-/// Zeros if it cannot be read.
-BootId this_boot() {
-  BootId id{};
-  const File file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
-  return file && ::read(file.get(), id.data(), sizeof id) == sizeof id ? id : BootId{};
 }
 
 std::uint64_t inode_at(const std::filesystem::path& path) {
@@ -83,9 +76,10 @@ struct SlotsFile::Header {
   std::uint64_t version;
   std::uint64_t slots;
   std::uint64_t block_bytes;
-  BootId boot;   ///< Unless zeros, a disk may have only part of the file once that boot is over.
-  Word arrived;  ///< How many blocks have.
-  Word taken;    ///< So many of the oldest have been, at least.
+  Boot::Id boot;  ///< Unless zeros, a disk may have only part of the file once that boot is over.
+  Word arrived;   ///< How many blocks have.
+  Word taken;     ///< So many of the oldest have been, at least.
+  std::int64_t boot_began_at_ns;  ///< See Boot. A file may lack it, and then has zero here.
 };
 
 struct SlotsFile::Record {
@@ -105,7 +99,7 @@ SlotsFile::SlotsFile(SharedRegion region, std::filesystem::path path, std::size_
       block_bytes_(block_bytes) {}
 
 std::size_t SlotsFile::slots_offset(std::size_t slots) {
-  static_assert(sizeof(Header) == 80 && sizeof(Record) == 1056);
+  static_assert(sizeof(Header) == 88 && sizeof(Record) == 1056);
   return kPageBytes + (slots * sizeof(Record) + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
 
@@ -154,7 +148,7 @@ Result<std::optional<SlotsFile>> SlotsFile::predecessor(const std::filesystem::p
   if (region && has_magic(*region)) {
     auto old = check(std::move(*region), path);
     if (!old) return tl::unexpected(old.error());
-    if (old->seal()) return std::move(*old);
+    if (!old->may_have_lost_pages() && old->seal()) return std::move(*old);
   } else if (is_lasting(path)) {
     return damaged(path);
   }
@@ -178,7 +172,9 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
   auto region = SharedRegion::create(draft, slots_offset(slots) + slots * block_bytes);
   if (!region) return tl::unexpected(region.error());
   SlotsFile file(std::move(*region), whole, slots, block_bytes);
-  new (&file.header()) Header{kMagic, kVersion, slots, block_bytes, this_boot(), {0}, {0}};
+  const Boot boot = Boot::current();
+  new (&file.header())
+      Header{kMagic, kVersion, slots, block_bytes, boot.id, {0}, {0}, boot.began_at_ns};
   std::ranges::copy(std::as_bytes(std::span(RegionLabel::kLasting)),
                     file.region_.memory().data() - RegionLabel::kHeaderBytes);
   file.inode_ = inode_at(draft);
@@ -290,11 +286,15 @@ void SlotsFile::clear(std::size_t slot) const {
       values::try_access(region_.memory(), [&] { records()[slot].state = state(Phase::empty, 0); });
 }
 
+bool SlotsFile::may_have_lost_pages() const {
+  Boot boot;
+  const auto read_boot = [&] { boot = {header().boot, header().boot_began_at_ns}; };
+  return values::try_access(region_.memory(), read_boot) && !boot.vouches_for(path_);
+}
+
 bool SlotsFile::seal() const {
-  const BootId boot = this_boot();
   bool any_waits = false;
   const bool is_whole = values::try_access(region_.memory(), [&] {
-    if (header().boot != boot && header().boot != BootId{} && boot != BootId{}) return;
     for (Record& record : records()) {
       if (std::uint64_t seen = record.state; phase_of(seen) == Phase::ready) {
         record.state.compare_exchange_strong(seen, state(Phase::sealed, number_of(seen)));

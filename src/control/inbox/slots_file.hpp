@@ -62,6 +62,7 @@ class SlotsFile {
   [[nodiscard]] std::span<Record> records() const;
   [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
   [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot) const;
+  [[nodiscard]] bool may_have_lost_pages() const;
   /// True if any block waits, or may: a truncated file cannot tell.
   [[nodiscard]] bool seal() const;
   [[nodiscard]] Status copy_from(const SlotsFile& old) const;
