@@ -1,12 +1,12 @@
 // The settings that depend on where the program runs: its machine, and its environment.
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <cstdlib>
 
 #include "lanes/ports/main_address.hpp"
 #include "node/keys/key_keeper.hpp"
 #include "stile/config.hpp"
+#include "values/config_file.hpp"
 
 namespace stile {
 namespace {
@@ -61,8 +61,11 @@ Result<Config> Config::on_host(std::string_view host_port) {
 
 Result<Config> Config::from_environment(std::string_view host_port) {
   const std::string_view file = variable("STILE_CONFIG");
-  Result<Config> config = file.empty() ? Config() : load(file);
+  const Config laneless{.lanes = {}};
+  Result<Config> config = file.empty() ? laneless : values::load_config(file, laneless);
   if (!config) return blame("STILE_CONFIG", config.error());
+  const bool has_lanes = !config->lanes.empty();
+  if (!has_lanes) config->lanes = Config().lanes;
 
   if (const auto keys = node::settle_keys(*config); !keys) return tl::unexpected(keys.error());
 
@@ -70,8 +73,6 @@ Result<Config> Config::from_environment(std::string_view host_port) {
   if (config->cards.empty()) config->cards = variable("STILE_CARDS");
 
   const std::string_view host = variable("STILE_HOST");
-  const bool has_lanes = !std::ranges::equal(config->lanes, Config().lanes, {}, &LaneConfig::listen,
-                                             &LaneConfig::listen);
   if (has_lanes || (host.empty() && host_port.empty())) return config;
   auto found = lanes_on(host.empty() ? host_port : host, !config->key && !config->insecure);
   if (!found)

@@ -7,6 +7,7 @@
 
 #include <limits>
 
+#include "values/config_file.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 
@@ -131,9 +132,8 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
       "max_connections, max_queue_pairs, ports, cards, [[lane]], [agent] and [mooncake]");
 }
 
-}  // namespace
-
-Result<Config> Config::parse(std::string_view toml, const std::filesystem::path& directory) {
+Result<Config> parse_over(std::string_view toml, const std::filesystem::path& directory,
+                          Config config) {
   if (toml.size() > kMaxTextBytes) {
     return fail(Errc::invalid_argument,
                 fmt::format("the configuration is longer than {} bytes", kMaxTextBytes));
@@ -145,7 +145,6 @@ Result<Config> Config::parse(std::string_view toml, const std::filesystem::path&
     return bad(error.source(), values::without_keys(std::string(error.description())));
   }
 
-  Config config;
   for (const auto& [key, value] : table) {
     if (auto read = read_setting({key.str(), value}, directory, config); !read) {
       return tl::unexpected(read.error());
@@ -154,10 +153,20 @@ Result<Config> Config::parse(std::string_view toml, const std::filesystem::path&
   return config;
 }
 
+}  // namespace
+
+Result<Config> Config::parse(std::string_view toml, const std::filesystem::path& directory) {
+  return parse_over(toml, directory, {});
+}
+
 Result<Config> Config::load(const std::filesystem::path& file) {
+  return values::load_config(file, {});
+}
+
+Result<Config> values::load_config(const std::filesystem::path& file, Config defaults) {
   const auto text = values::read_small_file(file, kMaxTextBytes);
   if (!text) return tl::unexpected(text.error());
-  auto config = parse(*text, file.parent_path());
+  auto config = parse_over(*text, file.parent_path(), std::move(defaults));
   if (config) return config;
   return fail(config.error().code(),
               fmt::format("{}: {}", file.native(), config.error().message()));
