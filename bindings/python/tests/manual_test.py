@@ -47,12 +47,15 @@ def test_the_steps_rotate_the_key_of_a_running_node(tmp_path: Path, line_end: by
         subprocess.check_call([COMMAND, "keygen", tmp_path / name])
         (tmp_path / name).write_bytes((tmp_path / name).read_bytes().strip() + line_end)
     old, new = (stile.ClusterKey.load(tmp_path / name).id for name in ("cluster.key", "new.key"))
+    owner = os.geteuid() or 65534  # Root must leave the file to the node's user.
+    os.chown(tmp_path / "cluster.key", owner, -1)
     steps = block_with("new.key", "sh").splitlines()
     with stile.Node(stile.Config(key_file=tmp_path / "cluster.key")) as node:
         for step, keys in zip(steps, ([old, new], [new, old], [new]), strict=True):
             subprocess.check_call(["sh", "-c", step], cwd=tmp_path)
             eventually(lambda: list(node.snapshot().keys) == keys)
             assert os.stat(tmp_path / "cluster.key").st_mode & 0o077 == 0
+            assert os.stat(tmp_path / "cluster.key").st_uid == owner
 
 
 def test_the_program_that_attaches_to_an_agent_gets_its_block(tmp_path: Path) -> None:
