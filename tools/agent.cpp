@@ -180,7 +180,7 @@ Status run_until(const sigset_t& signals, AgentSettings settings) {
   // Senders wait through the start and the stop, which are no proof that there is no inbox.
   std::optional<InboxServer::Hold> hold(std::in_place);
   // They are destroyed in reverse: the region is revoked before its memory is unmapped.
-  auto node = Node::start(settings.node);
+  auto node = Node::start_unpublished(settings.node);
   if (!node) return tl::unexpected(node.error());
   const auto log = LaneLog::start(*node, {.level = settings.log_level.value_or(LogLevel::warning)});
   if (!log) return tl::unexpected(log.error());

@@ -137,7 +137,7 @@ Status Agent::rehearse(Config config) {
   return place_lanes(config, ports).map([](const auto& /*lanes*/) {});
 }
 
-Result<std::unique_ptr<Agent>> Agent::start(Config config) {
+Result<std::unique_ptr<Agent>> Agent::start(Config config, Directory::Start directory) {
   auto keys = settle_keys(config);
   if (!keys) return tl::unexpected(keys.error());
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
@@ -162,7 +162,7 @@ Result<std::unique_ptr<Agent>> Agent::start(Config config) {
   context.editions.common.identity.address.incarnation = raw(context.incarnation);
   context.regions->set_owner(raw(context.incarnation));
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
-  agent->directory->set_incarnation(raw(context.incarnation));
+  agent->directory->begin(raw(context.incarnation), directory);
 
   Scheduler& scheduler = context.scheduler;
   context.cap = std::make_shared<ConnectionCap>(context.roster, config.max_connections);

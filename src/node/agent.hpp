@@ -19,7 +19,8 @@ namespace stile::node {
 
 class Agent {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(Config config);
+  [[nodiscard]] static Result<std::unique_ptr<Agent>> start(
+      Config config, Directory::Start directory = Directory::Start::empty);
   /// The first error that start() would meet, short of listening. It sends nothing.
   [[nodiscard]] static Status rehearse(Config config);
 

@@ -9,7 +9,8 @@ void Directory::publish_address(const Address& address) {
   std::string text = address.to_string();
   const std::lock_guard lock(mutex_);
   if (text == address_) return;
-  issue_edition(page_ ? *page_ : "", text);
+  const std::string_view first = start_ == Start::pending ? kPending : "";
+  issue_edition(page_ ? *page_ : std::string(first), text);
   address_ = std::move(text);
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "node/agent.hpp"
 #include "node/directory.hpp"
@@ -9,6 +10,7 @@
 #include "stile/node.hpp"
 #include "values/host_lookup.hpp"
 #include "values/incarnation_text.hpp"
+#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -16,13 +18,15 @@ namespace {
 using node::Directory;
 using node::PeerLanes;
 
+constexpr std::chrono::seconds kLongestStart{30};
+
 struct Answer {
   std::string text;
   PeerLanes peer;                 ///< As it was by then.
   std::uint64_t incarnation = 0;  ///< As the handshake proved it, whatever the text says.
 };
 
-/// One get, by an endpoint of its own. It is asked at once, and withdrawn when this ends.
+/// A get, by an endpoint of its own. It is asked at once, and withdrawn when this ends.
 class Question {
  public:
   Question(const std::shared_ptr<node::Context>& context, PeerLanes peer, std::size_t offset,
@@ -31,13 +35,26 @@ class Question {
         outbound_(node::Outbound::open(context, std::move(peer), queue_)),
         endpoint_(outbound_),
         if_the_node_stops_(context->stopping.get_token(), Close{&endpoint_}),
-        issued_(endpoint_.get(std::as_writable_bytes(std::span(text_)), {Directory::kKey, offset},
-                              Tag{})) {}
+        issued_(ask(offset)) {}
 
   /// Whether it has been answered within that time.
   bool succeeds_within(std::chrono::nanoseconds time) {
     if (issued_ && !is_done_) is_done_ = queue_->wait({&done_, 1}, time) != 0;
     return is_done_ && done_.ok();
+  }
+
+  /// Of a question about the entries. Asks again until the peer has published, for a time.
+  void outlast_start() {
+    using namespace std::chrono_literals;
+    const values::Uncancellable uncancellable;
+    const auto give_up_at = std::chrono::steady_clock::now() + kLongestStart;
+    for (auto pause = 1ms; succeeds_within(std::chrono::nanoseconds::max());
+         pause = std::min(2 * pause, 100ms)) {
+      if (!Directory::is_pending(text_) || std::chrono::steady_clock::now() >= give_up_at) return;
+      std::this_thread::sleep_for(pause);
+      is_done_ = false;
+      issued_ = ask(0);
+    }
   }
 
   /// Once. It waits for the outcome.
@@ -55,12 +72,17 @@ class Question {
     void operator()() const { endpoint->close(); }
   };
 
+  Status ask(std::size_t offset) {
+    return endpoint_.get(std::as_writable_bytes(std::span(text_)), {Directory::kKey, offset},
+                         Tag{});
+  }
+
   std::string text_;  // It outlives the endpoint that writes to it.
   const std::shared_ptr<node::Completions> queue_ = std::make_shared<node::Completions>(nullptr);
   const std::shared_ptr<node::Outbound> outbound_;
   Endpoint endpoint_;
   const std::stop_callback<Close> if_the_node_stops_;
-  const Status issued_;
+  Status issued_;
   Completion done_;
   bool is_done_ = false;
 };
@@ -153,11 +175,16 @@ Result<Publications> Node::published(const Address& peer) {
   if (agent_.inherited()) return Birth::refusal();
   // Another node may have come by a port of this address, even while the named one lives.
   const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
-  return Question(agent_->context,
-                  PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim),
-                  0, Directory::kBytes)
-      .take_answer()
-      .map([](const Answer& answer) { return Directory::parse(answer.text); });
+  Question question(
+      agent_->context,
+      PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim), 0,
+      Directory::kBytes);
+  question.outlast_start();
+  const auto answer = question.take_answer();
+  if (!answer) return tl::unexpected(answer.error());
+  if (!Directory::is_pending(answer->text)) return Directory::parse(answer->text);
+  return fail(Errc::try_again, fmt::format("peer {} is still starting, and has yet to publish",
+                                           peer.lanes.front().socket.to_string()));
 }
 
 Result<std::string> Node::lookup(const Address& peer, std::string_view name) {

@@ -50,12 +50,23 @@ Result<Rights> without_atomics(Rights rights) {
               "a region on a GPU cannot take atomics; keep counters in host memory");
 }
 
+Result<std::unique_ptr<node::Agent>> start_agent(const Config& config,
+                                                 node::Directory::Start start) {
+  const values::Uncancellable uncancellable;
+  values::plug_standard_descriptors();
+  return node::Agent::start(config, start);
+}
+
 }  // namespace
 
 Result<Node> Node::start(const Config& config) {
-  const values::Uncancellable uncancellable;
-  values::plug_standard_descriptors();
-  auto agent = node::Agent::start(config);
+  auto agent = start_agent(config, node::Directory::Start::empty);
+  if (!agent) return tl::unexpected(agent.error());
+  return Node(std::move(*agent));
+}
+
+Result<Node> Node::start_unpublished(const Config& config) {
+  auto agent = start_agent(config, node::Directory::Start::pending);
   if (!agent) return tl::unexpected(agent.error());
   return Node(std::move(*agent));
 }
