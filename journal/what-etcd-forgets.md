@@ -34,7 +34,7 @@ a successor came back too slowly, or a claimant went by an absence that was stal
 A holder's renewal counts if it finds its claim intact within a name lease of the last one that counted. Suppose that a successor has offered memory. Then etcd had its claim at both ends of a stretch
 that is longer than the lease, and it never found it missing. The holder looked within that stretch, so it was ousted, or its renewals stopped counting before the stretch was two intervals old.
 
-Two cases escape. Etcd is restored twice within the stretch, to the holder's claim and then to the successor's, and its lease checkpoints [hide both](bugs/two-restores-hide-a-successor.md) from the successor. Or the successor is of 0.3.0, whose wait does not begin
+Two cases escape. Etcd is restored twice within the stretch, to the holder's claim and then to the successor's, so quickly that its lease checkpoints [hide both](bugs/two-restores-hide-a-successor.md) from the successor: about two seconds. Or the successor is of 0.3.0, whose wait does not begin
 afresh, and etcd is restored during it. In both, the old holder and the sender must then be cut off from etcd before their next look.
 
 ## Tests that changed

@@ -5,7 +5,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
@@ -24,7 +23,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An exit cancels work that waits 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
-- [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
@@ -79,7 +77,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [libfabric: a fenced signal passed a failed block whose key was nobody's](x11-signal-passes-block-with-nobodys-key.md)
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
 - [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
+- [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)
 
 ## Fixed
 
@@ -347,6 +346,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A restore of etcd and then a restart gave a living holder's name to a node that was ousted long before](restore-and-restart-give-name-to-ousted-node.md)
 - [A node that had lost its name in an emptied etcd took it back from its successor after a restore](restore-gives-name-to-node-ousted-in-empty-etcd.md)
 - [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [A restored etcd that was out of space led a name to a replaced node](full-restored-etcd-leads-name-to-replaced-node.md)
+- [Standbys ousted living holders when a restored etcd had space again](full-restored-etcd-lets-standby-oust-holder.md)
 - [With slow elections or many leases, a restore of etcd made living nodes yield to their dead predecessors](restore-with-slow-elections-ousts-holder.md)
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)
@@ -373,6 +375,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### The agent and its region
 
 - [A stopping agent removed its successor's region and announce file](agent-removes-successors-region.md)
+- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
+- [The manual's key rotation could not run in the Debian package's folder](rotation-is-denied-in-the-packages-folder.md)
+- [`STILE_HOST` overrode a settings file whose lanes were the default ones](stile-host-overrides-a-loopback-file.md)
 - [The announce file missed an address that came without a carrier, or while a write failed](announce-file-stays-stale.md)
 - [An agent whose log was not read lost its name, could not clear a fault, and ignored SIGTERM](blocked-log-wedges-agent.md)
 - [A program with standard error closed wrote its log over the shared region](closed-stderr-overwrites-region.md)

@@ -1,6 +1,6 @@
 # After etcd loses data, a name can lead to a replaced node that still runs
 
-**Status:** open.
+**Status:** fixed in part: not for a registry that has yet to connect to the successor.
 
 **Found by** an independent model that read the manual's limits against its promises.
 
@@ -10,7 +10,10 @@
 
 **Fix.** [Several cases were closed](../what-etcd-forgets.md). In this one the old node and etcd see just what they would if there had been no successor, so to refuse would also refuse every holder after a restore. Stop a node that has been replaced.
 
-**Attempts to refute it.** An independent model tried three. A longer wait for the successor moves the bound, and nothing bounds a partition. The successor could keep telling the old node, and senders could remember the highest generation that they have seen.
-Each of those would close some runs, and neither has been written. Neither helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
+A registry now remembers for a day the latest claim that it has connected to, and gives `try_again` for one from an earlier second. A successor that reaches [a full etcd](full-restored-etcd-leads-name-to-replaced-node.md) stops its predecessor too.
 
-**Test.** `NamesKnownIssue.ARestoreLeads…` in tests/registry.
+**Cost.** If the successor has gone for good, such a registry refuses the old node until that is restarted. If etcd loses its data and its clock goes back as well, it refuses a new claim that is dated before the one it knows, for that day or until it is opened again.
+
+**What is left.** A longer wait for the successor moves the bound, and nothing bounds a partition. Nothing helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
+
+**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix. `NamesKnownIssue.ARestoreLeads…` shows what is left.

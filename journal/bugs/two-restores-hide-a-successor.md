@@ -1,6 +1,6 @@
 # Two restores of etcd can let writes reach a replaced Mooncake engine
 
-**Status:** fixed in part: unless etcd's lease checkpoints are on, which by default they are not.
+**Status:** fixed.
 
 **Found by** reasoning about the fix for [short outages of etcd](x25-flapping-etcd-fails-transfers.md), which made it possible.
 
@@ -8,10 +8,13 @@
 
 **Cause.** The predecessor found its claim intact, so its name lease runs on past the successor's wait.
 
-**Fix.** A restored etcd has a new leader, and the age of a lease that nobody renews tells since when. The successor's wait now counts only from then. Checkpoints keep that age through a restore, and so hide it.
-To count no renewal after an outage would close that too, but [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps. Left to try: begin afresh whenever the successor itself has been out of touch.
+**Fix.** A restored etcd has a new leader, and the age of a lease that nobody renews tells since when. The successor's wait counts only from then.
+Lease checkpoints keep that age through a restore, which at first hid it. But a backup's lease does not age on the shelf. So the successor reads the age before its claim and after its wait, and begins afresh if it has fallen behind its own clock.
+Etcd tells whole seconds, so this can miss a backup and both restores within about 2 s, plus the time that the two answers took.
 
-**Cost.** Two more requests. An election during `initialize` makes its wait begin afresh, and it gives -1 if elections go on for five such waits.
+**Not chosen.** To count no renewal after an outage [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps. To begin afresh after each lapse of the successor's would never end on an etcd that flaps, or whose answers take a renewal's time.
 
-**Test.** `NewEtcd.MakesTheWaitForAPredecessorBeginAfresh` in tests/registry, and `test_a_replaced_engine_gets_no_write_after_two_restores` in bindings/python/tests/mooncake_restore_timed_test.py. Both fail without the fix.
-`Succession.KnownIssueARestore…` shows what is left, on an etcd that only seems old. None has run with real checkpoints.
+**Cost.** Two more requests. An election during `initialize` makes its wait begin afresh, with checkpoints from when it would have ended. It gives -1 if elections go on for five such waits.
+
+**Test.** `NewEtcd.MakesTheWaitForAPredecessorBeginAfresh` and `Succession.ARestoreThatKeepsLeasesAgesRestartsTheWaitToo` in tests/registry, whose etcd only seems old, and `test_a_replaced_engine_gets_no_write_after_two_restores` in bindings/python/tests/mooncake_restore_timed_test.py.
+That one was also run by hand on etcd 3.4.23 with persistent checkpoints, 15 minutes old. The write reached the replaced engine without the fix, and gave -1 with it.

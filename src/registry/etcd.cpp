@@ -290,6 +290,10 @@ Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience)
   return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, term_in);
 }
 
+bool Etcd::is_full(const Error& error) {
+  return error.message().find("database space exceeded") != std::string_view::npos;
+}
+
 void Etcd::revoke(LeaseId lease, const Patience& patience) {
   if (lease == LeaseId::none) return;
   std::ignore =

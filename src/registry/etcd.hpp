@@ -10,6 +10,7 @@
 
 #include "registry/gateway.hpp"
 #include "registry/last_holders.hpp"
+#include "registry/reached_claims.hpp"
 
 namespace stile::registry {
 
@@ -100,6 +101,8 @@ class Etcd {
   [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Patience& patience = {});
   /// Deletes its keys too. If this fails, the lease expires.
   void revoke(LeaseId lease, const Patience& patience = {});
+  /// The request was refused under etcd's NOSPACE alarm.
+  [[nodiscard]] static bool is_full(const Error& error);
 
   /// For one request to one member.
   [[nodiscard]] std::chrono::milliseconds timeout() const { return gateway_.timeout(); }
@@ -109,10 +112,12 @@ class Etcd {
   }
   [[nodiscard]] Patience::Clock::duration last_latency() const { return gateway_.last_latency(); }
   [[nodiscard]] LastHolders& last_holders() { return last_holders_; }
+  [[nodiscard]] ReachedClaims& reached_claims() { return reached_claims_; }
 
  private:
   Gateway gateway_;
   LastHolders last_holders_;
+  ReachedClaims reached_claims_;
 };
 
 }  // namespace stile::registry

@@ -16,6 +16,11 @@ namespace stile::registry {
 inline constexpr int kRenewalsPerLease = 10;
 inline constexpr int kRenewalsToMiss = 2;
 
+/// How long a claim's record outlasts its entry.
+inline constexpr std::chrono::hours kRecordLife{24};
+/// Etcd tells whole seconds. This leaves room for all the claims of one, below the next.
+inline constexpr std::uint64_t kGenerationsPerSecond = 1'000'000;
+
 [[nodiscard]] inline std::chrono::milliseconds renewal_interval(std::chrono::milliseconds lease) {
   return lease / kRenewalsPerLease;
 }

@@ -18,8 +18,9 @@ class Keeper {
   ~Keeper();
 
   [[nodiscard]] Status status() const;
-  /// See Tenure for both.
+  /// See Tenure for these three.
   [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return tenure_.forgotten_at(); }
+  [[nodiscard]] Uptime first_uptime() const { return tenure_.first_uptime(); }
   [[nodiscard]] Status confirm(const Patience& patience) const { return tenure_.confirm(patience); }
   void stop();
 

@@ -93,12 +93,12 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
     return std::max({claimed_at, keeper.forgotten_at(), elected_by}) + wait;
   };
   registry::Etcd& etcd = *registry_.etcd_;
+  registry::Uptime last = keeper.first_uptime();
   const auto note_uptime = [&] {
-    return etcd.uptime(etcd.within_timeout(stop)).map([&](nanoseconds uptime) {
-      elected_by = values::boot_time() - uptime;
+    return registry::Uptime::read(etcd, etcd.within_timeout(stop)).map([&](const auto& uptime) {
+      elected_by = std::max(elected_by, uptime.restored_by(std::exchange(last, uptime)));
     });
   };
-  std::ignore = note_uptime();  // We may be the first to ask, which starts the count.
   const Patience patience{stop};
   for (Status kept; true; patience.sleep(kPoll)) {
     patience.sleep(due_at() - values::boot_time());
@@ -154,6 +154,7 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
       return but(renewed.error().code(), renewed.error().message());
     }
     renewed = ask_whether_renewed(node, *holding, length_, stop);
+    if (renewed) renewed = registry_.etcd_->reached_claims().admit(*key, claim, asked_at);
     if (renewed) {
       confirmations_->add(name, claim, asked_at);
       return holding->connect(node, completions).map([&](Endpoint endpoint) {

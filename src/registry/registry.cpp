@@ -6,6 +6,7 @@
 
 #include "node/agent.hpp"
 #include "registry/keeper.hpp"
+#include "values/boot_time.hpp"
 #include "values/file.hpp"
 #include "values/text.hpp"
 #include "values/uncancellable.hpp"
@@ -148,6 +149,10 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
       return but(Errc::try_again,
                  "its node has been out of touch with etcd, and is not yet sure that it still has "
                  "the name");
+    }
+    if (const auto& claim = holding->claim; claim && holding->is_claimed()) {
+      const Status latest = etcd_->reached_claims().admit(*key, *claim, values::boot_time());
+      if (!latest) return but(latest.error().code(), latest.error().message());
     }
     return holding->connect(node, completions);
   });

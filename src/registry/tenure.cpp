@@ -27,10 +27,6 @@ constexpr int kMostDeferrals = 3;
 /// A claim makes about so many requests, so a crowd needs that many times what its first ones took.
 constexpr int kRequestsPerClaim = 10;
 constexpr auto kLongestDeferral = 15s;
-/// How long a claim's record outlasts its entry.
-constexpr std::chrono::hours kRecordLife{24};
-/// Etcd tells whole seconds. This leaves room for all the claims of one, below the next.
-constexpr std::uint64_t kGenerationsPerSecond = 1'000'000;
 /// In seconds. Nanoseconds reach no further.
 constexpr std::uint64_t kLatestDate = std::uint64_t{1} << 33U;
 
@@ -107,6 +103,11 @@ Status Tenure::take(Node& node, const Patience& patience) {
     if (holding->claim && terms_.transfer_lease != 0ms) {
       // The length has been lowered, and the last holder's senders may be cut off along with it.
       patience.sleep(holding->claim->transfer_lease - terms_.transfer_lease);
+    }
+    if (terms_.transfer_lease != 0ms) {
+      const auto uptime = Uptime::read(*etcd_, patience);
+      if (!uptime) return tl::unexpected(uptime.error());
+      first_uptime_ = *uptime;
     }
     if (Status chosen = choose_generation(*holding, patience); !chosen) return chosen;
     // First, so that whoever finds the entry is answered.
@@ -258,9 +259,22 @@ Status Tenure::check_entry(const Patience& patience) {
     const auto written = write_over(*holding, patience);
     // A successor's time to return counts only while etcd takes writes.
     note_any_lapse();
-    if (!written) return tl::unexpected(written.error());
+    if (written) continue;
+    if (has_lapsed && Etcd::is_full(written.error())) hold_without_writing(*holding, patience);
+    return tl::unexpected(written.error());
   }
   return lost_races(key_);
+}
+
+// Others take our silence for our absence: an earlier claim's node grows sure, and a claimant's
+// wait runs out. A full etcd still revokes leases, and grants none, so that stops both counts until
+// we can write too.
+void Tenure::hold_without_writing(const Holding& holding, const Patience& patience) {
+  if (holding.claim && holding.claim->standing != id_ &&
+      holding.entry.lease == holding.claim->lease) {
+    etcd_->revoke(holding.entry.lease, patience);
+  }
+  etcd_->revoke(Etcd::kReachLease, patience);
 }
 
 Result<Holding> Tenure::look(const Patience& patience) {

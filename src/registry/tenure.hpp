@@ -13,6 +13,7 @@
 #include "registry/holding.hpp"
 #include "registry/rebuttal.hpp"
 #include "registry/standing.hpp"
+#include "registry/uptime.hpp"
 #include "stile/node.hpp"
 
 namespace stile::registry {
@@ -48,11 +49,13 @@ class Tenure {
   /// no longer than that node's interval.
   [[nodiscard]] std::chrono::milliseconds pace() const;
 
-  // Once it has begun, any thread may call these two.
+  // Once it has begun, any thread may call these three.
 
   /// Asks etcd whether this is the latest claim, and has its entry.
   [[nodiscard]] Status confirm(const Patience& patience) const;
   [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return standing_->forgotten_at(); }
+  /// From just before a leased name was claimed.
+  [[nodiscard]] Uptime first_uptime() const { return first_uptime_; }
 
  private:
   [[nodiscard]] Status take(Node& node, const Patience& patience);
@@ -66,6 +69,7 @@ class Tenure {
   [[nodiscard]] Status keep_record_lease(const Patience& patience);
   [[nodiscard]] std::uint64_t date_s() const;
   [[nodiscard]] bool leave_record(const Patience& patience);
+  void hold_without_writing(const Holding& holding, const Patience& patience);
   void withdraw(const Patience& patience);
   void answer_until_etcd_does(node::Agent& agent);
 
@@ -78,6 +82,7 @@ class Tenure {
   Claim claim_;
   RegionKey id_{};  // The claim's standing, for other threads.
   Replaced replaced_;
+  Uptime first_uptime_;
   Status ousted_;               // An error, once a later claim has been met.
   bool answers_to_it_ = false;  // The node counts it among its claimed names.
   bool holds_ = false;          // From begin() until it is released or ousted.

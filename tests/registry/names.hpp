@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "registry/etcd.hpp"
 #include "registry/etcd_server.hpp"
 #include "registry/tenure.hpp"
@@ -53,6 +55,15 @@ class Names : public testing::Test {
     const registry::Holding holding = holding_of("a");
     by_hand_.revoke(holding.entry.lease);
     by_hand_.revoke(holding.record.lease);
+  }
+
+  /// Etcd's clock tells whole seconds, and a test can empty it in less.
+  void await_etcds_next_second() {
+    const auto date = [&] { return must(by_hand_.get_dated("/any")).date_s; };
+    await("etcd's clock to tick", [&, first = date()] {
+      std::this_thread::sleep_for(20ms);
+      return date() > first;
+    });
   }
 
   /// The incarnation that answers a third node's endpoint.

@@ -1,6 +1,5 @@
 // The later claim to a name wins, whatever etcd has forgotten.
 #include <algorithm>
-#include <thread>
 
 #include "registry/names.hpp"
 
@@ -15,15 +14,6 @@ class Restores : public Names {
     etcd_.kill();
     etcd_.lose_data();
     etcd_.restart();
-  }
-
-  /// Etcd's clock tells whole seconds, and a test can empty it in less.
-  void await_etcds_next_second() {
-    const auto date = [&] { return must(by_hand_.get_dated("/any")).date_s; };
-    await("etcd's clock to tick", [&, first = date()] {
-      std::this_thread::sleep_for(20ms);
-      return date() > first;
-    });
   }
 
   void compact() {

@@ -22,12 +22,13 @@ class Succession : public Names {
 
   void delete_by_hand(const std::string& key) { must(by_hand_.apply({{}, {}, {}, {key}})); }
 
-  void fill_etcd() {
+  void fill_etcd() { set_alarm("ACTIVATE"); }
+
+  void set_alarm(const std::string& action) {
     // Its answer has no header, and so passes for an error.
-    std::ignore =
-        registry::Gateway(etcd_.config())
-            .post("/v3/maintenance/alarm",
-                  values::JsonText::object({{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}}));
+    std::ignore = registry::Gateway(etcd_.config())
+                      .post("/v3/maintenance/alarm",
+                            values::JsonText::object({{"action", action}, {"alarm", "NOSPACE"}}));
   }
 
   [[nodiscard]] registry::Reading standing_of_the_holder() {
@@ -239,6 +240,76 @@ TEST_F(Succession, AHolderWhoseNewAddressAFullEtcdRefusesStaysSure) {
   EXPECT_GT(standing_of_the_holder().sure_until, before);
 }
 
+TEST_F(Succession, ASuccessorThatCannotWriteInAFullEtcdStillKeepsPeersFromItsPredecessor) {
+  must(first_.begin(node_));
+  etcd_.back_up();
+  expire_for_a_day();
+  must(second_.begin(other_));
+  etcd_.restore();
+  fill_etcd();
+  EXPECT_EQ(code_of(second_.renew()), Errc::system);
+  EXPECT_EQ(code_of(first_.renew()), Errc::system);
+  EXPECT_EQ(code_of(registry_.connect(other_, "a")), Errc::not_found);
+  set_alarm("DEACTIVATE");
+  must(first_.renew());
+  EXPECT_FALSE(standing_of_the_holder().is_sure());
+  must(second_.renew());
+  EXPECT_EQ(must(registry_.find("a")), other_.address());
+}
+
+TEST_F(Succession, TheWaitForAForgottenHolderCountsOnlyOnceAFullEtcdTakesItsWrite) {
+  must(first_.begin(node_));
+  empty_etcd();
+  fill_etcd();
+  EXPECT_EQ(code_of(first_.renew()), Errc::system);
+  EXPECT_EQ(code_of(registry_.claim(other_, "a")), Errc::system);
+  const auto start = Clock::now();
+  set_alarm("DEACTIVATE");
+  EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
+  EXPECT_GE(Clock::now() - start, 3s);
+}
+
+TEST_F(Succession, ARegistryThatHasReachedASuccessorNeverGoesBackToItsPredecessor) {
+  must(first_.begin(node_));
+  etcd_.back_up();
+  expire_for_a_day();
+  await_etcds_next_second();
+  must(second_.begin(other_));
+  ASSERT_EQ(reached_by_name(), other_.incarnation());
+  etcd_.restore();
+  must(first_.renew());
+  EXPECT_THAT(registry_.connect(other_, "a"), FailsWith(Errc::try_again, "has been replaced"));
+
+  await_etcds_next_second();
+  const NameClaim afresh = must(registry_.claim(node_, "a"));
+  EXPECT_EQ(reached_by_name(), node_.incarnation());
+}
+
+TEST_F(Succession, NorDoesOneThatLeasesNames) {
+  const LeasedNames sender = must(LeasedNames::claim(registry_, other_, "sender", 1h));
+  const auto connect = [&] { return sender.connect(other_, "a", other_.completions()); };
+  Tenure replaced(client_, {"/stile/", "a", 10s, 1h});
+  must(replaced.begin(node_));
+  const registry::Holding backup = holding_of("a");
+  await_etcds_next_second();
+  Tenure successor(client_, {"/stile/", "a", 1h, 1h});
+  must(successor.begin(node_));
+  ASSERT_THAT(connect(), Succeeds());
+  put_by_hand(backup.record.key, backup.record.value);
+  EXPECT_THAT(connect(), FailsWith(Errc::try_again, "has been replaced"));
+}
+
+TEST(ReachedClaims, AreKeptForEachNameForADay) {
+  registry::ReachedClaims reached;
+  const registry::Claim earlier{.generation = registry::kGenerationsPerSecond};
+  const registry::Claim later{.generation = 2 * registry::kGenerationsPerSecond};
+  must(reached.admit("a", {.generation = later.generation + 1}, 1h));
+  EXPECT_THAT(reached.admit("a", later, 2h), Succeeds()) << "it is of the same second";
+  EXPECT_THAT(reached.admit("b", earlier, 2h), Succeeds());
+  EXPECT_EQ(code_of(reached.admit("a", earlier, 26h - 1s)), Errc::try_again);
+  EXPECT_THAT(reached.admit("a", earlier, 26h), Succeeds());
+}
+
 TEST_F(Succession, AnOutageShorterThanANameLeaseDoesNotLetThatRunOut) {
   Tenure holder(client_, {"/stile/", "a", 2s, 1h});
   must(holder.begin(node_));
@@ -288,16 +359,24 @@ TEST(NewEtcd, MakesTheWaitForAPredecessorBeginAfresh) {
   EXPECT_GE(Clock::now() - restored_at, 5s);
 }
 
-// Passes only if it sees its bug: journal/bugs/two-restores-hide-a-successor.md. This etcd seems
-// old after a restore, as one with lease checkpoints does.
-TEST_F(Succession, KnownIssueARestoreThatKeepsLeasesAgesDoesNotRestartTheWait) {
+// This etcd seems old after a restore, as one with lease checkpoints does.
+TEST_F(Succession, ARestoreThatKeepsLeasesAgesRestartsTheWaitToo) {
   const LeasedNames names = must(LeasedNames::claim(registry_, node_, "a", 8s));
   std::this_thread::sleep_for(10s);
   etcd_.back_up();
   etcd_.restore();
   const auto restored_at = Clock::now();
   EXPECT_THAT(names.outlast_predecessor(), Succeeds());
-  EXPECT_LT(Clock::now() - restored_at, 8s);
+  EXPECT_GE(Clock::now() - restored_at, 10s);
+}
+
+TEST(Uptime, TellsOfARestoreOnlyIfTheAgeHasFallenBehind) {
+  using registry::Uptime;
+  const Uptime first{5000s, 5000s, 1000s};
+  EXPECT_EQ((Uptime{5012s, 5012s, 1011s}.restored_by(first)), 4001s) << "rounded down";
+  EXPECT_EQ((Uptime{5012s, 5015s, 1012s}.restored_by(first)), 4003s) << "a slow answer";
+  EXPECT_EQ((Uptime{5012s, 5012s, 4s}.restored_by(first)), 5008s) << "counted from zero";
+  EXPECT_EQ((Uptime{5012s, 5012s, 1010s}.restored_by(first)), 5012s) << "from a checkpoint";
 }
 
 }  // namespace
