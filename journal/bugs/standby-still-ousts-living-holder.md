@@ -10,7 +10,7 @@
 
 **Fix.** It counts from the first claimant under this leader, which renews a second lease with no key. An election makes the two leases equal again.
 
-**What is left.** A name whose keys are all deleted by hand can be taken until its holder next looks, which is half a lease at most. A missing `generation` key would tell of it, but the first holder to return hides that, and a new prefix looks the same. To have every vacant name wait is sound, but would cost each first claim 6 s. Neither was built.
+**What is left.** A name whose keys are all deleted by hand can be taken until its holder next looks, which is half a lease at most. A missing `generation` key would tell of it, but the first holder to return hides that, and a new prefix looks the same. To have every vacant name wait is sound, but would cost each first claim 6 s. A lease with no key, whose id is a hash of the name, would outlast the deletion and so tell of it, for one more request and lease in each claim. None of these was built.
 
 **Cost.** One more request for a claim. The first claim of a vacant name under each leader waits about 3 s, however late it comes.
 
