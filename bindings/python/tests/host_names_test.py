@@ -68,7 +68,8 @@ def test_the_environment_gives_a_node_its_key_and_its_host(tmp_path, monkeypatch
     (tmp_path / "stile.toml").write_text('[[lane]]\nlisten = "127.0.0.9:0"')
     assert first_lane("127.0.0.7:70") == "127.0.0.9:0"
     defaults = stile.Config().lanes
-    (tmp_path / "stile.toml").write_text("".join(f'[[lane]]\nlisten = "{it.listen}"\n' for it in defaults))
+    lanes = (f'[[lane]]\nlisten = "{it.listen}"\n' for it in defaults)
+    (tmp_path / "stile.toml").write_text("".join(lanes))
     assert first_lane("127.0.0.7:70") == defaults[0].listen
 
 
