@@ -1,6 +1,6 @@
 # After etcd loses data, a name can lead to a replaced node that still runs
 
-**Status:** open.
+**Status:** fixed in part: not for a registry that has yet to connect to the successor.
 
 **Found by** an independent model that read the manual's limits against its promises.
 
@@ -10,7 +10,21 @@
 
 **Fix.** [Several cases were closed](../what-etcd-forgets.md). In this one the old node and etcd see just what they would if there had been no successor, so to refuse would also refuse every holder after a restore. Stop a node that has been replaced.
 
-**Attempts to refute it.** An independent model tried three. A longer wait for the successor moves the bound, and nothing bounds a partition. The successor could keep telling the old node, and senders could remember the highest generation that they have seen.
-Each of those would close some runs, and neither has been written. Neither helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
+A registry now remembers for a day the latest claim that it has connected to, and gives `try_again` for one from an earlier second. A successor that reaches [a full etcd](full-restored-etcd-leads-name-to-replaced-node.md) stops its predecessor too.
 
-**Test.** `NamesKnownIssue.ARestoreLeads…` in tests/registry.
+**Cost.** If the successor has gone for good, such a registry refuses the old node until that is restarted. If etcd loses its data and its clock goes back as well, it refuses a new claim that is dated before the one it knows, for that day or until it is opened again.
+
+**What is left.** A longer wait for the successor moves the bound, and nothing bounds a partition. Nothing helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
+
+**Tried, and not kept: the successor tells the old node** while it cannot renew, by setting a word there. Two prototypes ran twice each, with real agents and a restored etcd that the successor could not reach.
+
+| The old node | Adds that reached it, of a new registry's five | A standby then |
+|---|---|---|
+| Is not told, as now (one run) | 5 | Was refused |
+| Ends its claim | 0 | Took the name from the living successor |
+| Stays unsure | 0 | Was refused |
+
+The last is worth finishing, but has two faults. Most predecessors are dead, so their successors dial for as long as etcd is away: 8 more `peer_failed` in 20 s, which in five minutes would fire a critical alert. That needs an endpoint that is left out of metrics and logs.
+And if the successor dies, the old node bars the name and is never sure, so the word must be repeated and must lapse.
+
+**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix. `NamesKnownIssue.ARestoreLeads…` shows what is left.
