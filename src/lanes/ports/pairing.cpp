@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <tuple>
+#include <utility>
 
 namespace stile::ports {
 namespace {
@@ -48,25 +49,55 @@ bool is_one_rail(const Way& way, std::span<const Port> ours) {
   return way.to->bits > 0;
 }
 
-/// For each lane, the ports that the routes single out. Where they send more lanes one way than
-/// that has ports, they tell nothing: the other cards are then routed by source address, or share
-/// the route. With `spares_fallback` they leave ours the peer's, which must outlive the fabric.
-std::vector<PortSet> routed_ports(std::span<const Port> ours, std::span<const LaneAddress> theirs,
-                                  std::span<const Route> routes, bool spares_fallback) {
+/// Whether the main table gives the port's card a route to the peer, or to the rest of its rail.
+bool is_routed(const Port& port, std::span<const LaneAddress> theirs,
+               std::span<const Route> routes) {
+  return std::ranges::any_of(routes, [&](const Route& route) {
+    if (route.interface != port.interface) return false;
+    const auto holds = [&](const SocketAddress& address) { return route.to.holds(address); };
+    return std::ranges::any_of(theirs, holds, &LaneAddress::socket) ||
+           (port.subnet && route.to.bits < port.subnet->bits && holds(port.subnet->member));
+  });
+}
+
+/// The ports that a way singles out, if `lanes` of the peer's take it. That a card lacks a route
+/// tells nothing if it is `unrouted`: it may be routed by source address, or have lost its routes.
+PortSet singled_out(const Way& way, std::size_t lanes, std::span<const Port> ours,
+                    PortSet unrouted) {
+  PortSet ports = way.ports;
+  for (std::size_t port = 0; port < ours.size(); ++port) {
+    const Port& other = ours[port];
+    if (!unrouted[port] || (other.address && !way.to->holds(*other.address))) continue;
+    if (other.is_up()) return {};
+    if (lanes > 1) ports.set(port);  // It keeps its place in their order.
+  }
+  // With more lanes than ports, the other cards are routed by source address, or share the route.
+  return lanes <= ports.count() || is_one_rail(way, ours) ? ports : PortSet();
+}
+
+/// What the main table says of one of the peer's lanes.
+struct Routing {
+  PortSet ports;
+  bool suits_fallback = false;
+};
+
+std::vector<Routing> routing_of(std::span<const LaneAddress> theirs, std::span<const Port> ours,
+                                std::span<const Route> routes) {
+  PortSet unrouted;
+  for (std::size_t port = 0; port < ours.size(); ++port)
+    unrouted[port] = may_be_fabric(ours[port]) && !is_routed(ours[port], theirs, routes);
   std::vector<Way> ways;
   for (const LaneAddress& lane : theirs) ways.push_back(way_to(lane.socket, ours, routes));
-  std::vector<PortSet> routed;
+  std::vector<Routing> all;
   for (const Way& way : ways) {
-    const bool is_fallbacks =
-        spares_fallback && way.suits_fallback && theirs[routed.size()].fallback;
-    PortSet& ports = routed.emplace_back();
-    if (way.ports.none() || is_fallbacks) continue;
+    Routing& routing = all.emplace_back(Routing{{}, way.suits_fallback});
+    if (way.ports.none()) continue;
     const std::size_t lanes = std::ranges::count_if(ways, [&](const Way& other) {
       return other.ports == way.ports && other.to->bits >= way.to->bits;
     });
-    if (lanes <= way.ports.count() || is_one_rail(way, ours)) ports = way.ports;
+    routing.ports = singled_out(way, lanes, ours, unrouted);
   }
-  return routed;
+  return all;
 }
 
 class Pairing {
@@ -74,8 +105,7 @@ class Pairing {
   Pairing(std::span<const Port> ours, const Address& peer, std::span<const Route> routes)
       : ours_(ours),
         theirs_(peer.lanes),
-        routed_(routed_ports(ours, theirs_, routes, true)),
-        routed_if_left_(routed_ports(ours, theirs_, routes, false)),
+        routing_(routing_of(theirs_, ours, routes)),
         ports_(theirs_.size()) {}
 
   std::vector<Partner> run() {
@@ -85,23 +115,28 @@ class Pairing {
     for (Index lane = 0; lane < theirs_.size(); ++lane) {
       subnets_decide[kind(lane)] |= ports_[lane].has_value();
     }
+    const PortSet routed_fallbacks = unused_true_fallbacks();
     pair_all([&](Index port, Index lane) {
-      return routed_[lane][port] && (is_akin(port, lane) || ours_[port].either_kind);
+      return is_routed_by(port, lane) && (is_akin(port, lane) || ours_[port].either_kind);
     });
     // A peer that prefers some of its cards lists the others as fallbacks.
     const auto is_on_its_rail = [&](Index port, Index lane) {
       return !ours_[port].fallback && is_placed(port, lane);
     };
-    if (has_paired_fabric())
+    const bool has_rails = std::ranges::count(ours_, false, &Port::fallback) > 1;
+    if (has_paired_fabric() || (has_rails && !are_kinds_crossed()))
       pair_all(
           [&](Index port, Index lane) { return is_on_its_rail(port, lane) && uses_[port] == 0; });
+    if (std::ranges::any_of(ours_, &Port::either_kind)) reserve_for(routed_fallbacks);
     pair_all([&](Index port, Index lane) { return is_akin(port, lane) && uses_[port] == 0; });
+    // Any fallback that is left may be the peer's true one.
+    pair_all([&](Index port, Index lane) { return is_akin(port, lane) && routed_fallbacks[port]; });
     // Where all is routed, any port may reach any lane.
     pair_all([&](Index port, Index lane) {
       return is_akin(port, lane) && (!subnets_decide[kind(lane)] || is_unplaced(port, lane));
     });
     pair_all(is_on_its_rail);
-    pair_all([&](Index port, Index lane) { return routed_if_left_[lane][port]; });
+    pair_all([&](Index port, Index lane) { return routing_[lane].ports[port]; });
     if (std::ranges::none_of(ours_, &Port::fallback)) {
       for (Index lane = 0; lane < theirs_.size(); ++lane) {
         if (theirs_[lane].fallback && !ports_[lane]) ports_[lane] = ours_.size();
@@ -128,12 +163,25 @@ class Pairing {
   [[nodiscard]] bool holds(Index port, Index lane) const {
     return ours_[port].subnet && ours_[port].subnet->holds(theirs_[lane].socket);
   }
+  /// No route that our fallback may share takes the peer's from it: that must outlive the fabric.
+  [[nodiscard]] bool is_routed_by(Index port, Index lane) const {
+    return routing_[lane].ports[port] && !(theirs_[lane].fallback && routing_[lane].suits_fallback);
+  }
   [[nodiscard]] bool is_placed(Index port, Index lane) const {
-    return holds(port, lane) || routed_[lane][port];
+    return holds(port, lane) || is_routed_by(port, lane);
   }
   [[nodiscard]] bool has_paired_fabric() const {
     for (Index lane = 0; lane < theirs_.size(); ++lane) {
       if (ports_[lane] && !theirs_[lane].fallback) return true;
+    }
+    return false;
+  }
+  /// What is the peer's fabric is our fallback's network.
+  [[nodiscard]] bool are_kinds_crossed() const {
+    for (Index lane = 0; lane < theirs_.size(); ++lane) {
+      for (Index port = 0; port < ours_.size(); ++port) {
+        if (ours_[port].fallback && !theirs_[lane].fallback && holds(port, lane)) return true;
+      }
     }
     return false;
   }
@@ -172,11 +220,48 @@ class Pairing {
     }
   }
 
+  /// Those that the configuration calls fallbacks, as against rails that the rank does not prefer.
+  [[nodiscard]] PortSet unused_true_fallbacks() const {
+    PortSet found;
+    for (Index port = 0; port < ours_.size(); ++port)
+      found[port] = !may_be_fabric(ours_[port]) && uses_[port] == 0;
+    return found;
+  }
+
+  /// Gives each of our true fallbacks a lane, before order can give that to a rail. An address does
+  /// not say which of its fallbacks are true ones, so they are sought where ours are in our list.
+  void reserve_for(PortSet fallbacks) {
+    std::vector<Index> left;
+    for (Index lane = 0; lane < theirs_.size(); ++lane) {
+      if (theirs_[lane].fallback && !ports_[lane]) left.push_back(lane);
+    }
+    const auto is_elsewhere = [&](Index lane) { return !routing_[lane].suits_fallback; };
+    if (!std::ranges::all_of(left, is_elsewhere)) {
+      std::erase_if(left, is_elsewhere);
+    } else if (!has_paired_fabric() &&
+               std::ssize(theirs_) <= std::ranges::count_if(ours_, may_be_fabric)) {
+      return;  // Nothing suggests that the peer has any but rails.
+    }
+    auto next = left.begin();
+    for (Index port = 0; port < ours_.size() && next != left.end(); ++port) {
+      if (!fallbacks[port]) continue;
+      const bool follows_our_rails = fallbacks.count() == ours_.size() - port;
+      while (std::cmp_greater(left.end() - next, fallbacks.count()) &&
+             (follows_our_rails || *next < port))
+        ++next;
+      if (can_reach(ours_[port], theirs_[*next].socket)) {
+        ports_[*next++] = port;
+        ++uses_[port];
+      }
+      fallbacks.reset(port);
+    }
+  }
+
   void turn_to_a_spare(Index lane, Index down, bool only_routed) {
     const bool near = holds(down, lane);
     const auto spare = best(lane, [&](Index port, Index /*lane*/) {
       return is_akin(port, lane) && uses_[port] == 0 && ours_[port].is_up() &&
-             holds(port, lane) == near && (near || !only_routed || routed_[lane][port]);
+             holds(port, lane) == near && (near || !only_routed || is_routed_by(port, lane));
     });
     if (!spare) return;
     ports_[lane] = spare;
@@ -185,10 +270,9 @@ class Pairing {
 
   const std::span<const Port> ours_;
   const std::span<const LaneAddress> theirs_;
-  const std::vector<PortSet> routed_;          // By the peer's lane.
-  const std::vector<PortSet> routed_if_left_;  // The same, once our fallback has had its choice.
-  std::vector<Partner> ports_;                 // By the peer's lane.
-  std::array<unsigned, kMaxLanes> uses_{};     // By port: for how many lanes it has been chosen.
+  const std::vector<Routing> routing_;      // By the peer's lane.
+  std::vector<Partner> ports_;              // By the peer's lane.
+  std::array<unsigned, kMaxLanes> uses_{};  // By port: for how many lanes it has been chosen.
 };
 
 }  // namespace

@@ -1,5 +1,11 @@
 // Which of our ports dials each of a peer's lanes. Fabric goes with fabric and fallback
 // with fallback. Within a kind the subnets decide, then the routes, and then the order.
+//
+// Whichever of our cards is down, these lanes are dialled from our port on their own network:
+// - the peer's true fallback, whatever cards either end has or prefers;
+// - each rail that a subnet or a route of its own shows, likewise;
+// - each other rail, if both ends list their lanes alike and prefer the same card.
+// tests/ports/pairing_layouts_test.cpp checks that on every small layout.
 #pragma once
 
 #include <optional>
