@@ -152,8 +152,8 @@ Port port_on(const Layout& layout, int network, std::vector<Route>& routes) {
   return port;
 }
 
-/// For each network, whether the peer's lane there is dialled from our port there.
-std::array<bool, kManagement + 1> matches(const Layout& layout) {
+/// For each network, the one from which the peer's lane there is dialled.
+std::array<int, kManagement + 1> sources(const Layout& layout) {
   const std::vector<int> ours =
       layout.networks((1U << layout.own_rails) - 1, Managed::only_the_peer);
   const std::vector<int> theirs = layout.networks(layout.peer_rails, Managed::only_we);
@@ -166,18 +166,19 @@ std::array<bool, kManagement + 1> matches(const Layout& layout) {
     peer.lanes.push_back({address_on(network, 1), network == kManagement || is_passed_over});
   }
   const std::vector<Partner> partners = pair_lanes(ports, peer, routes);
-  std::array<bool, kManagement + 1> matched{};
+  std::array<int, kManagement + 1> from{};
+  from.fill(kNone);
   for (std::size_t lane = 0; lane < theirs.size(); ++lane) {
     const Partner port = partners[lane];
-    matched[theirs[lane]] = port && *port < ours.size() && ours[*port] == theirs[lane];
+    if (port && *port < ours.size()) from[theirs[lane]] = ours[*port];
   }
-  return matched;
+  return from;
 }
 
 bool uses_every_rail(const Layout& layout) {
-  const auto matched = matches(layout);
+  const auto from = sources(layout);
   for (int rail = 0; rail < kMostRails; ++rail) {
-    if (layout.can_use(rail) && !matched[rail]) return false;
+    if (layout.can_use(rail) && from[rail] != rail) return false;
   }
   return true;
 }
@@ -192,7 +193,7 @@ void expect_of_all(const Holds& holds) {
 TEST(EveryLayout, PairsTheManagementNetwork) {
   expect_of_all([](const Layout& it) {
     return it.management == Management::none || it.managed != Managed::both ||
-           matches(it)[kManagement];
+           sources(it)[kManagement] == kManagement;
   });
 }
 
@@ -209,7 +210,20 @@ TEST(EveryLayout, PairsOtherRailsIfBothEndsListThemAlike) {
 TEST(EveryLayout, PairsOurPreferredRailWithAPeerThatPrefersNone) {
   expect_of_all([](const Layout& it) {
     return it.own_choice == kNone || it.peer_choice != kNone || !it.can_use(it.own_choice) ||
-           matches(it)[it.own_choice];
+           sources(it)[it.own_choice] == it.own_choice;
+  });
+}
+
+// Routers may join rails that nothing shows to be apart.
+TEST(EveryLayout, TriesThePeersFabricFromALiveRailUnlessRailsAreShown) {
+  expect_of_all([](const Layout& it) {
+    if (it.shows_rails()) return true;
+    const auto from = sources(it);
+    for (int rail = 0; rail < kMostRails; ++rail) {
+      if (it.peer_choice != kNone && rail != it.peer_choice) continue;
+      if (from[rail] != kNone && from[rail] != kManagement && from[rail] != it.down) return true;
+    }
+    return false;
   });
 }
 

@@ -128,6 +128,10 @@ TEST(Pairing, ASparePortStandsInForOneThatIsDownIfItIsAsWellPlaced) {
   EXPECT_EQ(paired("!10.0.0.1/24 10.0.1.1/24", "10.0.0.2"), "0");
 }
 
+TEST(Pairing, SoDoesACardThatTheRankDoesNotPrefer) {
+  EXPECT_EQ(paired("*!10.0.0.1/24 ~10.0.0.2/24", "10.0.0.8 10.0.0.9"), "10");
+}
+
 constexpr auto kRouted = "10.0.1.1/24 10.1.1.1/24 +192.168.0.1/24";
 constexpr auto kRailRoutes = "10.0.0.0/16=0 10.1.0.0/16=1 0.0.0.0/0=2";
 

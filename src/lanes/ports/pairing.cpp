@@ -257,11 +257,20 @@ class Pairing {
     }
   }
 
+  /// Any rail may stand in for a fabric lane's, unless it has a fabric lane already.
+  [[nodiscard]] bool is_spare(Index port, Index lane) const {
+    if (theirs_[lane].fallback) return is_akin(port, lane) && uses_[port] == 0;
+    for (Index other = 0; other < theirs_.size(); ++other) {
+      if (ports_[other] == port && !theirs_[other].fallback) return false;
+    }
+    return may_be_fabric(ours_[port]);
+  }
+
   void turn_to_a_spare(Index lane, Index down, bool only_routed) {
     const bool near = holds(down, lane);
     const auto spare = best(lane, [&](Index port, Index /*lane*/) {
-      return is_akin(port, lane) && uses_[port] == 0 && ours_[port].is_up() &&
-             holds(port, lane) == near && (near || !only_routed || is_routed_by(port, lane));
+      return is_spare(port, lane) && ours_[port].is_up() && holds(port, lane) == near &&
+             (near || !only_routed || is_routed_by(port, lane));
     });
     if (!spare) return;
     ports_[lane] = spare;
