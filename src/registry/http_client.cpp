@@ -29,6 +29,8 @@ constexpr auto kLongestPoll = 1000ms;
 constexpr auto kLongestWaitAtExit = 5s;
 
 std::atomic<bool> tls_has_ended{false};
+/// Whether a request by TLS has succeeded, so that all that it needs has been set up.
+std::atomic<bool> tls_has_worked{false};
 std::atomic<unsigned> tls_steps{0};
 /// OpenSSL's `OPENSSL_thread_stop`, unless libcurl was built with another library.
 std::atomic<void (*)()> free_thread_state{nullptr};
@@ -64,6 +66,22 @@ void end_tls() {
   for (auto left = 0ms + kLongestWaitAtExit; tls_steps != 0 && left > 0ms; left -= 1ms) {
     std::this_thread::sleep_for(1ms);
   }
+}
+
+/// OpenSSL sets up each of its parts at first use, and one that fails then has failed for the life
+/// of the process. So it is not entered without several times the memory that they all take.
+bool has_memory_to_set_up_tls() {
+  constexpr std::size_t kPieceBytes = 64 << 10;  // The heap may have no larger gaps.
+  std::array<void* volatile, 64> pieces{};       // Or the compiler would leave the calls out.
+  bool has_it = true;
+  // NOLINTBEGIN(cppcoreguidelines-no-malloc): OpenSSL does not use operator new.
+  for (auto& piece : pieces) {
+    piece = has_it ? std::malloc(kPieceBytes) : nullptr;
+    has_it = piece != nullptr;
+  }
+  for (void* const piece : pieces) std::free(piece);
+  // NOLINTEND(cppcoreguidelines-no-malloc)
+  return has_it;
 }
 
 CURLcode start_once() {
@@ -103,6 +121,8 @@ Status HttpClient::start_library() {
   }
   static std::atomic<bool> has_started{false};
   const Step step(/*uses_tls=*/!has_started);
+  if (!has_started && !has_memory_to_set_up_tls())
+    return fail(Errc::system, curl_easy_strerror(CURLE_OUT_OF_MEMORY));
   static const CURLcode code = start_once();
   has_started = true;
   if (code != CURLE_OK) return fail(Errc::system, curl_easy_strerror(code));
@@ -162,6 +182,7 @@ std::optional<CURLcode> HttpClient::take_step(std::chrono::milliseconds wait) {
   if (multi_ == nullptr) multi_ = curl_multi_init();
   if (multi_ == nullptr) return CURLE_OUT_OF_MEMORY;
   if (!is_under_way_) outcome = curl_multi_add_handle(multi_, easy_);
+  if (uses_tls_ && !tls_has_worked && !has_memory_to_set_up_tls()) outcome = CURLM_OUT_OF_MEMORY;
   int count = 0;
   if (outcome == CURLM_OK) outcome = curl_multi_perform(multi_, &count);
   const CURLMsg* const done = curl_multi_info_read(multi_, &count);
@@ -169,6 +190,7 @@ std::optional<CURLcode> HttpClient::take_step(std::chrono::milliseconds wait) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
   const CURLcode code = done != nullptr ? done->data.result : code_of(outcome);
   curl_multi_remove_handle(multi_, easy_);
+  if (uses_tls_ && code == CURLE_OK) tls_has_worked = true;
   if (code == CURLE_COULDNT_RESOLVE_HOST) lacked_a_descriptor_ = !has_descriptors_for_a_lookup();
   return code;
 }
