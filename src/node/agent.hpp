@@ -25,6 +25,10 @@ class Agent {
 
   [[nodiscard]] static const Agent& of(const Node& node) { return *node.agent_; }
   [[nodiscard]] static Birth birth_of(const Node& node) { return node.agent_.birth(); }
+  /// Like a snapshot, it counts nothing in a forked child.
+  [[nodiscard]] static std::uint64_t fallback_bytes_of(const Node& node) {
+    return node.agent_.inherited() ? 0 : of(node).context->roster.fallback_bytes();
+  }
 
   Agent() = default;
   Agent(const Agent&) = delete;

@@ -33,7 +33,9 @@ void Roster::add(const std::shared_ptr<Outbound>& endpoint) {
 void Roster::remove(const Outbound& endpoint) {
   const std::lock_guard lock(mutex_);
   const auto entry = endpoints_.extract(&endpoint);
-  if (entry) endpoint.add_to(departed_);
+  if (!entry) return;
+  endpoint.add_to(departed_);
+  departed_fallback_bytes_ += endpoint.fallback_bytes();
 }
 
 std::shared_ptr<Outbound> Roster::any_endpoint() const {
@@ -149,6 +151,16 @@ void Roster::describe(Snapshot& snapshot) const {
   highest_wait_total_ = std::max(highest_wait_total_, snapshot.fence_waits.total);
   snapshot.fence_waits.total = highest_wait_total_;
   lock.unlock();  // The lists may hold the last reference to a session.
+}
+
+std::uint64_t Roster::fallback_bytes() const {
+  std::vector<Member> endpoints;
+  std::unique_lock lock(mutex_);
+  for (const auto& [key, member] : endpoints_) endpoints.push_back(member);
+  std::uint64_t bytes = departed_fallback_bytes_;
+  lock.unlock();  // As in describe().
+  for (const Member& member : endpoints) bytes += member.endpoint->fallback_bytes();
+  return bytes;
 }
 
 }  // namespace stile::node

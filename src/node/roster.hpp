@@ -71,6 +71,8 @@ class Roster {
   /// For what happens outside any endpoint or session.
   void count(std::uint64_t Counters::*counter);
   void describe(Snapshot& snapshot) const;
+  /// Payload that endpoints, open or closed, have sent to lanes that their peers call fallbacks.
+  [[nodiscard]] std::uint64_t fallback_bytes() const;
 
   /// Guards what each session gave when it was last described. No other lock is taken under it.
   [[nodiscard]] std::mutex& described_mutex() { return described_mutex_; }
@@ -89,6 +91,7 @@ class Roster {
   std::map<OriginId, std::shared_ptr<Session>> sessions_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
+  std::uint64_t departed_fallback_bytes_ = 0;
   mutable std::chrono::duration<double> highest_wait_total_{};
   std::mutex described_mutex_;
 };

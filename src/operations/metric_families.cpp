@@ -49,9 +49,6 @@ static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp:
                                  &CounterField::member),
               "every counter needs its help, in the order of kCounterFields");
 
-constexpr std::array kStickyErrors = {
-    Errc::bad_key,     Errc::out_of_bounds,  Errc::misaligned,   Errc::access_denied,
-    Errc::peer_failed, Errc::peer_restarted, Errc::origin_failed};
 constexpr std::array kOutboundStates = {LaneState::idle,   LaneState::connecting, LaneState::up,
                                         LaneState::silent, LaneState::down,       LaneState::slow};
 constexpr std::array kInboundStates = {LaneState::idle, LaneState::up, LaneState::down};
@@ -82,9 +79,11 @@ void add_counters(Families& all, const Snapshot& snapshot) {
   }
   auto& errors = family(all, MetricType::Counter, "endpoint_errors",
                         "Errors that stuck to an endpoint, and transfers that were rejected.");
-  for (const Errc code : kStickyErrors) {
-    add(errors, snapshot.endpoint_errors[static_cast<std::size_t>(code)],
-        {{"code", std::string(name(code))}});
+  // The codes before it are for calls that were refused.
+  for (auto at = static_cast<std::size_t>(Errc::bad_key); at < kErrorCodes; ++at) {
+    const auto code = static_cast<Errc>(at);
+    if (code == Errc::cancelled) continue;
+    add(errors, snapshot.endpoint_errors[at], {{"code", std::string(name(code))}});
   }
 }
 
@@ -317,9 +316,12 @@ void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTo
 
 }  // namespace
 
-Families metric_families(const Snapshot& snapshot) {
+Families metric_families(const Snapshot& snapshot, std::uint64_t fallback_bytes) {
   Families all;
   add_counters(all, snapshot);
+  add(family(all, MetricType::Counter, "fallback_sent_bytes",
+             "Payload sent to lanes that the peer lists as fallbacks, reissues included."),
+      fallback_bytes);
   add_fence_waits(all, snapshot.fence_waits);
   add_gauges(all, snapshot);
   add_work(all, "transfers", snapshot.transfers, "Transfers started here that are not done.",

@@ -10,6 +10,8 @@
 
 namespace stile::operations {
 
-[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Snapshot& snapshot);
+/// `fallback_bytes` is Roster's. A Snapshot cannot take another member without a new ABI.
+[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
+    const Snapshot& snapshot, std::uint64_t fallback_bytes = 0);
 
 }  // namespace stile::operations

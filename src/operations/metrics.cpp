@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "lanes/socket.hpp"
+#include "node/agent.hpp"
 #include "operations/metric_families.hpp"
 #include "stile/node.hpp"
 #include "values/request_server.hpp"
@@ -93,7 +94,9 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
 std::string MetricsServer::text(const Node& node) {
   std::ostringstream text;
   text.exceptions(std::ios::badbit);  // Or it would swallow std::bad_alloc, and give a part.
-  prometheus::TextSerializer().Serialize(text, operations::metric_families(node.snapshot()));
+  const auto families =
+      operations::metric_families(node.snapshot(), node::Agent::fallback_bytes_of(node));
+  prometheus::TextSerializer().Serialize(text, families);
   return text.str();
 }
 

@@ -277,6 +277,8 @@ class Origin {
   [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
     return paths_.lanes()[raw(lane)].sent_bytes;
   }
+  /// Of those, what went by lanes that were the peer's fallbacks at the time.
+  [[nodiscard]] std::uint64_t fallback_bytes() const { return fallback_bytes_; }
   void describe(EndpointSnapshot& snapshot) const;
   /// Adds to the totals, but for those of the lanes, which its driver numbers.
   void add_to(Snapshot& totals) const;
@@ -427,6 +429,7 @@ class Origin {
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
   std::uint64_t unsent_bytes_ = 0;
+  std::uint64_t fallback_bytes_ = 0;
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
   wire::Room room_;                  // As the target last had it.
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.

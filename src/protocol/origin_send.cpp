@@ -208,6 +208,7 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
   channel.flights.push(flight);
   questions_ += static_cast<std::uint32_t>(flight.range.size());
   paths_[channel.lane].sent_bytes += payload_bytes;
+  if (paths_[channel.lane].fallback) fallback_bytes_ += payload_bytes;
   if (channel.output.has_payloads())
     paths_[channel].pacer.handle_launched(payload_bytes, tuning_.piece_bytes);
   last_lane_ = channel.lane;

@@ -201,6 +201,20 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "Over a tenth of what a sends takes the fallback"}
 
+  - name: between ranks that prefer different cards, the kind of the peer's lane counts
+    interval: 1m
+    input_series:
+      - {series: 'stile_lane_sent_bytes_total{instance="a", lane="0", kind="fabric"}', values: '0x20 0+1000x30'}
+      - {series: 'stile_lane_sent_bytes_total{instance="a", lane="1", kind="fallback"}', values: '0+1000x20 20000x30'}
+      - {series: 'stile_fallback_sent_bytes_total{instance="a"}', values: '0x20 0+1000x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: StileOnFallback}
+      - eval_time: 45m
+        alertname: StileOnFallback
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Over a tenth of what a sends takes the fallback"}
+
   - name: a port may flap several times an hour
     interval: 1m
     input_series:

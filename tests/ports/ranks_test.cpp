@@ -6,6 +6,7 @@
 #include <future>
 #include <set>
 
+#include "stile/metrics.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
 #include "two_machines.hpp"
@@ -65,6 +66,28 @@ TEST_F(RanksOnRails, ReachARankThatPrefersARailToWhichTheirsIsNotRouted) {
   config.cards = "eth1";
   start_origin(config);
   EXPECT_EQ(put(), Errc::ok);
+}
+
+TEST_F(RanksOnRails, CountBytesAsTheFallbacksByTheKindOfThePeersLane) {
+  wire_rails(*a, 2);
+  wire_rails(*b, 2);
+  Config config = config_of("%eth0:0,%eth1:0");
+  config.cards = "eth1";
+  const auto fallback_bytes = [&] {
+    const std::string series = "\nstile_fallback_sent_bytes_total ";
+    const std::string text = MetricsServer::text(*origin);
+    return std::stod(text.substr(text.find(series)).substr(series.size()));
+  };
+  start_target("%eth0:0,+%eth1:0");
+  start_origin(config);
+  ASSERT_EQ(put(), Errc::ok);
+  network->pull_cable(*a, "eth0");
+  ASSERT_EQ(put(), Errc::ok);
+  const double while_open = fallback_bytes();
+  EXPECT_GE(while_open, 8 * kMiB);
+  endpoint->close();
+  EXPECT_GE(fallback_bytes(), while_open);
+  EXPECT_EQ(fallback_bytes(), origin->snapshot().lanes[1].sent_bytes);
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): it starts no thread.

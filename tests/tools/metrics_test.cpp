@@ -126,6 +126,13 @@ TEST_F(Metrics, NameTheCauseOfErrorsOnceAndCountEachOperation) {
   EXPECT_EQ(scrape["failed_endpoints"], 1);
 }
 
+TEST_F(Metrics, HaveASeriesForEveryErrorThatCanStick) {
+  const Scrape scrape(server);
+  for (const char* code : {"bad_key", "out_of_bounds", "misaligned", "access_denied", "peer_failed",
+                           "peer_restarted", "origin_failed", "device_failed"})
+    EXPECT_EQ(scrape[fmt::format(R"(endpoint_errors_total{{code="{}"}})", code)], 0);
+}
+
 TEST_F(Metrics, ShowWhichLaneIsDown) {
   use_lanes();
   must(origin.inject({.action = FaultAction::kill, .lane = 1}));

@@ -145,6 +145,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Incarnation sure_process() const;
   [[nodiscard]] Context& context() const { return *context_; }
   [[nodiscard]] Counters counters() const;
+  [[nodiscard]] std::uint64_t fallback_bytes() const;
   [[nodiscard]] EndpointSnapshot describe() const;
   void add_to(Snapshot& totals) const;
 

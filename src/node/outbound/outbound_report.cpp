@@ -98,6 +98,11 @@ Counters Outbound::counters() const {
   return origin_.counters();
 }
 
+std::uint64_t Outbound::fallback_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return origin_.fallback_bytes();
+}
+
 void Outbound::add_to(Snapshot& totals) const {
   const std::lock_guard lock(mutex_);
   partners_.add_sent_bytes(origin_, totals.lanes);
