@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
@@ -231,6 +232,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)
+- [A card that was set down shifted the others onto the wrong rails](downed-card-shifts-the-other-rails.md)
 - [On rails with default routes, a card that the peer did not prefer was not used](unpreferred-rail-with-default-route-is-lost.md)
 - [A spare card that was routed by source address did not take over](spare-card-routed-by-source-is-not-used.md)
 - [A peer's fallback was dialled from a fabric card that had a default route](fallback-is-dialled-from-a-fabric-card.md)
@@ -263,6 +266,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
 - [With one lane down, a lookup never recovered from a restart](lookup-fails-for-good-after-restart-with-a-lane-down.md)
@@ -393,6 +397,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Alerts, metrics and commands
 
+- [`stile_endpoint_errors_total` left out `device_failed`](device-failed-has-no-series.md)
+- [`StileOnFallback` fired between ranks that preferred different cards](preferred-cards-fire-the-fallback-alert.md)
 - [`stile show`, `status` and `ping` exited 0 when their output could not be written](commands-exit-0-on-full-disk.md)
 - [A control client in a program that takes periodic signals never gave up on a stopped node](control-client-hangs-under-signals.md)
 - [A receiver's port that keeps its carrier and passes nothing fires no alert](dark-port-of-a-receiver-fires-no-alert.md)
