@@ -159,6 +159,7 @@ std::array<int, kManagement + 1> sources(const Layout& layout) {
   const std::vector<int> theirs = layout.networks(layout.peer_rails, Managed::only_we);
   std::vector<Port> ports;
   std::vector<Route> routes;
+  ports.reserve(ours.size());
   for (const int network : ours) ports.push_back(port_on(layout, network, routes));
   Address peer;
   for (const int network : theirs) {
