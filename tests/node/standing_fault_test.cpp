@@ -14,10 +14,10 @@ TEST(AStandingFault, KeepsNoSocketThatItsPeerHasReset) {
 
   must(target.inject({.action = FaultAction::drop, .peer = origin.address()}));
   // No sooner, since the ping's other lanes may connect until the fault begins.
-  const auto before = open_descriptors();
+  const auto before = open_sockets();
   must(endpoint.reset(Tag{}));
   ASSERT_EQ(next_completion(origin.completions()).code, Errc::peer_failed);
-  await("the sockets of its dials are closed", [&] { return open_descriptors() <= before; });
+  await("the sockets of its dials are closed", [&] { return open_sockets() <= before; });
 }
 
 }  // namespace

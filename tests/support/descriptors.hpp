@@ -30,14 +30,22 @@ class DescriptorLimit {
   rlimit before_{};
 };
 
+inline std::ptrdiff_t count_descriptors(bool (*counts)(const std::string& name)) {
+  return std::ranges::count_if(
+      std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+        std::error_code closed;
+        return counts(std::filesystem::read_symlink(entry, closed).native()) && !closed;
+      });
+}
+
 /// Not counting those under /proc, which threads have open for a moment now and then.
 inline std::ptrdiff_t open_descriptors() {
-  return std::ranges::count_if(
-      std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
-        std::error_code closed;
-        return !std::filesystem::read_symlink(entry, closed).native().starts_with("/proc/") &&
-               !closed;
-      });
+  return count_descriptors([](const std::string& name) { return !name.starts_with("/proc/"); });
+}
+
+/// Unlike that count, this does not grow when a node starts another I/O thread.
+inline std::ptrdiff_t open_sockets() {
+  return count_descriptors([](const std::string& name) { return name.starts_with("socket:"); });
 }
 
 }  // namespace stile::test
