@@ -200,11 +200,12 @@ def test_the_interpreter_exits_cleanly_under_daemon_threads_that_are_getting_err
             node = stile.Node()
             peer = node.connect(node.address)
             peer.close()
-            failing = threading.Event()
+            all_have_started, rounds = False, 0
 
             class Cycle:  # Its finalizer gives up the GIL, wherever the collector runs it.
                 def __init__(self):
-                    self.itself = self
+                    if all_have_started:  # Or start() may wait while its thread collects them.
+                        self.itself = self
 
                 def __del__(self, sleep=time.sleep, us=threading.get_ident):
                     if us() != self.main:  # It would never get through the daemons' garbage.
@@ -213,8 +214,9 @@ def test_the_interpreter_exits_cleanly_under_daemon_threads_that_are_getting_err
             Cycle.main = threading.get_ident()
 
             def repeat():
-                failing.set()
+                global rounds
                 while True:
+                    rounds += all_have_started
                     try:
                         {call}
                     except stile.Error:
@@ -228,7 +230,9 @@ def test_the_interpreter_exits_cleanly_under_daemon_threads_that_are_getting_err
             gc.set_threshold(7)
             for _ in range(8):
                 threading.Thread(target=repeat, daemon=True).start()
-            failing.wait()
+            all_have_started = True
+            while rounds < 100:
+                time.sleep(0.001)
             """
         )
 
