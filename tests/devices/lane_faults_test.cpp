@@ -31,6 +31,17 @@ class AnyDriverLaneFaults : public Scene {
     for (std::size_t at = 0; at < kSlots; ++at) hand_off(slot(from, at), to_at + at * kBytes);
   }
 
+  /// Those faults are brief, so on a slow machine each may miss. This one lasts until it has
+  /// struck.
+  void hand_off_into_a_stall(std::uint64_t round) {
+    const auto reissued = [&] { return origin.snapshot().counters.reissued_operations; };
+    const std::uint64_t before = reissued();
+    must(origin.inject(stall_in_mid_piece(FaultDirection::sent)));
+    fill_and_hand_off(round);
+    await("a piece to be sent again", [&] { return reissued() > before; });
+    origin.clear_faults();
+  }
+
   std::mt19937_64 random{1};
   const Bytes from = allocate(kSlots * kBytes);
   const Bytes to = allocate(kSlots * kBytes);
@@ -40,8 +51,8 @@ class AnyDriverLaneFaults : public Scene {
 
 // Stalls outlast their rounds, so old copies arrive when the slots hold newer blocks.
 TEST_F(AnyDriverLaneFaults, ACounterAnnouncesOnlyWholeBlocksAndNoneIsWrittenLate) {
-  for (std::uint64_t round = 0; round < kRounds; ++round) {
-    fill_and_hand_off(round);
+  for (std::uint64_t round = 0; round <= kRounds; ++round) {
+    round < kRounds ? fill_and_hand_off(round) : hand_off_into_a_stall(round);
     peer.fence();
     must(peer.get(back, to_at, Tag{}));
     for (std::size_t at = 0; at < kSlots; ++at) {
@@ -52,7 +63,6 @@ TEST_F(AnyDriverLaneFaults, ACounterAnnouncesOnlyWholeBlocksAndNoneIsWrittenLate
     ASSERT_TRUE(same(read(back), read(from))) << round;
     ASSERT_EQ(count(), (round + 1) * kSlots);
   }
-  EXPECT_GT(origin.snapshot().counters.reissued_operations, 0);
 }
 
 TEST_F(AnyDriverLaneFaults, NothingLandsAtEitherEndOnceAResetHasCompleted) {
