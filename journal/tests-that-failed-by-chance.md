@@ -135,3 +135,23 @@ The likely cause is a flipped retransmission that TCP dropped as a duplicate. Th
 
 One such program did not exit in 120 s, under ASan on busy cores. By reading, the test is at fault: each finalizer sleeps while eight threads make more cycles, so a collection
 that falls to the main thread hardly ends. The finalizers now sleep only on the daemons, which are what is tested.
+
+That left a second stall: `Thread.start()` waits while its new thread collects the garbage of those that already run. With 30 daemons, starting took 4 to 6 s. They now make cycles only once all have started,
+and it takes under one. In each of 30 runs a daemon was in a finalizer as the exit began, as before. But with the guards around raising an error removed by hand, no version of this test failed in the release build, nor did the released one.
+
+## A hunt after half of the gates had failed
+
+We repeated the timed, untimed and known stages of all three builds in random order, with more tests to a core than the gate has.
+
+| Test | Seen | Cause | Mend |
+|---|---|---|---|
+| `AStandingFault.KeepsNoSocket...` | 2 of 7 crowded runs | It counted every descriptor, and an I/O thread that starts late takes three. An earlier guess, that lanes were still connecting, had not cured it | It counts sockets. It passed 200 runs, and still fails without its bug's fix |
+| `AnyDriverLaneFaults.ACounterAnnounces...`, under TSan | 1 of 6 | It wanted something to have been sent again, but its faults last 1 to 31 ms, and there all 25 can miss | Those rounds are unchanged. One more, judged alike, has a stall that lasts until a piece has been sent again |
+
+Left as they are:
+
+- `...FailsNoOtherPeerThoughHundredsWaitForIt` failed about one run in ten on cores that had twice their load, and in none of 20 on two or four quiet ones. There the bystander waits 1.0 s of its two: 3.6 ms for each stand-in.
+  Under `strace`, a stand-in meets its page only after the watchdog's early look, so each costs two more ticks. That is [the open bug](bugs/slow-readers-use-up-the-stand-ins.md), and no fault of the test's.
+- `DeadlineTimed.APeerThatWasNeverReached...` once took 2.63 s of its 2.25, on full cores, just after the host was seen to withhold a quarter of their time. Then 300 runs passed.
+
+The simulator's seeds in the gate are fixed. *Throng* gave the same counts on one thread and on three, and the same trace twice.
