@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <random>
 
+#include "node/inbound/origin_watch.hpp"
 #include "support/handoffs.hpp"
 #include "support/pair.hpp"
 
@@ -129,7 +130,9 @@ TEST_F(LostHangUp, DoesNotLeaveTheTargetHoldingAFallback) {
 // last connection, so to be freed within a minute it must have lost that within 20 s.
 TEST_F(LostHangUp, KnownIssueLeavesTheTargetHoldingAFabricLane) {
   use_lanes();
-  std::this_thread::sleep_for(2s);  // A packet that is still to be sent would draw a reset.
+  // A packet that is still to be sent would draw a reset. And a target that has caught a put half
+  // way sends keepalives for a term, and until its next look.
+  std::this_thread::sleep_for(node::OriginWatch::kTerm + node::OriginWatch::kLongestSilence + 2s);
   bool muted = false;
   for (unsigned index = 0; index < kFabricLanes; ++index)
     muted |= mute_hang_ups(target.address().lanes[index].socket.port);
