@@ -149,6 +149,11 @@ class Learning : public testing::Test {
     peer = must(Node::start(config_for(lanes)));
     must(endpoint->reset());
     ASSERT_EQ(ping(), Errc::ok);
+    // A reset may add the first process's lanes behind the new ones, until the next handshake.
+    Address learnt = state().peer;
+    learnt.lanes.resize(count);
+    ASSERT_EQ(learnt, peer->address());
+    await("the old lanes to be dropped", [&] { return state().peer == peer->address(); });
   }
   void expect_it_goes_on_without(unsigned lane) {
     EXPECT_EQ(state().peer, peer->address());
