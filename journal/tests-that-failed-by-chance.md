@@ -147,6 +147,8 @@ We repeated the timed, untimed and known stages of all three builds in random or
 |---|---|---|---|
 | `AStandingFault.KeepsNoSocket...` | 2 of 7 crowded runs | It counted every descriptor, and an I/O thread that starts late takes three. An earlier guess, that lanes were still connecting, had not cured it | It counts sockets. It passed 200 runs, and still fails without its bug's fix |
 | `AnyDriverLaneFaults.ACounterAnnounces...`, under TSan | 1 of 6 | It wanted something to have been sent again, but its faults last 1 to 31 ms, and there all 25 can miss | Those rounds are unchanged. One more, judged alike, has a stall that lasts until a piece has been sent again |
+| `LostHangUp.KnownIssue...`, under TSan | 9 of 40 crowded runs | By reading: a target that has caught a put half way sends keepalives for a while, and these found the lost hang-up, so the bug did not show | It waits until that watch is over, and passed 40 of 40 |
+| `Learning.APeerThatRestartsWithOtherLanes...`, under TSan | 22 of 500 crowded runs | Given lanes are now kept for good, so a reset can list them again behind a successor's. They went after 3 to 45 ms. Waiting for the reset before the ping still failed 3 of 400 | The successor's lanes must come first at once, and the others must then go. That asks less than before, when they had to be gone at once |
 
 Left as they are:
 
