@@ -141,7 +141,7 @@ TEST_F(ARaceOfLanes, AndThatLaneWaitsForNoTurn) {
   const std::size_t awaited = dials(2);
   const std::size_t other = dials(1);
   advance(1s);
-  EXPECT_THAT(dials(2) - awaited, testing::AllOf(testing::Ge(3U), testing::Le(7U)));
+  EXPECT_THAT(dials(2) - awaited, testing::AllOf(testing::Ge(4U), testing::Le(7U)));
   EXPECT_GT(dials(2) - awaited, dials(1) - other);
 }
 

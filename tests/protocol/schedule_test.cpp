@@ -258,10 +258,11 @@ TEST_F(ATargetThatLags, KnownIssueAFailoverTakesOverASecond) {
 
 TEST_F(ATargetThatLags, IsGivenNoMoreTimeForThatToTakeAConnection) {
   learn_of(192ms);
+  advance(1ms);
   probes_within(560ms);
   EXPECT_THAT(ends, SizeIs(3));
-  advance(90ms);
-  EXPECT_EQ(dials(3), 1U);
+  advance(240ms);
+  EXPECT_THAT(ends, SizeIs(3 + 4));
 }
 
 TEST_F(ATargetThatLags, IsTakenForPromptAgainAfterAPause) {
