@@ -41,7 +41,7 @@ def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
     """Listens on that host if it can, and otherwise, as Mooncake always does, on every address."""
     host, port = _names.split(local_hostname)
     config = Config.from_environment()
-    if config.lanes != Config().lanes:
+    if _has_lanes(config):
         config = dataclasses.replace(config, cards=config.cards or cards)
         return _start_configured(config, host, port, etcd)
     if not port and etcd is None and not config.ports:
@@ -72,7 +72,7 @@ def port_for_peers(node: Node, local_hostname: str, in_etcd: bool) -> int:
     config, port = Config.from_environment(), lanes[0][1]
     if in_etcd:
         return port
-    if config.lanes != Config().lanes and (named := _address_of(local_hostname)):
+    if _has_lanes(config) and (named := _address_of(local_hostname)):
         if ports := [its_port for host, its_port in lanes if host == named]:
             port = ports[0]
         elif _address_of(config.lanes[0].listen) != "":
@@ -99,6 +99,12 @@ def _start(config: Config) -> Node:
         return Node(config)
     except InvalidArgument as error:
         raise InvalidArgument(f"{error} (set STILE_KEY_FILE, or STILE_CONFIG)") from None
+
+
+def _has_lanes(config: Config) -> bool:
+    """Whether the environment gave them, though they may be the defaults. No host moves those."""
+    defaults = Config().lanes
+    return config.lanes != defaults or Config.from_environment("127.0.0.1:1").lanes == defaults
 
 
 def _start_configured(config: Config, host: str, port: int | None, etcd: Etcd | None) -> Node:
