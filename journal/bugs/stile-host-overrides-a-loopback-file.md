@@ -6,7 +6,7 @@
 
 **How it showed.** `STILE_CONFIG` listed 127.0.0.1 to 127.0.0.4, and the node listened on the network.
 
-**Cause.** `Config::from_environment` took lanes that equalled the defaults for none. So did the Mooncake engine.
+**Cause.** `Config::from_environment` took lanes that equalled the defaults for none. So did the Mooncake engine, which lost its given port when only the first was mended.
 
 **Fix.** It reads the file over settings that have no lanes, and so sees whether the file has any.
 
