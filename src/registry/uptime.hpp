@@ -19,8 +19,8 @@ struct Uptime {
 
   [[nodiscard]] static Result<Uptime> read(Etcd& etcd, const Patience& patience) {
     const auto asked_at = values::boot_time();
-    return etcd.uptime(patience).map([&](std::chrono::seconds age) {
-      return Uptime{asked_at, values::boot_time(), age};
+    return etcd.uptime(patience).map([&](std::chrono::seconds told) {
+      return Uptime{asked_at, values::boot_time(), told};
     });
   }
 
