@@ -29,7 +29,8 @@ struct InboxOptions {
   std::size_t slots = 64;
   std::size_t block_bytes = 2 << 20;  ///< The most that a block may have.
   /// Where the slots lie, one after another: anything that Node::register_region() takes. It must
-  /// last until the inbox is closed. If it is empty, the inbox maps memory of its own.
+  /// last until the inbox is closed and its blocks are no longer used. If it is empty, the inbox
+  /// maps memory of its own.
   std::span<std::byte> memory{};
   /// Rings when a block arrives and when the inbox closes. It must outlive the Inbox.
   Doorbell* doorbell = nullptr;

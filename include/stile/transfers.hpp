@@ -70,7 +70,8 @@ class Transfer {
  public:
   explicit Transfer(std::shared_ptr<handoff::Job> job);
 
-  /// Once it is, well or badly, its memory is the caller's again.
+  /// Once it is, well or badly, its memory is the caller's again. After device_failed, a hung GPU
+  /// may yet finish a copy.
   [[nodiscard]] bool done() const { return state() == TransferState::done; }
 
   /// Sleeps until it is done, and gives its outcome. That is never try_again, which here means
@@ -79,7 +80,7 @@ class Transfer {
       std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max()) const;
 
   /// Sends no more of it, and returns at once. It is done when the peer has answered for what was
-  /// sent, or has been silent for two seconds. If that was all of it, it still says ok.
+  /// sent, and says ok if that was all of it. Two seconds of silence give peer_failed.
   void cancel() const;
   /// As cancel(), but it is soon done whatever the peer does, and some of it may yet land. The
   /// peer's other transfers send again what they had on its way.

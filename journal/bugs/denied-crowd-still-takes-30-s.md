@@ -8,6 +8,6 @@
 
 **Cause.** A sibling's answers put the deadline off in two ways, and only one was guarded. And what the sibling had proved before the first denial still counted.
 
-**Fix.** `PeerClock` knows that its endpoint is turned away, which closes both. A denial at the port that answers the sibling voids that proof. One at another port does not, since it may be a stranger's.
+**Fix.** `PeerClock` knows that its endpoint is denied, which closes both. A denial at the port that answers the sibling voids that proof. One at another port does not, since it may be a stranger's.
 
 **Test.** `AnEndpointThatIsDenied` in tests/protocol, and `AKeyThatIsDenied` in tests/node.

@@ -195,10 +195,8 @@ class Origin {
   [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
   /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
   void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
-  /// While the peer turns this one away, nothing that others hear puts its deadline off.
-  void set_turned_away(bool turned_away) { clock_.set_turned_away(turned_away); }
-  /// It would have done so all along.
-  void forget_siblings_proof() { clock_.forget_siblings_proof(); }
+  /// While the peer denies this one's key, nothing that others hear puts its deadline off.
+  void set_denied(bool denied) { clock_.set_denied(denied); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
   /// unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));
@@ -266,7 +264,7 @@ class Origin {
   /// this one dials one connection at a time, and does not fail for want of an answer.
   void set_saturation(const Saturation& saturation) {
     dialer_.set_saturation(saturation);
-    if (!clock_.is_turned_away()) clock_.wait_for_own_turn(saturation.answered_at);
+    if (!clock_.is_denied()) clock_.wait_for_own_turn(saturation.answered_at);
   }
   /// After that, and just before handle_timeout(). It asks only if the node is saturated.
   void find_unread_handshakes(bool (*is_unread)(const OriginChannel&)) {

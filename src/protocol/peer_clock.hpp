@@ -41,7 +41,7 @@ class PeerClock {
     put_off_to(now);
     heard_us_at_ = since_;
     absent_for_ = longest_absence_ = {};
-    asked_ = opening_excused_ = returns_slowly_ = return_excused_ = turned_away_ = false;
+    asked_ = opening_excused_ = returns_slowly_ = return_excused_ = denied_ = false;
   }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
@@ -67,14 +67,16 @@ class PeerClock {
   [[nodiscard]] Instant proved_at() const { return proved_at_; }
   /// The same has happened to another endpoint, with the process that this one wants.
   void handle_siblings_proof(Instant asked_at) {
-    if (turned_away_ || asked_at <= std::max(since_, vouched_at_)) return;
+    if (denied_ || asked_at <= std::max(since_, vouched_at_)) return;
     vouched_at_ = asked_at;
     absent_for_ = {};
   }
-  /// The peer answers this one's dials to no avail, so its siblings' luck is no reason to wait.
-  void set_turned_away(bool turned_away) { turned_away_ = turned_away; }
-  [[nodiscard]] bool is_turned_away() const { return turned_away_; }
-  void forget_siblings_proof() { vouched_at_ = {}; }
+  /// The peer denies this one's key, so its siblings' luck is no reason to wait, and never was.
+  void set_denied(bool denied) {
+    denied_ = denied;
+    if (denied) vouched_at_ = {};
+  }
+  [[nodiscard]] bool is_denied() const { return denied_; }
 
   /// Since the last answer, nothing has been asked: it all waits for our own thread.
   [[nodiscard]] bool is_yet_to_ask() const { return !asked_; }
@@ -189,7 +191,7 @@ class PeerClock {
   bool opening_excused_ : 1 = false;  // Once in a silence, or handshakes alone could keep it going.
   bool return_excused_ : 1 = false;   // Likewise.
   bool returns_slowly_ : 1 = false;
-  bool turned_away_ : 1 = false;
+  bool denied_ : 1 = false;
 };
 
 }  // namespace stile::protocol

@@ -141,10 +141,7 @@ TEST(AnEndpointThatIsDenied, FailsOnTimeWhateverItsSiblingsHear) {
   const Instant began = rig.now;
   for (; rig.now - began < kPeerDeadline + 50ms; rig.advance(10ms)) {
     rig.origin.handle_siblings_proof(rig.now);
-    if (rig.now - began == 200ms) {
-      rig.origin.forget_siblings_proof();
-      rig.origin.set_turned_away(true);
-    }
+    if (rig.now - began == 200ms) rig.origin.set_denied(true);
     if (rig.now - began > 200ms) rig.origin.set_saturation({.answered_at = rig.now});
   }
   EXPECT_TRUE(rig.origin.failure());

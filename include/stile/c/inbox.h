@@ -13,7 +13,7 @@ STILE_BEGIN_C
 typedef struct stile_inbox stile_inbox;
 
 /// `memory`, unless NULL, has `slots` times `block_bytes` bytes for the slots. `doorbell`, unless
-/// NULL, rings when a block arrives. Both must outlive the inbox.
+/// NULL, rings when a block arrives. Both must outlive the inbox, and the memory its blocks too.
 stile_status stile_inbox_open(stile_node* node, size_t slots, size_t block_bytes, void* memory,
                               stile_doorbell* doorbell, stile_inbox** inbox);
 /// The inbox that `stile agent` serves at that socket. It needs no node.

@@ -121,6 +121,7 @@ Instant Outbound::put_off_timer(Instant at) noexcept {
 void Outbound::keep_time(Instant now) {
   if (now >= origin_.deadline()) {
     const Duration worked = IoThread::worked_since(origin_.deadline());
+    origin_.set_denied(has_been_denied());
     seeker().heed_lag(worked, now);
     heed_peer(now);
     // Otherwise the timer is for a reset that waits for old writes to expire.
@@ -168,10 +169,7 @@ void Outbound::heed_peer(Instant now) {
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
   seeker().heed_ports(now);
-  const bool is_denied = has_been_denied();
-  if (is_denied) origin_.forget_siblings_proof();
-  origin_.set_turned_away(is_denied || identity_.is_turned_away(situation()));
-  seeker().heed_proof();
+  if (!identity_.is_turned_away(situation())) seeker().heed_proof();
 }
 
 // With the peer's other endpoints, after each timeout.
