@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Hundreds of a busy thread's endpoints got `peer_failed` from a peer that had restarted](crowd-fails-a-restarted-peer.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
@@ -238,6 +239,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A card with no route took a peer's only lane from the card that had one](unrouted-card-takes-the-routed-lane.md)
 - [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)
 - [A card that was set down shifted the others onto the wrong rails](downed-card-shifts-the-other-rails.md)
 - [On rails with default routes, a card that the peer did not prefer was not used](unpreferred-rail-with-default-route-is-lost.md)
@@ -272,6 +274,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
 - [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)

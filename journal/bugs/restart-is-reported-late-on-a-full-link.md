@@ -13,8 +13,9 @@
 3. An endpoint that lost a packet on that lane went on waiting, though its siblings had the answer.
 
 **Fix.** `PeerIdentity` tells the dialer which lanes keep a successor waiting. Those take no turns, and nothing leads.
-Once any endpoint has found the process on no lane, the first answer of a node that lists every lane ends the wait. An endpoint that keeps to one process still tries each lane itself.
+Once any endpoint has met the successor on every lane, its first answer ends the others' wait. An endpoint that keeps to one process still tries each lane itself.
 With the first two cured, the worst wait in 50 restarts was 722 ms. With all three it was 381 ms in 80, where the rule allows 650.
+The cure of the second [gave wrong answers](stale-absence-hands-live-peer-to-standby.md), and was undone.
 If every endpoint loses its handshake on one lane, that lane is silent, and the wait is longer.
 
-**Test.** `ARaceOfLanes.CancelsNoDialThatASuccessorWaitsFor` and the next in tests/protocol, and in tests/node `Pin.BoundWorkFailsAtTheFirstAnswerOfARestartOnceEveryLaneHasRefused` and `APeerThatRestartsTimed`.
+**Test.** `ARaceOfLanes.CancelsNoDialThatASuccessorWaitsFor` and the next in tests/protocol, and in tests/node `Pin.WhoseFirstAnswerThenEndsTheirWait` and `APeerThatRestartsTimed`.

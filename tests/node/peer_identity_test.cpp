@@ -179,24 +179,32 @@ TEST_F(Pin, ButNotIfItsProcessHasSpokenSince) {
   EXPECT_EQ(dial("Q", Match::whole), "d");
 }
 
-TEST_F(Pin, BoundWorkFailsAtTheFirstAnswerOfARestartOnceEveryLaneHasRefused) {
+TEST_F(Pin, BoundWorkDoesNotGoByRefusalsThatAreOlderThanAStandbysAnswer) {
   bind();
   dial("---");
-  EXPECT_EQ(dial("N"), "d");
-  EXPECT_EQ(dial(".Q", Match::whole), ".r");
+  EXPECT_EQ(identity.on_every_lane(state), Incarnation::unknown);
+  EXPECT_EQ(dial("QP", Match::whole), "da");
 }
 
-TEST_F(Pin, OrOnceAnotherEndpointHasTriedThemAll) {
+TEST_F(Pin, OthersAreToldOnlyOfASuccessorOnEveryLane) {
   bind();
-  state.others_missed_pin = true;
-  EXPECT_EQ(dial("N"), "d");
-  EXPECT_EQ(dial(".Q", Match::whole), ".r");
+  dial("Q--", Match::whole);
+  EXPECT_EQ(identity.on_every_lane(state), Incarnation::unknown);
+  dial("QQQ", Match::whole);
+  EXPECT_EQ(identity.on_every_lane(state), kNew);
+}
+
+TEST_F(Pin, WhoseFirstAnswerThenEndsTheirWait) {
+  bind();
+  state.known_successor = kNew;
+  EXPECT_EQ(dial("NQ", Match::whole), "dr");
 }
 
 TEST_F(Pin, ButAPatientEndpointSeesForItself) {
   bind();
-  state.is_patient = state.others_missed_pin = true;
-  EXPECT_EQ(dial("---QQQ", Match::whole), "---ddr");
+  state.is_patient = true;
+  state.known_successor = kNew;
+  EXPECT_EQ(dial("QQQ", Match::whole), "ddr");
 }
 
 TEST_F(Pin, OurOwnStopsDoNotVoidWhatWasFound) {

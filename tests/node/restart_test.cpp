@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "support/descriptors.hpp"
 #include "support/pair.hpp"
 
 namespace stile::test {
@@ -88,6 +89,28 @@ TEST_F(APeerThatRestartsTimed, IsNotSoughtOnEveryLaneByEachEndpoint) {
   must(second.ping(Tag{}));
   EXPECT_EQ(next(), Errc::peer_restarted);
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::milliseconds(1900));
+}
+
+TEST_F(APeerThatRestartsTimed, IsNotCalledFailedByAnEndpointThatIsSlowToMeetIt) {
+  const CompletionQueue own;
+  Endpoint slow = origin.connect(old, own);
+  must(slow.ping(Tag{}));
+  ASSERT_EQ(next_completion(own).code, Errc::ok);
+  peer.reset();
+  peer = must(Node::start(config_for(old)));
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::peer_restarted);
+  ASSERT_EQ(reset(), Errc::ok);
+  {
+    const DescriptorLimit none(0);
+    must(slow.ping(Tag{}));
+    const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+    while (std::chrono::steady_clock::now() < until) {
+      must(endpoint.ping(Tag{}));
+      ASSERT_EQ(next(), Errc::ok);
+    }
+  }
+  EXPECT_EQ(next_completion(own).code, Errc::peer_restarted);
 }
 
 TEST_F(APeerThatRestarts, AndThenFallsSilentIsNotSaidToRefuse) {

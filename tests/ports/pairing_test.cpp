@@ -22,6 +22,7 @@ std::string paired(const std::string& ours, const std::string& theirs,
   for (std::string word; our_words >> word;) {
     Port& port = ports.emplace_back(Port{.fallback = take(word, '+')});
     port.interface = std::to_string(ports.size() - 1);
+    port.may_have_own_table = !take(word, '=');
     port.either_kind = take(word, '*');
     if (take(word, '~')) port.either_kind = port.fallback = true;
     if (take(word, '!') || word == "?") port.fault = "down";
@@ -130,6 +131,14 @@ TEST(Pairing, ASparePortStandsInForOneThatIsDownIfItIsAsWellPlaced) {
 
 TEST(Pairing, SoDoesACardThatTheRankDoesNotPrefer) {
   EXPECT_EQ(paired("*!10.0.0.1/24 ~10.0.0.2/24", "10.0.0.8 10.0.0.9"), "10");
+}
+
+// `=` marks a card that no rule can give a table of its own.
+TEST(Pairing, ACardThatSurelyHasNoRouteLeavesTheLaneToOneThatHas) {
+  for (const auto* route : {"0.0.0.0/0=1", "10.0.0.0/8=1"}) {
+    EXPECT_EQ(paired("=10.0.1.1/24 =10.1.1.1/24", "10.1.2.1", route), "1");
+    EXPECT_EQ(paired("10.0.1.1/24 10.1.1.1/24", "10.1.2.1", route), "0");
+  }
 }
 
 constexpr auto kRouted = "10.0.1.1/24 10.1.1.1/24 +192.168.0.1/24";

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <ifaddrs.h>
+#include <linux/fib_rules.h>
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
@@ -129,6 +130,31 @@ std::vector<Route> read_routes() {
   return routes;
 }
 
+/// Also if the rules cannot be read. The kernel has each part of its answer ready when it is asked.
+bool has_other_tables() {
+  const values::File socket(
+      ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  struct Message {
+    nlmsghdr header;
+    fib_rule_hdr rule;
+  } message{{.nlmsg_len = sizeof message,
+             .nlmsg_type = RTM_GETRULE,
+             .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+            {}};
+  if (!socket || ::send(socket.get(), &message, sizeof message, 0) < 0) return true;
+  std::array<std::byte, 8192> part{};
+  for (ssize_t size = 0; (size = ::recv(socket.get(), part.data(), part.size(), 0)) > 0;) {
+    for (auto at = ssize_t{0}; at < size; at += NLMSG_ALIGN(message.header.nlmsg_len)) {
+      std::memcpy(&message, &part.at(at), std::min<std::size_t>(sizeof message, size - at));
+      if (message.header.nlmsg_type == NLMSG_DONE) return false;
+      if (message.header.nlmsg_type != RTM_NEWRULE || message.header.nlmsg_len < sizeof message ||
+          message.rule.table < RT_TABLE_DEFAULT)
+        return true;
+    }
+  }
+  return true;
+}
+
 /// Before Linux 5.7 it takes CAP_NET_RAW.
 bool may_bind_to_a_device() {
   const values::File probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -156,7 +182,9 @@ Result<Host> Host::read() {
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device()};
+  Host host{.routes = read_routes(),
+            .may_bind = may_bind_to_a_device(),
+            .has_other_tables = has_other_tables()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
@@ -210,7 +238,8 @@ Result<HostChanges> HostChanges::open() {
       [] { return ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE); });
   const sockaddr_nl groups{.nl_family = AF_NETLINK,
                            .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
-                                        RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE};
+                                        RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                                        1U << (RTNLGRP_IPV6_RULE - 1U)};
   if (!socket ||
       ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) {
     return values::cannot("open", "a netlink socket");

@@ -39,6 +39,7 @@ struct Host {
   std::vector<Interface> interfaces{};  ///< By name.
   std::vector<Route> routes{};          ///< Of the main table.
   bool may_bind = true;                 ///< A socket may be bound to a device.
+  bool has_other_tables = true;         ///< A rule may lead to routes that are not listed here.
   /// All its addresses, just before each time that it lost one: the first time, and the last few.
   std::vector<std::vector<SocketAddress>> earlier{};
 

@@ -85,7 +85,8 @@ std::vector<Routing> routing_of(std::span<const LaneAddress> theirs, std::span<c
                                 std::span<const Route> routes) {
   PortSet unrouted;
   for (std::size_t port = 0; port < ours.size(); ++port)
-    unrouted[port] = may_be_fabric(ours[port]) && !is_routed(ours[port], theirs, routes);
+    unrouted[port] = (ours[port].may_have_own_table || !ours[port].is_up()) &&
+                     may_be_fabric(ours[port]) && !is_routed(ours[port], theirs, routes);
   std::vector<Way> ways;
   for (const LaneAddress& lane : theirs) ways.push_back(way_to(lane.socket, ours, routes));
   std::vector<Routing> all;

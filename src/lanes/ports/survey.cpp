@@ -220,6 +220,7 @@ std::vector<Port> survey(std::span<const PortName> names, const Host& host,
   for (const PortName& name : names) {
     Port& port = ports.emplace_back(Port{name.fallback, name.address, name.subnet});
     port.either_kind = name.either_kind;
+    port.may_have_own_table = host.has_other_tables;
     if (!before.empty()) {
       port.address = before[ports.size() - 1].address;
       port.subnet = before[ports.size() - 1].subnet;

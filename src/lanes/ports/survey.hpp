@@ -37,6 +37,7 @@ struct Port {
   std::string sharing{};  ///< Why its bytes may take another lane's card, if they may.
   /// It is on a rail, which is fabric for ranks that prefer its card and a fallback for others.
   bool either_kind = false;
+  bool may_have_own_table = true;  ///< Of routes, which a rule picks by source address.
 
   [[nodiscard]] bool is_up() const { return fault.empty(); }
 

@@ -152,7 +152,7 @@ protocol::Seeker Outbound::seeker() {
   const protocol::LaneId first{};
   const protocol::Seeker::Lanes lanes{lanes_.address().lanes, lanes_.number(first),
                                       lanes_.socket(first)};
-  return {origin_, part_, peer_->search(), lanes, wanted()};
+  return {origin_, part_, peer_->search(), lanes, awaited()};
 }
 
 // The queues between machines are not on the way to a peer on this one.

@@ -176,6 +176,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void judge_pace(Instant now);
   [[nodiscard]] protocol::Seeker seeker();
   void heed_queue(Instant now);
+  /// Whose answers to other endpoints put its deadline off. Unknown for anybody's.
+  [[nodiscard]] protocol::Incarnation awaited() const;
   void heed_peer(Instant now);
   /// In the present silence. A sibling's older connection then proves nothing.
   [[nodiscard]] bool has_been_denied() const;

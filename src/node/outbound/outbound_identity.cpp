@@ -32,6 +32,15 @@ protocol::Incarnation Outbound::wanted() const {
   return owner() != protocol::Incarnation::unknown ? owner() : identity_.pin();
 }
 
+// Once others have found its process gone, it has yet to meet whoever answers them now.
+protocol::Incarnation Outbound::awaited() const {
+  if (!peer_->search().succession.has_ended(wanted())) return wanted();
+  const PeerIdentity::Situation now = situation();
+  const bool awaits_anybody =
+      !identity_.has_declined_any() || (now.takes_a_successor() && identity_.has_candidate(now));
+  return awaits_anybody ? protocol::Incarnation::unknown : wanted();
+}
+
 protocol::Incarnation Outbound::sure_process() const {
   const std::lock_guard lock(mutex_);
   const bool is_sure = origin_.is_bound() && !origin_.failure() && !presumes_pin();
@@ -115,10 +124,9 @@ void Outbound::note_candidates() {
   const PeerIdentity::Situation now = situation();
   const bool has_candidate = identity_.has_candidate(now);
   origin_.set_successor_answered(has_candidate && !now.takes_a_successor());
-  const unsigned untried = identity_.untried_lanes(now);
-  origin_.await_lanes(has_candidate ? untried : 0, now.now);
-  if (untried == 0 && identity_.was_nowhere())
-    peer_->search().absence.note(identity_.pin(), now.now);
+  origin_.await_lanes(has_candidate ? identity_.untried_lanes(now) : 0, now.now);
+  if (const auto who = identity_.on_every_lane(now); who != protocol::Incarnation::unknown)
+    peer_->search().succession.note(identity_.pin(), who, now.now);
 }
 
 lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
@@ -132,9 +140,8 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
   const bool is_new = who != outbound_.identity_.pin();
   const bool is_relayed = answerer.recognition == lanes::Recognition::translated;
   PeerIdentity::Situation situation = outbound_.situation();
-  const protocol::PeerSearch& search = peer().search();
-  situation.others_missed_pin =
-      is_new && search.absence.holds(outbound_.identity_.pin(), search.proof.read(), situation.now);
+  situation.known_successor =
+      peer().search().succession.successor_of(outbound_.identity_.pin(), situation.now);
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, situation, is_relayed);
   outbound_.note_candidates();
   if (verdict == Verdict::decline && match != Match::none &&

@@ -87,14 +87,15 @@ bool PeerIdentity::is_on_every_lane(const Finding& answer, const Situation& situ
 
 PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
                                            const Situation& situation) const {
-  // No other lane could show a better successor, so they need not all be tried again. Only work
-  // that may yet go to it, without a reset, has to see it on each.
-  const bool is_settled = (was_nowhere_ || situation.others_missed_pin) &&
-                          answer.match == Match::whole &&
-                          (situation.is_resetting || situation.is_bound);
-  const bool owner_was_nowhere = is_settled && situation.is_bound && situation.owner == pin_;
-  if (!owner_was_nowhere && !is_lost(situation.owner, situation)) return Verdict::decline;
+  // Only work that may yet go to it, without a reset, has to see it on each lane for itself.
+  const bool is_known = answer.who == situation.known_successor && answer.match == Match::whole &&
+                        lanes_to(pin_) == 0 && (situation.is_resetting || situation.is_bound);
+  const bool owner_is_replaced = is_known && situation.is_bound && situation.owner == pin_;
+  if (!owner_is_replaced && !is_lost(situation.owner, situation)) return Verdict::decline;
   if (answer.who == pin_) return Verdict::accept;
+  // No other lane could show a better successor, so a reset need not try them all again.
+  const bool is_settled =
+      is_known || (was_nowhere_ && situation.is_resetting && answer.match == Match::whole);
   if (!fell_silent_ && !is_settled && !is_lost(pin_, situation)) return Verdict::decline;
   if (!is_good_enough(answer, situation) || !may_succeed(answer.who, situation))
     return Verdict::decline;
@@ -159,9 +160,17 @@ bool PeerIdentity::has_candidate(const Situation& situation) const {
 bool PeerIdentity::is_turned_away(const Situation& situation) const {
   const bool wants_anybody =
       situation.owner == Incarnation::unknown && pin_ == Incarnation::unknown;
-  const auto was_declined = [](const Finding& each) { return each.who != Incarnation::unknown; };
-  return has_tried_every_lane(situation) ||
-         (wants_anybody && std::ranges::any_of(findings_, was_declined));
+  return has_tried_every_lane(situation) || (wants_anybody && has_declined_any());
+}
+
+Incarnation PeerIdentity::on_every_lane(const Situation& situation) const {
+  const Incarnation who = findings_.empty() ? pin_ : findings_.back().who;
+  return who != pin_ && (situation.lanes & ~lanes_to(who)) == 0 ? who : Incarnation::unknown;
+}
+
+bool PeerIdentity::has_declined_any() const {
+  return std::ranges::any_of(findings_,
+                             [](const Finding& each) { return each.who != Incarnation::unknown; });
 }
 
 bool PeerIdentity::has_tried_every_lane(const Situation& situation) const {

@@ -41,9 +41,10 @@ class PeerIdentity {
     protocol::Incarnation owner{};  ///< Whose work it has, if that is known.
     bool is_bound = false;          ///< Work has been sent to that process since the last reset.
     bool is_resetting = false;
-    bool is_patient = false;         ///< Silence does not lose the owner, however long it lasts.
-    bool others_missed_pin = false;  ///< Another endpoint has just found that process on no lane.
-    unsigned lanes = 0;              ///< A bit for each LaneId that this node can dial.
+    bool is_patient = false;  ///< Silence does not lose the owner, however long it lasts.
+    /// Another endpoint has just met it on every lane, in place of the pinned process.
+    protocol::Incarnation known_successor{};
+    unsigned lanes = 0;  ///< A bit for each LaneId that this node can dial.
     Instant silent_since{};
     Duration excused_for{};  ///< By so much our own delays have put that off.
     Instant now{};
@@ -94,6 +95,9 @@ class PeerIdentity {
   [[nodiscard]] bool has_candidate(const Situation& situation) const;
   /// A bit for each that has neither refused nor led to another node.
   [[nodiscard]] unsigned untried_lanes(const Situation& situation) const;
+  /// The other process to which they have all led, or unknown.
+  [[nodiscard]] protocol::Incarnation on_every_lane(const Situation& situation) const;
+  [[nodiscard]] bool has_declined_any() const;
   /// Its dials are answered, and to no avail, so other endpoints' luck is no reason to wait.
   [[nodiscard]] bool is_turned_away(const Situation& situation) const;
   /// The endpoint's reset would take that node, but first waits for a silent lane.

@@ -3,17 +3,17 @@
 #pragma once
 
 #include "protocol/search/lag_watch.hpp"
-#include "protocol/search/last_absence.hpp"
 #include "protocol/search/last_proof.hpp"
 #include "protocol/search/liveness.hpp"
 #include "protocol/search/silent_ports.hpp"
+#include "protocol/search/succession.hpp"
 
 namespace stile::protocol {
 
 struct PeerSearch {
   LastProof proof;    ///< That it lives.
   Liveness liveness;  ///< That it has failed, and which endpoint asks for the rest.
-  LastAbsence absence;
+  Succession succession;
   LagWatch lag;
   SilentPorts ports;
 };

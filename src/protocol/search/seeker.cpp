@@ -60,8 +60,10 @@ void Seeker::heed_proof() const {
 }
 
 void Seeker::share_proof(const SocketAddress& from) const {
-  if (const Instant asked_at = origin_.proved_at(); search_.proof.would_be_news(asked_at))
-    search_.proof.note({origin_.last_met(), from, asked_at});
+  const Instant asked_at = origin_.proved_at();
+  if (!search_.proof.would_be_news(asked_at)) return;
+  search_.proof.note({origin_.last_met(), from, asked_at});
+  search_.succession.note_answer(origin_.last_met());
 }
 
 bool Seeker::report_failure(Instant now) const {
