@@ -388,6 +388,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A stopping agent removed its successor's region and announce file](agent-removes-successors-region.md)
 - [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [The manual's key rotation could not run in the Debian package's folder](rotation-is-denied-in-the-packages-folder.md)
+- [The manual's key rotation failed on a read-only key file](rotation-fails-on-a-read-only-key.md)
 - [`STILE_HOST` overrode a settings file whose lanes were the default ones](stile-host-overrides-a-loopback-file.md)
 - [The announce file missed an address that came without a carrier, or while a write failed](announce-file-stays-stale.md)
 - [An agent whose log was not read lost its name, could not clear a fault, and ignored SIGTERM](blocked-log-wedges-agent.md)

@@ -58,6 +58,20 @@ def test_the_steps_rotate_the_key_of_a_running_node(tmp_path: Path, line_end: by
             assert os.stat(tmp_path / "cluster.key").st_uid == owner
 
 
+def test_the_steps_rotate_a_read_only_key(tmp_path: Path) -> None:
+    for name in "cluster.key", "new.key":
+        subprocess.check_call([COMMAND, "keygen", tmp_path / name])
+        (tmp_path / name).chmod(0o400)
+    new = (tmp_path / "new.key").read_bytes()
+    # Root would write to the file in spite of its mode.
+    as_a_user = [] if os.geteuid() else ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+    for step in block_with("new.key", "sh").splitlines():
+        subprocess.check_call([*as_a_user, "sh", "-c", step], cwd=tmp_path)
+    assert os.listdir(tmp_path) == ["cluster.key"]
+    assert (tmp_path / "cluster.key").read_bytes() == new
+    assert os.stat(tmp_path / "cluster.key").st_mode & 0o777 == 0o400
+
+
 def test_the_program_that_attaches_to_an_agent_gets_its_block(tmp_path: Path) -> None:
     socket = str(tmp_path / "inbox")
     command = [COMMAND, "agent", "--inbox", socket, "--inbox-slots", "1"]
