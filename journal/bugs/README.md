@@ -80,6 +80,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
 - [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
+- [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
 - [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)
 
 ## Fixed
@@ -360,6 +361,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [A restored etcd that was out of space led a name to a replaced node](full-restored-etcd-leads-name-to-replaced-node.md)
 - [Standbys ousted living holders when a restored etcd had space again](full-restored-etcd-lets-standby-oust-holder.md)
+- [Standbys still ousted living holders when a restored etcd had space again](full-etcd-still-ousts-holders.md)
+- [In a forked child, a registry went back to a replaced node](forked-registry-returns-to-replaced-node.md)
 - [With slow elections or many leases, a restore of etcd made living nodes yield to their dead predecessors](restore-with-slow-elections-ousts-holder.md)
 - [Keys that were copied back into etcd without their leases never expired](restored-name-has-no-lease.md)
 - [After etcd was restored from a backup, a node was kept out of its name for a whole lease](restored-snapshot-hides-live-node.md)

@@ -10,9 +10,9 @@
 
 **Fix.** [Several cases were closed](../what-etcd-forgets.md). In this one the old node and etcd see just what they would if there had been no successor, so to refuse would also refuse every holder after a restore. Stop a node that has been replaced.
 
-A registry now remembers for a day the latest claim that it has connected to, and gives `try_again` for one from an earlier second. A successor that reaches [a full etcd](full-restored-etcd-leads-name-to-replaced-node.md) stops its predecessor too.
+A registry now remembers for a day the latest claim that it has connected to, and gives `try_again` for an earlier one, unless that [has been made since](corrected-clock-misleads-reached-claims.md). A successor that reaches [a full etcd](full-restored-etcd-leads-name-to-replaced-node.md) stops its predecessor too.
 
-**Cost.** If the successor has gone for good, such a registry refuses the old node until that is restarted. If etcd loses its data and its clock goes back as well, it refuses a new claim that is dated before the one it knows, for that day or until it is opened again.
+**Cost.** If the successor has gone for good, such a registry refuses the old node until that is restarted.
 
 **What is left.** A longer wait for the successor moves the bound, and nothing bounds a partition. Nothing helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
 

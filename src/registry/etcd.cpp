@@ -268,15 +268,17 @@ Result<std::optional<std::chrono::seconds>> Etcd::time_in_reach(const Patience& 
   constexpr std::chrono::seconds kRounding{1};
   const auto elected = age(kUptimeLease, patience);
   if (!elected) return tl::unexpected(elected.error());
-  if (elected->left < kNone) {
-    const auto granted = grant(kUptimeLength, patience, kUptimeLease);
-    if (!granted) return tl::unexpected(granted.error());
-    return std::nullopt;
+  if (elected->left >= kNone) {
+    const auto reached = age(kReachLease, patience);
+    if (!reached) return tl::unexpected(reached.error());
+    if (reached->left > elected->left) {
+      return std::max(kUptimeLength - reached->left - kRounding, kNone);
+    }
   }
-  const auto reached = age(kReachLease, patience);
-  if (!reached) return tl::unexpected(reached.error());
-  if (reached->left <= elected->left) return std::nullopt;
-  return std::max(kUptimeLength - reached->left - kRounding, kNone);
+  // A full etcd refuses this even if it has the lease, so no count begins until holders can write.
+  const auto granted = grant(kUptimeLength, patience, kUptimeLease);
+  if (!granted) return tl::unexpected(granted.error());
+  return std::nullopt;
 }
 
 Status Etcd::mark_reached(const Patience& patience) {

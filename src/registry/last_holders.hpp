@@ -2,44 +2,39 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <mutex>
 #include <string>
 
-#include "stile/process_local.hpp"
+#include "values/fork.hpp"
 
 namespace stile::registry {
 
-/// Any thread may use it. In a forked child it keeps nothing.
+/// Any thread may use it, and so may a forked child, which never finds it locked.
 class LastHolders {
  public:
   /// The text of the claim's record, or none.
   [[nodiscard]] std::string of(const std::string& key) const {
-    if (kept_.inherited()) return {};
-    const std::lock_guard lock(kept_->mutex);
-    const auto found = kept_->records.find(key);
-    return found != kept_->records.end() ? found->second : std::string();
+    const values::ForkHeldOff hold;
+    const std::lock_guard lock(mutex_);
+    const auto found = records_.find(key);
+    return found != records_.end() ? found->second : std::string();
   }
 
   void keep(const std::string& key, const std::string& record) {
-    if (kept_.inherited()) return;
-    const std::lock_guard lock(kept_->mutex);
-    kept_->records[key] = record;
+    const values::ForkHeldOff hold;
+    const std::lock_guard lock(mutex_);
+    records_[key] = record;
   }
 
   void forget(const std::string& key) {
-    if (kept_.inherited()) return;
-    const std::lock_guard lock(kept_->mutex);
-    kept_->records.erase(key);
+    const values::ForkHeldOff hold;
+    const std::lock_guard lock(mutex_);
+    records_.erase(key);
   }
 
  private:
-  struct Kept {
-    std::mutex mutex;
-    std::map<std::string, std::string> records;
-  };
-
-  const detail::ProcessLocal<Kept> kept_{std::make_shared<Kept>()};
+  mutable std::mutex mutex_;
+  std::map<std::string, std::string> records_;
 };
 
 }  // namespace stile::registry

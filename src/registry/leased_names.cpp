@@ -154,7 +154,9 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
       return but(renewed.error().code(), renewed.error().message());
     }
     renewed = ask_whether_renewed(node, *holding, length_, stop);
-    if (renewed) renewed = registry_.etcd_->reached_claims().admit(*key, claim, asked_at);
+    if (renewed) {
+      renewed = registry::admit_holder(*registry_.etcd_, node, *holding, asked_at, {stop});
+    }
     if (renewed) {
       confirmations_->add(name, claim, asked_at);
       return holding->connect(node, completions).map([&](Endpoint endpoint) {

@@ -1,45 +1,30 @@
 #include "registry/reached_claims.hpp"
 
-#include <map>
-#include <memory>
-#include <mutex>
+#include <algorithm>
 
 #include "registry/holding.hpp"
+#include "values/fork.hpp"
 
 namespace stile::registry {
 
 using std::chrono::nanoseconds;
 
-struct ReachedClaims::Kept {
-  struct Reached {
-    std::uint64_t claimed_s = 0;  // By etcd's clock.
-    nanoseconds until{};
-  };
-
-  std::mutex mutex;
-  std::map<std::string, Reached> by_key;
-  nanoseconds sweep_at{};
-};
-
-ReachedClaims::ReachedClaims() : kept_(std::make_shared<Kept>()) {}
-
-Status ReachedClaims::admit(const std::string& key, const Claim& claim, nanoseconds now) {
-  if (kept_.inherited()) return {};
-  const std::lock_guard lock(kept_->mutex);
-  if (now >= kept_->sweep_at) {
-    std::erase_if(kept_->by_key, [&](const auto& each) { return each.second.until <= now; });
-    kept_->sweep_at = now + std::chrono::hours(1);
+Status ReachedClaims::admit(const std::string& key, const Claim& claim, nanoseconds now,
+                            nanoseconds made_after) {
+  const auto is_recent = [&](const Reached& reached) { return now < reached.at + kRecordLife; };
+  const values::ForkHeldOff hold;
+  const std::lock_guard lock(mutex_);
+  if (now >= sweep_at_) {
+    std::erase_if(by_key_, [&](const auto& each) { return !is_recent(each.second); });
+    sweep_at_ = now + std::chrono::hours(1);
   }
-  Kept::Reached& last = kept_->by_key[key];
-  // To replace a node takes seconds. Within one, a claim that seems earlier may be a new one, made
-  // after the keys were deleted.
-  const std::uint64_t claimed_s = claim.generation / kGenerationsPerSecond;
-  if (now < last.until && claimed_s < last.claimed_s) {
+  Reached& last = by_key_[key];
+  if (is_recent(last) && claim.generation < last.generation && made_after <= last.at) {
     return fail(Errc::try_again,
                 "its node has been replaced, and etcd has lost the later claim; if the successor "
                 "has gone, restart the node that it replaced");
   }
-  last = {claimed_s, now + kRecordLife};
+  last = {claim.generation, std::max(now, last.at)};
   return {};
 }
 

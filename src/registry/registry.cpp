@@ -133,6 +133,7 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) -> Result<Endpoint> {
+    const auto asked_at = values::boot_time();
     const auto holding = Holding::find(*etcd_, *key, patience);
     const auto address = holding.and_then(&Holding::address);
     if (!address) return tl::unexpected(address.error());
@@ -150,10 +151,8 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
                  "its node has been out of touch with etcd, and is not yet sure that it still has "
                  "the name");
     }
-    if (const auto& claim = holding->claim; claim && holding->is_claimed()) {
-      const Status latest = etcd_->reached_claims().admit(*key, *claim, values::boot_time());
-      if (!latest) return but(latest.error().code(), latest.error().message());
-    }
+    const Status latest = registry::admit_holder(*etcd_, node, *holding, asked_at, patience);
+    if (!latest) return but(latest.error().code(), latest.error().message());
     return holding->connect(node, completions);
   });
 }

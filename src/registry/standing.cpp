@@ -23,6 +23,25 @@ std::string lane_errors(const Node& node, const Address& peer) {
   return errors;
 }
 
+// By our clock. Zero if the holder does not tell.
+nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& claim,
+                          const Patience& patience) {
+  nanoseconds now{};  // These outlive the endpoint that writes to them.
+  nanoseconds made_at{};
+  const CompletionQueue completions;
+  auto endpoint = holding.connect(asker, completions);
+  if (!endpoint) return 0ns;
+  const auto into = [](nanoseconds& word) { return std::as_writable_bytes(std::span(&word, 1)); };
+  const std::vector<Get> gets{
+      {into(now), {kNodeClock.key, 0, claim.incarnation}},
+      {into(made_at), {claim.standing, Standing::kBytes, claim.incarnation}}};
+  const std::stop_callback if_the_caller_stops(patience.stop, [&] { endpoint->close(); });
+  const nanoseconds asked_at = values::boot_time();
+  if (!endpoint->get(gets, Tag{})) return 0ns;
+  const auto done = completions.wait(patience.left());
+  return done && done->ok() ? asked_at - (now - made_at) : 0ns;
+}
+
 }  // namespace
 
 Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds window,
@@ -32,8 +51,8 @@ Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds windo
 }
 
 void Standing::publish(nanoseconds sure_at, nanoseconds sure_until) {
-  auto words = std::make_unique<Reading>(Reading{sure_at, sure_until});
-  const auto memory = std::as_writable_bytes(std::span(words.get(), 1)).first(kBytes);
+  auto words = std::make_unique<Words>(Words{sure_at, sure_until, made_at_});
+  const auto memory = std::as_writable_bytes(std::span(words.get(), 1));
   auto registration = std::make_shared<node::Registration>(
       regions_, protocol::RegionView{key_, memory, Rights::read}, nullptr);
   region_ ? regions_->replace(*registration) : regions_->add(*registration);
@@ -47,7 +66,7 @@ bool Standing::is_sure() const {
 }
 
 void Standing::begin(nanoseconds asked_at) {
-  last_asked_at_ = asked_at;
+  made_at_ = last_asked_at_ = asked_at;
   unsure_until_ = 0ns;
   note_renewal(asked_at);
 }
@@ -123,6 +142,17 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
     return failure(Errc::peer_restarted, "it has released the name, or lost it");
   }
   return reading;
+}
+
+Status admit_holder(Etcd& etcd, Node& asker, const Holding& holding, nanoseconds asked_at,
+                    const Patience& patience) {
+  if (!holding.claim || !holding.is_claimed()) return {};
+  const Claim& claim = *holding.claim;
+  ReachedClaims& reached = etcd.reached_claims();
+  if (reached.admit(holding.entry.key, claim, asked_at)) return {};
+  const nanoseconds made_after = ask_when_made(asker, holding, claim, patience);
+  if (patience.stop.stop_requested()) return Patience::stopped();
+  return reached.admit(holding.entry.key, claim, asked_at, made_after);
 }
 
 }  // namespace stile::registry

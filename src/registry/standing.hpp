@@ -26,8 +26,9 @@ struct Reading {
   [[nodiscard]] bool is_sure() const { return !has_ended() && now < sure_until; }
 };
 
-/// The first two words of a Reading, in a region that peers may get. One thread changes it, by
-/// putting new memory under the same key, so that a get never sees half a change.
+/// The first two words of a Reading, and then when the claim was made, in a region that peers may
+/// get. One thread changes it, by putting new memory under the same key, so that a get never sees
+/// half a change.
 class Standing {
  public:
   static constexpr std::size_t kBytes = offsetof(Reading, now);
@@ -56,10 +57,17 @@ class Standing {
   void end();
 
  private:
+  struct Words {
+    std::chrono::nanoseconds sure_at;
+    std::chrono::nanoseconds sure_until;
+    std::chrono::nanoseconds made_at;  // Earlier releases lack it.
+  };
+  static_assert(offsetof(Words, made_at) == kBytes);
+
   void publish(std::chrono::nanoseconds sure_at, std::chrono::nanoseconds sure_until);
 
   std::shared_ptr<node::RegionTable> regions_;
-  std::unique_ptr<Reading> words_;
+  std::unique_ptr<Words> words_;
   std::optional<Region> region_;
   RegionKey key_{};
   std::chrono::nanoseconds window_;
@@ -67,11 +75,17 @@ class Standing {
   std::atomic<std::chrono::nanoseconds> forgotten_at_{};
   std::chrono::nanoseconds last_asked_at_{};  // Of the requests that were answered.
   std::chrono::nanoseconds unsure_until_{};
+  std::chrono::nanoseconds made_at_{};
 };
 
 /// Asks the node of a name's entry. It gives `peer_restarted` if another process answers, or if the
 /// claim has ended. A node that was entered by hand has no standing, and need only answer.
 [[nodiscard]] Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
                                                         const Patience& patience);
+
+/// ReachedClaims::admit() for the holder that etcd told of when asked at `asked_at`. If its claim
+/// seems to have been replaced, the holder is asked how old that is.
+[[nodiscard]] Status admit_holder(Etcd& etcd, Node& asker, const Holding& holding,
+                                  std::chrono::nanoseconds asked_at, const Patience& patience);
 
 }  // namespace stile::registry

@@ -116,6 +116,8 @@ Status Tenure::take(Node& node, const Patience& patience) {
     const auto began_at = values::boot_time();
     standing_->begin(began_at);
     const auto written = write_over(*holding, patience);
+    // A forgotten holder cannot write either, and one of an earlier release does not say so.
+    if (!written && Etcd::is_full(written.error())) etcd_->revoke(Etcd::kReachLease, patience);
     if (!written) return tl::unexpected(written.error());
     // It must stay sure until its first renewal.
     const bool was_quick = values::boot_time() - began_at < interval() / 2;

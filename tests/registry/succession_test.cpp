@@ -1,4 +1,8 @@
 // A name never leads to a replaced node, and a living holder is never ousted.
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <future>
 #include <thread>
 
@@ -21,6 +25,13 @@ class Succession : public Names {
   }
 
   void delete_by_hand(const std::string& key) { must(by_hand_.apply({{}, {}, {}, {key}})); }
+
+  /// Leaves what one claim does while etcd's clock is fast.
+  void date_claims_ahead() {
+    const std::uint64_t date_s = must(by_hand_.get_dated("/any")).date_s + 3600;
+    put_by_hand(registry::generation_key("/stile/"),
+                "0000" + std::to_string(date_s * registry::kGenerationsPerSecond));
+  }
 
   void fill_etcd() { set_alarm("ACTIVATE"); }
 
@@ -269,6 +280,17 @@ TEST_F(Succession, TheWaitForAForgottenHolderCountsOnlyOnceAFullEtcdTakesItsWrit
   EXPECT_GE(Clock::now() - start, 3s);
 }
 
+TEST_F(Succession, SoDoesTheShortestWaitThoughNoHolderHasSaidThatEtcdIsFull) {
+  Tenure standby(client_, {"/stile/", "a", 4s});
+  fill_etcd();
+  EXPECT_EQ(code_of(registry_.claim(node_, "a")), Errc::system);
+  EXPECT_EQ(code_of(by_hand_.time_in_reach()), Errc::system) << "its first second must not begin";
+  const auto start = Clock::now();
+  set_alarm("DEACTIVATE");
+  EXPECT_THAT(standby.begin(other_), Succeeds());
+  EXPECT_GE(Clock::now() - start, 1s);
+}
+
 TEST_F(Succession, ARegistryThatHasReachedASuccessorNeverGoesBackToItsPredecessor) {
   must(first_.begin(node_));
   etcd_.back_up();
@@ -299,12 +321,58 @@ TEST_F(Succession, NorDoesOneThatLeasesNames) {
   EXPECT_THAT(connect(), FailsWith(Errc::try_again, "has been replaced"));
 }
 
+TEST_F(Succession, NorDoesOneWhoseEtcdOnceHadAFastClock) {
+  date_claims_ahead();
+  must(first_.begin(node_));
+  etcd_.back_up();
+  expire_for_a_day();
+  must(second_.begin(other_));
+  ASSERT_EQ(reached_by_name(), other_.incarnation());
+  etcd_.restore();
+  must(first_.renew());
+  EXPECT_THAT(registry_.connect(other_, "a"), FailsWith(Errc::try_again, "has been replaced"));
+}
+
+TEST_F(Succession, ANewClaimIsReachedThoughItIsDatedBeforeTheLast) {
+  date_claims_ahead();
+  must(first_.begin(node_));
+  ASSERT_EQ(reached_by_name(), node_.incarnation());
+  first_.end();
+  empty_etcd();
+  must(second_.begin(other_));
+  EXPECT_THAT(registry_.connect(node_, "a", 20s), Succeeds());
+}
+
+// Passes only if it sees its bug: journal/bugs/corrected-clock-misleads-reached-claims.md.
+TEST(ReachedClaims, KnownIssueANewClaimThatTellsNoAgeIsRefusedIfItIsDatedBeforeTheLast) {
+  registry::ReachedClaims reached;
+  must(reached.admit("a", {.generation = 2}, 1h));
+  EXPECT_EQ(code_of(reached.admit("a", {.generation = 1}, 2h)), Errc::try_again);
+}
+
+TEST(ReachedClaims, AndLastHoldersAreKeptInAForkedChild) {
+  registry::ReachedClaims reached;
+  registry::LastHolders holders;
+  must(reached.admit("a", {.generation = 2 * registry::kGenerationsPerSecond}, 1h));
+  holders.keep("a", "a record");
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    const int lost = (reached.admit("a", {}, 2h) ? 1 : 0) + (holders.of("a").empty() ? 2 : 0);
+    ::syscall(SYS_exit_group, lost);  // In _exit(), TSan would report the parent's threads.
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
 TEST(ReachedClaims, AreKeptForEachNameForADay) {
   registry::ReachedClaims reached;
   const registry::Claim earlier{.generation = registry::kGenerationsPerSecond};
   const registry::Claim later{.generation = 2 * registry::kGenerationsPerSecond};
   must(reached.admit("a", {.generation = later.generation + 1}, 1h));
-  EXPECT_THAT(reached.admit("a", later, 2h), Succeeds()) << "it is of the same second";
+  EXPECT_EQ(code_of(reached.admit("a", later, 2h, 1h)), Errc::try_again);
+  EXPECT_THAT(reached.admit("a", later, 2h, 1h + 1ms), Succeeds()) << "it has been made since";
   EXPECT_THAT(reached.admit("b", earlier, 2h), Succeeds());
   EXPECT_EQ(code_of(reached.admit("a", earlier, 26h - 1s)), Errc::try_again);
   EXPECT_THAT(reached.admit("a", earlier, 26h), Succeeds());
