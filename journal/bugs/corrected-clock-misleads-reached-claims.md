@@ -14,4 +14,4 @@
 
 **What is left.** A holder of 0.3.0 cannot tell its claim's age, and to accept it could be a wrong answer. So if etcd has lost its data, and its clock has gone back or not ticked, such a holder can be refused for a day, or until the registry is opened again.
 
-**Test.** `Succession.NorDoesOneWhoseEtcdOnceHadAFastClock` and the next, in tests/registry. `ReachedClaims.KnownIssueANewClaim…` shows what is left, with no real node of 0.3.0.
+**Test.** `Succession.NorDoesOneWhoseEtcdOnceHadAFastClock` and the next, in tests/registry, fail without the fix. `ReachedClaims.KnownIssueANewClaim…` shows what is left, which was also seen by hand with agents of 0.3.0.
