@@ -210,7 +210,7 @@ class Reading(unittest.TestCase):
         worker = Record(nixl_wrapper=agents[1], engine_id="d", tp_rank=0, _recving_transfers={})
         prefill, decode = _Rank(Record(nixl_wrapper=agents[0])), _Rank(worker)
         source = agents[1].add_remote_agent(agents[0].get_agent_metadata())
-        worker._tp_size, worker._remote_agents = {"p": 1, "d": 1}, {"p": {0: source}}
+        worker._tp_size, decode._sources = {"p": 1, "d": 1}, {"p": source}
         prefill.numbers, decode.tables = {"held": 1, "expired": 2}, {"p": prefill.address}
         decode.runs = {"p": "this run"}
 

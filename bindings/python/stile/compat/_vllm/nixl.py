@@ -41,6 +41,7 @@ class _Rank:
         self.runs: dict[str, str] = {}  # Likewise, the run that the table is of.
         self.failed: set[str] = set()
         self._worker, self._agent = worker, worker.nixl_wrapper
+        self._sources: dict[str, Any] = {}  # Each engine's agent that this rank reads from.
         self._former_runs: set[str] = set()
         self._reads: dict[str, _Read] = {}
         self._words = array.array("Q", bytes(2 * _WORDS * _WORD_BYTES))  # The table, then slots.
@@ -53,20 +54,31 @@ class _Rank:
         number = self.numbers.pop(name)
         self._words[number % _WORDS] = max(number, self._words[number % _WORDS])
 
-    def forget_predecessor(self, meta: Any) -> None:
-        """vLLM shakes hands once for each engine id, though a new run may have that id."""
-        worker, engine = self._worker, meta.remote_engine_id
-        with worker._handshake_lock:
-            if engine not in worker._remote_agents or not isinstance(meta.stile_run, str):
-                return
-            if meta.stile_run == self.runs[engine] or meta.stile_run in self._former_runs:
-                return
+    def ask_again_if_new(self, meta: Any) -> None:
+        """vLLM shakes hands once for each engine id, though a new run may have that id.
+
+        The handoff may as well be stale, so the known run stays until another has answered.
+        """
+        engine, run = meta.remote_engine_id, meta.stile_run
+        if isinstance(run, str) and run != self.runs.get(engine) and run not in self._former_runs:
+            with self._worker._handshake_lock:
+                self._worker._remote_agents.pop(engine, None)
+
+    def meet(self, metadata: Any, add_agent: _Call) -> Any:
+        """On the handshake's thread. The run goes first and comes last, since READs check it."""
+        worker, engine, run = self._worker, metadata.engine_id, metadata.stile_run
+        if run and run == self.runs.get(engine):
+            return self._sources[engine]
+        if engine in self.runs:
             self._former_runs.add(self.runs.pop(engine))
-            for name in worker._remote_agents.pop(engine).values():
-                self._agent.remove_remote_agent(name)
-            del worker.dst_xfer_side_handles[engine]
-            if engine != worker.engine_id:
-                del worker._tp_size[engine], worker.dst_num_blocks[engine]
+            self._agent.remove_remote_agent(self._sources.pop(engine))
+        worker.dst_xfer_side_handles.pop(engine, None)
+        if engine != worker.engine_id:  # A handshake that failed may have left these too.
+            worker._tp_size.pop(engine, None)
+            worker.dst_num_blocks.pop(engine, None)
+        self._sources[engine] = add_agent()
+        self.tables[engine], self.runs[engine] = metadata.stile_table, run
+        return self._sources[engine]
 
     def begin(self, name: str, meta: Any, post: _Call) -> None:
         if not meta.local_block_ids:
@@ -132,7 +144,7 @@ class _Rank:
         """The agent that this rank reads from, and how many ranks do."""
         worker, engine = self._worker, meta.remote_engine_id
         readers = worker._tp_size[worker.engine_id] // worker._tp_size[engine]
-        return worker._remote_agents[engine][worker.tp_rank // readers], readers
+        return self._sources[engine], readers
 
     def _notify(self, meta: Any) -> None:
         try:
@@ -210,9 +222,7 @@ def _guard_handshake(module: Any) -> None:
     def add_remote_agent(self: Any, old: _Call, metadata: Any, *arguments: Any) -> Any:
         if not metadata.stile_table:
             _log.warning("Prefill lacks this plugin, so a READ of expired blocks goes unnoticed.")
-        self._stile.tables[metadata.engine_id] = metadata.stile_table
-        self._stile.runs[metadata.engine_id] = metadata.stile_run
-        return old(metadata, *arguments)
+        return self._stile.meet(metadata, lambda: old(metadata, *arguments))
 
 
 def _guard_transfers(module: Any) -> None:
@@ -230,7 +240,7 @@ def _guard_transfers(module: Any) -> None:
     def start_load_kv(self: Any, old: _Call, step: Any) -> None:
         self._stile.numbers.update(step.stile_numbers)
         for meta in step.reqs_to_recv.values():
-            self._stile.forget_predecessor(meta)
+            self._stile.ask_again_if_new(meta)
         old(step)
 
     @around(owner)
