@@ -766,6 +766,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a Mooncake transfer whose notification was held](mooncake-exit-hangs-on-a-held-notification.md)
 - [An LMCache writer that had been paused overwrote its peer's cache](lmcache-paused-writer-poisons-peer.md)
 - [LMCache's asynchronous PD backend served unwritten chunks, or another prompt's](lmcache-async-pd-serves-wrong-chunks.md)
+- [A restarted LMCache decode lost its slots to a living prefill](lmcache-restarted-decode-loses-its-slots.md)
+- [A cancelled LMCache request freed chunks that another was reading](lmcache-cancel-frees-another-requests-chunks.md)
 - [A move in LMCache read the pages of its sender's successor](lmcache-p2p-move-reads-restarted-senders-pages.md)
 - [A NIXL write to a paused peer was lost in silence at the end of a pool, or at exec](nixl-write-lost-silently-at-pool-end-or-exec.md)
 - [An exit hung while a daemon thread kept putting to the same peer](exit-hangs-beside-a-daemon-threads-puts.md)

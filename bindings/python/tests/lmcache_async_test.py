@@ -17,7 +17,7 @@ class Channel:
     """It is its own agent, and its own peer."""
 
     def __init__(self) -> None:
-        self.nixl_agent = self
+        self.nixl_agent, self.name = self, "decode"
         self.remote_xfer_handlers_dict = {"decode": Record(_owner="decode")}
         self.notes: list[bytes] = []
         self.fate = "succeeds"
@@ -58,6 +58,16 @@ class Unguarded:
         slot = self.free.pop()
         return Record(meta=Record(address=slot), ref_count_down=lambda: self.free.append(slot))
 
+    async def _async_remote_allocate(self, _receiver: str, message: Any) -> list[int]:
+        return await self._handle_alloc_request(None, b"", message)
+
+    async def _handle_alloc_request(self, _socket: Any, _from: bytes, message: Any) -> list[int]:
+        if message["type"] == "AllocRequest":
+            return await self._async_allocate_and_put(message["keys"])
+        for key in message["keys"]:
+            self.remove(key)
+        return []
+
     async def _async_allocate_and_put(self, keys: Any) -> list[int]:
         slots = []
         for key in keys:
@@ -85,12 +95,18 @@ def backend() -> Unguarded:
     class Backend(Unguarded):
         pass
 
-    _lmcache_pd_async.guard(Record(PDBackendAsync=Backend))
+    msgspec = Record(to_builtins=dict, msgpack=Record(decode=dict))
+    _lmcache_pd_async.guard(Record(PDBackendAsync=Backend, msgspec=msgspec))
     return Backend()
 
 
-def allocate(backend: Unguarded, keys: Any) -> list[int]:
-    return asyncio.run(backend._async_allocate_and_put(keys))
+def allocate(backend: Unguarded, keys: Any, name: str = "", kind: str = "AllocRequest") -> Any:
+    message = {"type": kind, "req_id": name, "keys": keys}
+    return asyncio.run(backend._async_remote_allocate("decode", message))
+
+
+def cancel(backend: Unguarded, keys: Any, name: str) -> None:
+    allocate(backend, keys, name, "CancelNotif")
 
 
 def write(backend: Unguarded, slots: list[int], fate: str = "succeeds") -> None:
@@ -148,6 +164,39 @@ def test_a_failed_write_that_arrived_frees_no_later_use(backend: Unguarded, othe
     assert allocate(backend, "b") == slots
     backend.transfer_channel.notes.append(late)
     assert used_slots(backend) == set(slots)
+
+
+@pytest.mark.parametrize("names", ["xy", "yx"])
+def test_a_chunk_stays_until_all_its_requests_are_cancelled(backend: Unguarded, names: str) -> None:
+    write(backend, first := allocate(backend, "a", "x"))
+    write(backend, allocate(backend, "a", "y"))
+    for name in names:
+        assert backend.contains("a") and used_slots(backend) == set(first)
+        cancel(backend, "a", name)
+    assert not backend.contains("a") and not used_slots(backend)
+
+
+def test_a_cancel_spares_a_chunk_that_is_being_read(backend: Unguarded) -> None:
+    write(backend, slots := allocate(backend, "a", "x"))
+    backend.get_blocking("a")
+    cancel(backend, "a", "x")
+    assert used_slots(backend) == set(slots)
+    backend.remove("a")
+    assert not used_slots(backend)
+
+
+def test_a_cancel_spares_another_requests_chunk_on_its_way(backend: Unguarded) -> None:
+    cancelled, kept = allocate(backend, "a", "x"), allocate(backend, "a", "y")
+    cancel(backend, "a", "x")
+    write(backend, cancelled + kept)
+    assert backend.contains("a") and used_slots(backend) == set(kept)
+
+
+def test_a_new_decode_gives_no_slots_for_a_write_to_its_predecessor(backend: Unguarded) -> None:
+    backend.transfer_channel.name = "successor"
+    with pytest.raises(RuntimeError, match="earlier decode"):
+        allocate(backend, "a")
+    assert not used_slots(backend)
 
 
 @pytest.mark.xfail(
