@@ -773,6 +773,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung while a daemon thread kept putting to the same peer](exit-hangs-beside-a-daemon-threads-puts.md)
 - [Freed managed buffers used up the address space under `ulimit -v`](mooncake-freed-buffers-exhaust-address-space.md)
 - [The innermost of three NIXL registrations was revoked though the middle one remained](nixl-inner-of-three-registrations-is-revoked.md)
+- [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)

@@ -93,15 +93,19 @@ Status Agent::deregister_one(ByteRange range) {
 // To the registrations between them and a pool that is about to end. An heir has no other pool, so
 // it never outlives its registration, and its end is that of its views.
 void Agent::pass_on_views(const Registration& pool) {
+  const auto is_view = [&](const Local& each) { return each.pool && each.pool->key == pool.key; };
   std::vector<Local*> views;
-  std::vector<Registration> candidates;
   for (auto next = local_.lower_bound({pool.address, 0});
        next != local_.end() && next->first.first < pool.end(); ++next) {
+    if (is_view(next->second)) views.push_back(&next->second);
+  }
+  if (views.empty()) return;
+  std::vector<Registration> candidates;  // One may start before the pool.
+  for (auto next = local_.begin(); next != local_.end() && next->first.first < pool.end(); ++next) {
     Local& each = next->second;
-    const bool is_view = each.pool && each.pool->key == pool.key;
-    if (is_view) views.push_back(&each);
+    if (each.registration.end() <= pool.address) continue;
     if (each.times == 0 || each.registration.key == pool.key) continue;
-    if (is_view || !each.pool || !is_registered(*each.pool))
+    if (is_view(each) || !each.pool || !is_registered(*each.pool))
       candidates.push_back(each.registration);
   }
   const Coverage heirs(std::move(candidates));

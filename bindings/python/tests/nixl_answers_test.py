@@ -151,3 +151,19 @@ def test_a_view_does_not_pass_to_a_registration_that_its_peer_never_got(ranks) -
         receiver.agent.deregister_memory(each)
     with pytest.raises(nixl.nixlBackendError, match="revoked"):
         sender.move("WRITE", [1], [1])
+
+
+@pytest.mark.parametrize("gone", [0, 1])
+def test_a_view_of_two_overlapping_pools_works_while_either_is_left(ranks, gone: int) -> None:
+    sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
+    rest = receiver.base + PAGE, (len(receiver.pages) - 1) * PAGE, 0
+    places = (receiver.base, 3 * PAGE, 0), rest, receiver.pages[2]
+    *pools, view = (receiver.agent.register_memory([at], "DRAM") for at in places)
+    sender.meet(receiver)
+    for each in (pools.pop(gone), view):
+        receiver.agent.deregister_memory(each)
+    sender.move("WRITE", [2], [2])
+    receiver.agent.deregister_memory(pools[0])
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [2], [2])
