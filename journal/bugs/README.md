@@ -770,6 +770,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A cancelled LMCache request freed chunks that another was reading](lmcache-cancel-frees-another-requests-chunks.md)
 - [A move in LMCache read the pages of its sender's successor](lmcache-p2p-move-reads-restarted-senders-pages.md)
 - [A NIXL write to a paused peer was lost in silence at the end of a pool, or at exec](nixl-write-lost-silently-at-pool-end-or-exec.md)
+- [A dead NIXL peer ended a pool's wait for all other peers](nixl-dead-peer-ends-the-wait-for-others.md)
+- [A lone NIXL notification got two seconds at a pool's end, not the deadline](nixl-lone-notification-gets-no-deadline.md)
 - [An exit hung while a daemon thread kept putting to the same peer](exit-hangs-beside-a-daemon-threads-puts.md)
 - [Freed managed buffers used up the address space under `ulimit -v`](mooncake-freed-buffers-exhaust-address-space.md)
 - [The innermost of three NIXL registrations was revoked though the middle one remained](nixl-inner-of-three-registrations-is-revoked.md)

@@ -288,6 +288,13 @@ void Backend::wait() {
   messenger_.wait(TransferOptions::kLeastDeadline);
 }
 
+bool Backend::awaits_a_peer() {
+  const auto is_retrying = [](const Running& each) {
+    return each.transfer.state() == TransferState::retrying;
+  };
+  return std::ranges::any_of(running(), is_retrying) || messenger_.awaits_a_peer();
+}
+
 void Backend::log_unfinished() {
   std::vector<Running> all = running();
   std::erase_if(all, [](const Running& each) { return each.heard->load(); });

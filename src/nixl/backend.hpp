@@ -78,6 +78,8 @@ class Backend {
   void flush();
   /// The same, for a process that may go on: it gives no message up, and logs nothing.
   void wait();
+  /// After wait(): whether work is left for a peer that has yet to be given the deadline.
+  [[nodiscard]] bool awaits_a_peer();
   /// For such a process. Logs what has failed unheard, and what its end would cut off.
   void log_unfinished();
   /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.

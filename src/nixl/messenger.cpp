@@ -87,6 +87,19 @@ void Messenger::flush(std::chrono::nanoseconds timeout) {
   std::fputs(complaints.c_str(), stderr);
 }
 
+bool Messenger::awaits_a_peer() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [incarnation, queue] : queues_) {
+    bool is_outwaited = false;
+    for (const Message& each : queue.messages) {
+      if (each.has_ended) continue;
+      is_outwaited = is_outwaited || each.is_logged;
+      if (each.receipt || !is_outwaited) return true;
+    }
+  }
+  return false;
+}
+
 void Messenger::log_waiting() {
   std::unique_lock lock(mutex_);
   for (auto& [incarnation, queue] : queues_) {

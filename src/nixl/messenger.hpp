@@ -52,6 +52,9 @@ class Messenger {
   void wait(std::chrono::nanoseconds timeout);
   /// The same. Lone messages that take longer than this fail.
   void flush(std::chrono::nanoseconds timeout);
+  /// Whether any message is worth waiting for. A lone one is not while it, or one ahead of it,
+  /// has been logged: its peer has had the deadline already.
+  [[nodiscard]] bool awaits_a_peer();
   /// Logs, once for each, the lone messages that have yet to arrive. They are still tried.
   void log_waiting();
   /// For when the transfers have been closed, which fails whatever is left.

@@ -69,6 +69,10 @@ class OwnedAgent {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().wait(); });
   }
 
+  [[nodiscard]] bool awaits_a_peer() const {
+    return unlocked([](Agent& agent) { return agent.backend().awaits_a_peer(); });
+  }
+
   void log_unfinished() const {
     if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().log_unfinished(); });
   }
@@ -255,6 +259,7 @@ void bind_nixl(py::module_& module) {
       .def("receive", &OwnedAgent::receive)
       .def("put_back", &OwnedAgent::put_back)
       .def("wait", &OwnedAgent::wait)
+      .def("awaits_a_peer", &OwnedAgent::awaits_a_peer)
       .def("log_unfinished", &OwnedAgent::log_unfinished)
       .def("deadline_s", &OwnedAgent::deadline_s)
       .def("flush", &OwnedAgent::flush)

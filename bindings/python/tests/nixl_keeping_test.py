@@ -94,6 +94,29 @@ def test_an_exec_waits_for_a_peer_that_is_silent_for_less_than_the_deadline(rank
     assert sorted(receiver.hear("sender", 2)) == [b"alone", b"written"]
 
 
+def test_an_exec_waits_for_a_lone_notification_though_another_peer_is_dead(rank) -> None:
+    dead, receiver = rank("dead").agent, rank("receiver")
+    source = f"""
+        import contextlib, os, stile, time
+        from stile.nixl import nixl_agent
+        os.environ["STILE_NIXL_DEADLINE_S"] = "20"
+        agent = nixl_agent("sender")
+        agent.add_remote_agent({dead.get_agent_metadata()!r})
+        agent.add_remote_agent({receiver.agent.get_agent_metadata()!r})
+        agent.node.inject(stile.Fault.STALL, peer={dead.node.address.text!r})
+        agent.send_notif("dead", b"lost")
+        while not agent.node._core.snapshot()["transfers"]["retrying"]:
+            time.sleep(0.01)
+        with contextlib.suppress(OSError):
+            os.execv("/nonexistent", ["nonexistent"])
+        agent.node.inject(stile.Fault.STALL, peer={receiver.agent.node.address.text!r}, seconds=8)
+        agent.send_notif("receiver", b"alone")
+        os.execv("/bin/true", ["true"])
+    """
+    run_program(source, stderr=rf"{LANES}stile: 1 notification.*dead.*\n{LANES}")
+    assert receiver.hear("sender", 1) == [b"alone"]
+
+
 def test_an_exec_logs_what_a_silent_peer_has_not_got(rank) -> None:
     logged = rf"{LANES}stile: 1 NIXL transfer.*\n{LANES}stile: 1 notification.*\n{LANES}"
     run_program(write_and_exec(rank("receiver"), deadline_s=2, silence_s=None), stderr=logged)

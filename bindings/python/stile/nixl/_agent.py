@@ -37,8 +37,6 @@ class _Session(Closing, _work.Work):
     def __init__(self, node: Node, name: Name):
         self.registrations = Registrations()
         self._core = _core.NixlAgent(node._core, name)
-        self._node_core = node._core
-        self._has_outwaited_a_peer = False
         node._adopt(self)
         _work.Work.__init__(self, None)  # The process's end waits for it, and its node's does not.
 
@@ -51,16 +49,14 @@ class _Session(Closing, _work.Work):
                 self._wait_for_silent_peers()
 
     def _wait_for_silent_peers(self) -> None:
-        """Once for each silence. A notification is tried for ten minutes, as many tasks end."""
+        """Only for the deadline. A notification is tried for ten minutes, as many tasks end."""
 
         def all_answer(seconds: float) -> bool:
             time.sleep(seconds)
-            return not self._node_core.snapshot()["transfers"]["retrying"]
+            return not self._core.awaits_a_peer()
 
-        if all_answer(0):
-            self._has_outwaited_a_peer = False
-        elif not self._has_outwaited_a_peer:
-            self._has_outwaited_a_peer = not _waiting.block(all_answer, self._core.deadline_s())
+        if self._core.awaits_a_peer():
+            _waiting.block(all_answer, self._core.deadline_s())
             self._core.wait()
 
     def report(self) -> None:
