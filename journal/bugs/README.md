@@ -765,6 +765,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit cancelled work that waited 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [An exit hung on a Mooncake transfer whose notification was held](mooncake-exit-hangs-on-a-held-notification.md)
 - [An LMCache writer that had been paused overwrote its peer's cache](lmcache-paused-writer-poisons-peer.md)
+- [An outage during an LMCache write took the owner's pages for good](lmcache-outage-keeps-living-writers-pages.md)
 - [LMCache's asynchronous PD backend served unwritten chunks, or another prompt's](lmcache-async-pd-serves-wrong-chunks.md)
 - [A restarted LMCache decode lost its slots to a living prefill](lmcache-restarted-decode-loses-its-slots.md)
 - [A cancelled LMCache request freed chunks that another was reading](lmcache-cancel-frees-another-requests-chunks.md)

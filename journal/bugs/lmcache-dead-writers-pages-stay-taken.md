@@ -4,7 +4,7 @@
 
 **Found by** the model that wrote the guards which cause it.
 
-**How it showed.** By reading, and on a stand-in. A prefill or a P2P writer that dies in a write, or whose last message is lost, never frees those pages. Their owner has less room until it restarts.
+**How it showed.** By reading, and on a stand-in. A prefill or a P2P writer that dies in a write, or is cut off for longer than it repeats its last message (ten minutes for a prefill, a day for a P2P writer), never frees those pages. Their owner has less room until it restarts.
 
 **Cause.** [The guard for PD](lmcache-async-pd-serves-wrong-chunks.md) and [that for reservations](lmcache-paused-writer-poisons-peer.md) keep pages until their writer says that it is done. A dead writer looks like a paused one, and all writers share one key.
 

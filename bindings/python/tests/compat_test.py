@@ -15,6 +15,7 @@ from engines import PAGE, SIZE, Worker
 from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
 from stile.compat._vllm.scheduler import BY_ID, report
+from stile.nixl import nixlRemoteDisconnectError
 from support import MIB, private_host
 
 
@@ -48,6 +49,28 @@ def test_lmcache_frees_no_page_of_a_transfer_that_still_runs(can_cancel):
     results = {Adapter().query_load_result(1), Adapter()._check_write(task, "write", 1)}
     expected = ({"failed"}, ["read", "write", "freed"]) if can_cancel else ({None}, [])
     assert (results, events) == expected
+
+
+def test_lmcache_ends_a_task_whose_transfer_has_failed() -> None:
+    freed: list[str] = []
+    task = Record(deadline=time.monotonic() + 3600, failed=False, read_task_id=1, reserved_keys="a")
+
+    class Adapter:
+        _load_tasks = {1: task}
+        _req_client = Record(p2p_finish_write=lambda keys, _: freed.extend(keys))
+        _tc_client = Record(cancel=bool)
+
+        def query_load_result(self, task_id):
+            return "miss" if task.failed else self.poll()
+
+        def poll(self, *arguments):
+            raise nixlRemoteDisconnectError
+
+        _check_write = poll
+
+    _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
+    assert Adapter()._check_write(task, 1, 0) == "failed" and freed == ["a"]
+    assert Adapter().query_load_result(1) == "miss"
 
 
 def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async
+from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservations
 from ._patching import around, when_imported
 
 _PEERS_TAG = "p2p"
@@ -95,9 +95,16 @@ def guard_reservations(module: Any) -> None:
 
 
 def _without_deadline(task: Any, poll: _Call) -> Any:
+    """NIXL raises for a failed transfer, which LMCache would poll for ever. That one is overdue."""
     deadline, task.deadline = task.deadline, math.inf
     try:
         return poll()
+    except Exception as error:
+        if not type(error).__name__.startswith("nixl"):  # They have no base of their own.
+            raise
+        logging.getLogger("stile.compat").warning("An LMCache transfer failed: %s", error)
+        deadline = -math.inf
+        return None
     finally:
         task.deadline = deadline
 
@@ -113,6 +120,8 @@ def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
 when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)
 when_imported("lmcache.v1.distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
 when_imported("lmcache.v1.distributed.l1_manager.base", guard_reservations)
+when_imported("lmcache.v1.distributed.p2p", _lmcache_reservations.guard_writer)
+when_imported("lmcache.v1.multiprocess.modules.p2p_controller", _lmcache_reservations.guard_owner)
 when_imported("lmcache.v1.storage_backend.pd_backend", _lmcache_pd.guard)
 when_imported("lmcache.v1.storage_backend.pd_backend_async", _lmcache_pd_async.guard)
 when_imported("lmcache.v1.storage_backend.p2p_backend", _lmcache_p2p.guard)
