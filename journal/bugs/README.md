@@ -772,13 +772,20 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit cancelled work that waited 30 seconds behind other processes' work](exit-cancels-work-behind-other-senders.md)
 - [An exit hung on a Mooncake transfer whose notification was held](mooncake-exit-hangs-on-a-held-notification.md)
 - [An LMCache writer that had been paused overwrote its peer's cache](lmcache-paused-writer-poisons-peer.md)
+- [An outage during an LMCache write took the owner's pages for good](lmcache-outage-keeps-living-writers-pages.md)
 - [LMCache's asynchronous PD backend served unwritten chunks, or another prompt's](lmcache-async-pd-serves-wrong-chunks.md)
+- [A restarted LMCache decode lost its slots to a living prefill](lmcache-restarted-decode-loses-its-slots.md)
+- [A cancelled LMCache request freed chunks that another was reading](lmcache-cancel-frees-another-requests-chunks.md)
 - [A move in LMCache read the pages of its sender's successor](lmcache-p2p-move-reads-restarted-senders-pages.md)
 - [A NIXL write to a paused peer was lost in silence at the end of a pool, or at exec](nixl-write-lost-silently-at-pool-end-or-exec.md)
+- [A dead NIXL peer ended a pool's wait for all other peers](nixl-dead-peer-ends-the-wait-for-others.md)
+- [A lone NIXL notification got two seconds at a pool's end, not the deadline](nixl-lone-notification-gets-no-deadline.md)
 - [An exit hung while a daemon thread kept putting to the same peer](exit-hangs-beside-a-daemon-threads-puts.md)
 - [Freed managed buffers used up the address space under `ulimit -v`](mooncake-freed-buffers-exhaust-address-space.md)
 - [The innermost of three NIXL registrations was revoked though the middle one remained](nixl-inner-of-three-registrations-is-revoked.md)
+- [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
+- [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)
