@@ -131,7 +131,7 @@ std::vector<Route> read_routes() {
 }
 
 /// Also if the rules cannot be read. The kernel has each part of its answer ready when it is asked.
-bool has_other_tables() {
+bool has_rules_for_other_tables() {
   const values::File socket(
       ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   struct Message {
@@ -184,7 +184,7 @@ Result<Host> Host::read() {
   heed_duplicate_checks(found);
   Host host{.routes = read_routes(),
             .may_bind = may_bind_to_a_device(),
-            .has_other_tables = has_other_tables()};
+            .has_other_tables = has_rules_for_other_tables()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
   return host;
 }
