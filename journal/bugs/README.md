@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 46 fixed in part and 622 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 50 fixed in part and 661 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [Hundreds of a busy thread's endpoints got `peer_failed` from a peer that had restarted](crowd-fails-a-restarted-peer.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 The title is of the whole bug. The entry's first lines say what is left.
@@ -276,7 +277,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Names, etcd and who answers
 
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
-- [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
 - [With one lane down, a lookup never recovered from a restart](lookup-fails-for-good-after-restart-with-a-lane-down.md)

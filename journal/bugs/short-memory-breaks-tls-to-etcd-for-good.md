@@ -1,6 +1,6 @@
 # A brief shortage of memory broke TLS to etcd for good
 
-**Status:** fixed.
+**Status:** fixed in part: another thread can still take the spare memory.
 
 **Found by** an independent model that tested the operator's tools.
 
