@@ -1,12 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 50 fixed in part and 661 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 50 fixed in part and 661 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
-- [A starting agent told a waiting lookup that it had no region](starting-agent-publishes-nothing.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
