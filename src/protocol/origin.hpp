@@ -403,13 +403,18 @@ class Origin {
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
+  Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
+  LaneId last_lane_{};
+  Lending lending_ = Lending::none;
   std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
   std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
   [[no_unique_address]] Credit credit_;
-  std::uint32_t questions_ = 0;  // Hellos, probes, copies of operations and ticks. It wraps.
+  bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
+  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
+  std::uint32_t questions_ = 0;      // Hellos, probes, copies of operations and ticks. It wraps.
 
   // The session.
   const EndpointId id_;
@@ -443,11 +448,6 @@ class Origin {
   Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
-  Direction way_ = Direction::out;   // Of the next block to leave, or else the last.
-  LaneId last_lane_{};
-  Lending lending_ = Lending::none;
-  bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
-  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
   std::uint32_t advances_ = 0;
   std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
