@@ -19,13 +19,14 @@ class Handlers final : public protocol::Calls {
     if (has_room) excess_bytes_ = 0;
   }
 
-  CallResult handle(Service service, Bytes request, protocol::Expiry /*expiry*/) noexcept override {
+  CallResult handle(Service service, Bytes request,
+                    protocol::LeaseEnd /*expiry*/) noexcept override {
     read(request);
     return {.size = static_cast<std::uint8_t>(protocol::raw(service) * 13 % (kMaxResultBytes + 1))};
   }
   [[nodiscard]] bool has_room_for_notifications() const noexcept override { return has_room_; }
   /// Once there is no room, only the credit that was given before can still be spent.
-  bool notify(Bytes data, protocol::Expiry /*expiry*/) override {
+  bool notify(Bytes data, protocol::LeaseEnd /*expiry*/) override {
     read(data);
     if (!has_room_) excess_bytes_ += protocol::notification_cost(data.size());
     STILE_CHECK(excess_bytes_ <= credit_bytes_);

@@ -10,7 +10,8 @@ Handlers::Handlers(World& world, Memory& memory, Ledger& ledger)
   perhaps_fill_up();
 }
 
-CallResult Handlers::handle(Service service, Bytes request, protocol::Expiry /*expiry*/) noexcept {
+CallResult Handlers::handle(Service service, Bytes request,
+                            protocol::LeaseEnd /*expiry*/) noexcept {
   CallResult result{.status = world_.random.pick({Errc::ok, Errc::ok, Errc::bad_key}),
                     .size = world_.random.pick<std::uint8_t>({0, 9, kMaxResultBytes})};
   Shortage::exempt([&] {
@@ -20,7 +21,7 @@ CallResult Handlers::handle(Service service, Bytes request, protocol::Expiry /*e
   return result;
 }
 
-bool Handlers::notify(Bytes data, protocol::Expiry /*expiry*/) {
+bool Handlers::notify(Bytes data, protocol::LeaseEnd /*expiry*/) {
   last_ = std::vector(data.begin(), data.end());  // Memory may run out, as in the node.
   Shortage::exempt([&] {
     ledger_.handled(memory_, Service::notifications, data, {});

@@ -13,11 +13,12 @@ class Handlers final : public protocol::Calls {
  public:
   Handlers(World& world, Memory& memory, Ledger& ledger);
 
-  CallResult handle(Service service, Bytes request, protocol::Expiry /*expiry*/) noexcept override;
+  CallResult handle(Service service, Bytes request,
+                    protocol::LeaseEnd /*expiry*/) noexcept override;
   [[nodiscard]] bool has_room_for_notifications() const noexcept override {
     return world_.now() >= full_until_;
   }
-  bool notify(Bytes data, protocol::Expiry /*expiry*/) override;
+  bool notify(Bytes data, protocol::LeaseEnd /*expiry*/) override;
 
  private:
   void perhaps_fill_up();

@@ -8,7 +8,7 @@
 namespace stile::protocol {
 
 /// The end of a lease. The thread may have been stopped since the target last read the clock.
-struct Expiry {
+struct LeaseEnd {
   [[nodiscard]] bool has_passed() const { return clock.boot_time() >= deadline; }
 
   BootClock& clock;
@@ -20,13 +20,13 @@ class Calls {
  public:
   /// Once for each call. A service that the node does not have gets not_found.
   [[nodiscard]] virtual CallResult handle(Service service, Bytes request,
-                                          Expiry expiry) noexcept = 0;
+                                          LeaseEnd expiry) noexcept = 0;
 
   /// Whether this origin may be given more credit.
   [[nodiscard]] virtual bool has_room_for_notifications() const noexcept = 0;
   /// Takes one that had credit, whatever room is left. If it throws, it has taken nothing.
   /// Nor has it if it gives false, since it has expired.
-  [[nodiscard]] virtual bool notify(Bytes data, Expiry expiry) = 0;
+  [[nodiscard]] virtual bool notify(Bytes data, LeaseEnd expiry) = 0;
 
  protected:
   ~Calls() = default;

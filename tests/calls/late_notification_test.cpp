@@ -12,7 +12,7 @@ struct LateNotification : testing::Test, protocol::BootClock {
   Duration boot_time() override { return read(); }
 
   std::function<Duration()> read;
-  const protocol::Expiry expiry{*this, 2s};
+  const protocol::LeaseEnd expiry{*this, 2s};
   node::Services services;
   node::NotificationQueue queue;
   node::SessionCalls calls{services, queue, {}};

@@ -13,7 +13,7 @@ namespace stile::protocol {
 inline constexpr Service kEcho = Service::first_free;
 
 struct RecordedCalls final : Calls {
-  CallResult handle(Service service, Bytes request, Expiry /*expiry*/) noexcept override {
+  CallResult handle(Service service, Bytes request, LeaseEnd /*expiry*/) noexcept override {
     if (service != kEcho) return {.status = Errc::not_found};
     if (on_call) on_call();
     handled.emplace_back(request.begin(), request.end());
@@ -22,7 +22,7 @@ struct RecordedCalls final : Calls {
     return result;
   }
   [[nodiscard]] bool has_room_for_notifications() const noexcept override { return has_room; }
-  bool notify(Bytes data, Expiry expiry) override {
+  bool notify(Bytes data, LeaseEnd expiry) override {
     if (on_notify) on_notify();
     if (expiry.has_passed()) return false;
     notifications.emplace_back(data.begin(), data.end());

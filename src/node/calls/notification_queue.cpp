@@ -15,7 +15,7 @@ namespace stile {
 namespace node {
 
 bool NotificationQueue::push(const std::shared_ptr<Sender>& sender, Bytes data,
-                             protocol::Expiry expiry) {
+                             protocol::LeaseEnd expiry) {
   Entry entry{sender, {data.begin(), data.end()}};
   const std::lock_guard lock(mutex_);
   const std::string_view text(reinterpret_cast<const char*>(data.data()), data.size());
@@ -28,7 +28,7 @@ bool NotificationQueue::push(const std::shared_ptr<Sender>& sender, Bytes data,
   return true;
 }
 
-bool NotificationQueue::add_in_time(Entry entry, protocol::Expiry expiry) {
+bool NotificationQueue::add_in_time(Entry entry, protocol::LeaseEnd expiry) {
   is_adding_ = true;  // Before the clock is read.
   const auto clear = [](std::atomic<bool>* flag) { flag->store(false, std::memory_order_release); };
   const std::unique_ptr<std::atomic<bool>, decltype(clear)> adding(&is_adding_, clear);

@@ -44,7 +44,7 @@ class NotificationQueue {
   /// throws, nothing has changed. Nor has it if that gives false, since it has expired. Otherwise
   /// whoever looks after the expiry sees it, even if this thread is stopped on the way.
   [[nodiscard]] bool push(const std::shared_ptr<Sender>& sender, Bytes data,
-                          protocol::Expiry expiry);
+                          protocol::LeaseEnd expiry);
   void announce() { doorbell_.ring(); }
   /// No more will come.
   void close();
@@ -69,7 +69,7 @@ class NotificationQueue {
     std::size_t repeats = 0;
   };
 
-  [[nodiscard]] bool add_in_time(Entry entry, protocol::Expiry expiry);
+  [[nodiscard]] bool add_in_time(Entry entry, protocol::LeaseEnd expiry);
   void add(Entry entry);
   void changed();
 

@@ -5,7 +5,8 @@
 
 namespace stile::node {
 
-CallResult SessionCalls::handle(Service service, Bytes request, protocol::Expiry expiry) noexcept {
+CallResult SessionCalls::handle(Service service, Bytes request,
+                                protocol::LeaseEnd expiry) noexcept {
   try {
     if (service == Service::notifications) return {.status = try_notify(request, expiry)};
     if (service == Service::transfers) return {.status = notify_once(request, expiry)};
@@ -15,13 +16,13 @@ CallResult SessionCalls::handle(Service service, Bytes request, protocol::Expiry
   return services_.handle(service, {caller_, protocol::raw(session_)}, request, ring_);
 }
 
-Errc SessionCalls::try_notify(Bytes data, protocol::Expiry expiry) {
+Errc SessionCalls::try_notify(Bytes data, protocol::LeaseEnd expiry) {
   if (data.size() > kMaxNotificationBytes) return Errc::invalid_argument;
   if (!has_room_for_notifications()) return Errc::try_again;
   return notify(data, expiry) ? Errc::ok : Errc::try_again;
 }
 
-Errc SessionCalls::notify_once(Bytes request, protocol::Expiry expiry) {
+Errc SessionCalls::notify_once(Bytes request, protocol::LeaseEnd expiry) {
   NotificationNumber number;
   static_assert(sizeof number + kMaxNotificationBytes <= kMaxCallBytes);
   if (request.size() < sizeof number) return Errc::invalid_argument;
@@ -31,7 +32,7 @@ Errc SessionCalls::notify_once(Bytes request, protocol::Expiry expiry) {
   });
 }
 
-bool SessionCalls::notify(Bytes data, protocol::Expiry expiry) {
+bool SessionCalls::notify(Bytes data, protocol::LeaseEnd expiry) {
   if (!sender_) sender_ = std::make_shared<NotificationQueue::Sender>(caller_);
   if (!notifications_.push(sender_, data, expiry)) return false;
   news_ = true;

@@ -28,15 +28,15 @@ class SessionCalls final : public protocol::Calls {
   /// Likewise.
   [[nodiscard]] Services::DueRing take_ring() { return std::move(ring_); }
 
-  CallResult handle(Service service, Bytes request, protocol::Expiry expiry) noexcept override;
+  CallResult handle(Service service, Bytes request, protocol::LeaseEnd expiry) noexcept override;
   [[nodiscard]] bool has_room_for_notifications() const noexcept override {
     return notifications_.has_room_for(sender_.get());
   }
-  bool notify(Bytes data, protocol::Expiry expiry) override;
+  bool notify(Bytes data, protocol::LeaseEnd expiry) override;
 
  private:
-  [[nodiscard]] Errc try_notify(Bytes data, protocol::Expiry expiry);
-  [[nodiscard]] Errc notify_once(Bytes request, protocol::Expiry expiry);
+  [[nodiscard]] Errc try_notify(Bytes data, protocol::LeaseEnd expiry);
+  [[nodiscard]] Errc notify_once(Bytes request, protocol::LeaseEnd expiry);
 
   Services& services_;
   NotificationQueue& notifications_;
