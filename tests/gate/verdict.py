@@ -11,6 +11,7 @@ EXPECTED_SKIPS = [
     (r"node\.Fork\.AChildCanStartANodeOfItsOwn \(tsan\)", "TSan allows no new thread after a fork"),
     (r"node\.AnOverloadedNode\.\w+ \([at]san\)", "a sanitizer's heap keeps what is freed"),
     (r"inbox\.Truncation\.\w+SparesTheAgent \(tsan\)", "TSan cannot survive a fault in an atomic"),
+    (r"registry\.RegistryOverTls\.\w+ShortOfMemory \([at]san\)", "a sanitizer ends a process"),
 ]
 LINES_OF_A_FAILURE = 15
 
