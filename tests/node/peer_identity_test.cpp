@@ -171,6 +171,32 @@ TEST_F(Pin, OrHasLedToIt) {
   EXPECT_EQ(dial("Q", Match::whole), "a");
 }
 
+TEST_F(Pin, OrOfOneWithALaneFewerWhoseRestartHasBeenReported) {
+  bind();
+  EXPECT_EQ(dial("Q-Q"), "d-r");
+  identity.note_failure(Errc::peer_restarted, state);
+  reset();
+  EXPECT_EQ(dial("..N"), "..d");
+  EXPECT_EQ(dial("..Q"), "..a");
+}
+
+TEST_F(Pin, ButNotOfOneThatWasSeenOnASingleLane) {
+  bind();
+  EXPECT_EQ(dial("N--N"), "d--r");
+  identity.note_failure(Errc::peer_restarted, state);
+  reset();
+  EXPECT_EQ(dial("N"), "d");
+  EXPECT_EQ(dial(".Q", Match::whole), ".a");
+}
+
+TEST_F(Pin, ButNotOfOneWithHostsOfItsOwn) {
+  bind();
+  EXPECT_EQ(dial("N-N", Match::foreign), "d-r");
+  identity.note_failure(Errc::peer_restarted, state);
+  reset();
+  EXPECT_EQ(dial("N", Match::foreign), "d");
+}
+
 TEST_F(Pin, ButNotIfItsProcessHasSpokenSince) {
   bind();
   dial("---");

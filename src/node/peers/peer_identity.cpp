@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "stile/address.hpp"
+
 namespace stile::node {
 
 using protocol::Incarnation;
@@ -43,7 +45,8 @@ void PeerIdentity::accept(LaneId lane, Incarnation who) {
   std::erase_if(bystanders_,
                 [&](const Finding& each) { return each.who == who || each.lane == lane; });
   if (std::exchange(pin_, who) != who) held_lanes_ = 0;
-  held_lanes_ |= 1U << raw(lane);
+  static_assert(kMaxLanes <= 8 * sizeof(held_lanes_));
+  held_lanes_ = static_cast<std::uint16_t>(held_lanes_ | 1U << raw(lane));
   has_met_ = true;
   fell_silent_ = was_nowhere_ = false;
   findings_ = std::vector<Finding>();
@@ -94,8 +97,8 @@ PeerIdentity::Verdict PeerIdentity::decide(const Finding& answer,
   if (!owner_is_replaced && !is_lost(situation.owner, situation)) return Verdict::decline;
   if (answer.who == pin_) return Verdict::accept;
   // No other lane could show a better successor, so a reset need not try them all again.
-  const bool is_settled =
-      is_known || (was_nowhere_ && situation.is_resetting && answer.match == Match::whole);
+  const bool is_the_best = answer.match == Match::whole || answer.who == reported_;
+  const bool is_settled = is_known || (was_nowhere_ && situation.is_resetting && is_the_best);
   if (!fell_silent_ && !is_settled && !is_lost(pin_, situation)) return Verdict::decline;
   if (!is_good_enough(answer, situation) || !may_succeed(answer.who, situation))
     return Verdict::decline;
@@ -141,8 +144,16 @@ void PeerIdentity::note(const Finding& finding, const Situation& situation) {
   was_nowhere_ = lanes_to(pin_) == 0 && (was_nowhere_ || has_tried_every_lane(situation));
 }
 
-// Where every lane has answered, a lesser match waits until the next reset has tried them again.
+// Where every lane has answered, a node that may be a neighbour waits until the next reset has
+// tried them again. One that holds two of the peer's ports leaves no room for a restart that has
+// them all.
 void PeerIdentity::note_failure(Errc code, const Situation& situation) noexcept {
+  const auto found = std::ranges::find_if(findings_, [&](const Finding& each) {
+    return each.match == Match::partial && is_confirmed(each);
+  });
+  const bool is_reported =
+      code == Errc::peer_restarted && has_tried_every_lane(situation) && found != findings_.end();
+  reported_ = is_reported ? found->who : Incarnation::unknown;
   fell_silent_ |=
       !has_tried_every_lane(situation) &&
       (code == Errc::peer_failed || (code == Errc::peer_restarted && has_candidate(situation))) &&

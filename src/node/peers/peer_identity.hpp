@@ -72,7 +72,7 @@ class PeerIdentity {
 
   /// Every lane has led to the pinned process.
   [[nodiscard]] bool holds_every_lane(const Situation& situation) const {
-    return (situation.lanes & ~held_lanes_) == 0;
+    return (situation.lanes & ~unsigned{held_lanes_}) == 0;
   }
 
   /// `who` has admitted a dial on that lane. Behind a relay, it cannot say which lanes are its own.
@@ -128,10 +128,12 @@ class PeerIdentity {
   [[nodiscard]] bool is_confirmed(const Finding& finding) const;
 
   protocol::Incarnation pin_;
+  // When the endpoint last failed, no lane was silent, and two or more led to this partial match.
+  protocol::Incarnation reported_{};
   std::vector<Finding> findings_;    // Since a process was accepted or heard. Mostly empty.
   std::vector<Finding> bystanders_;  // One for a lane at most.
   Instant newcomer_at_{};            // When a process that is not among the findings last answered.
-  unsigned held_lanes_ = 0;          // A bit for each that has led to the pinned process.
+  std::uint16_t held_lanes_ = 0;     // A bit for each that has led to the pinned process.
   bool is_typed_;
   bool has_met_ = false;
   bool is_presumed_ = false;
