@@ -19,8 +19,8 @@ typedef struct stile_notification {
 /// Puts a copy of the bytes in the peer's queue of notifications: exactly once, after everything
 /// issued before it, and never if any of that fails. While the peer has no room it waits, with all
 /// that is issued after it, and does not fail. `data` may be NULL if the size is 0.
-stile_status stile_notify(stile_endpoint* endpoint, const void* data, size_t size_bytes,
-                          uint64_t tag);
+STILE_NODISCARD stile_status stile_notify(stile_endpoint* endpoint, const void* data,
+                                          size_t size_bytes, uint64_t tag);
 
 /// A node's one queue of notifications, from all its peers.
 typedef struct stile_notifications stile_notifications;
