@@ -16,6 +16,21 @@ Release 0.3.0 (8b727486) and 37294824 ran in turn, four times each, on an otherw
 
 Fenced blocks lost about 4%, as they did in an earlier series at d2593164 (9.67, 8.76, 9.03, 10.00 against 8.73, 9.07, 8.99, 8.87). A lone add never had the faster of 0.3.0's two times. The rest is within the noise.
 
+After the last change to the data path, 9bb47f68 ran in the same way. Both builds were slower that day.
+
+| Arguments | Unit | 0.3.0 | 9bb47f68 |
+|---|---|---|---|
+| `--depth 64` | GB/s | 8.07, 8.40, 8.40, 8.32 | 8.26, 8.59, 8.93, 8.13 |
+| `--depth 64 --release` | GB/s | 12.74, 14.42, 13.93, 16.31 | 13.33, 17.37, 16.45, 14.32 |
+| `--via transfers --page-bytes 4096 --depth 8` | GB/s | 4.87, 4.88, 4.71, 5.11 | 4.85, 4.91, 5.12, 4.88 |
+| The same with `--pull` | GB/s | 4.24, 4.28, 4.59, 4.42 | 4.25, 3.86, 4.24, 4.62 |
+| `--via inbox --depth 32` | GB/s | 16.52, 14.05, 15.64, 14.20 | 13.37, 12.77, 13.36, 11.12 |
+| `--op fetch-add --depth 1024` | Million a second | 4.30, 3.59, 3.46, 3.81 | 5.18, 3.94, 4.65, 3.42 |
+| `--op fetch-add` | Median µs | 23.9, 20.1, 24.4, 23.4 | 24.1, 26.3, 24.3, 31.0 |
+
+The loss of fenced blocks did not show again. A lone add was again about 7% slower. The inbox was 12% slower at the same CPU time a block, while the host kept cores waiting.
+So it ran eight more times by itself, with no such waits: 17.53, 17.85, 16.88, 17.43, 17.27, 17.84, 16.55, 17.09 against 17.32, 17.18, 17.64, 17.60, 18.18, 18.45, 18.83, 16.58.
+
 ## Behaviour
 
 - In its first second, each endpoint to a dead peer may fill its whole queue, since the node's bound now counts only work that is late.

@@ -15,5 +15,6 @@ These were seen on older code, or inferred from the design. None has a test.
 - An LMCache reader that is paused between its lookup and its load might outlive the read lock.
 - In six of 168 random scenes, work failed though a lane had been sound for 0.3 to 1.1 s. Three had a fabric that passed only SYNs.
 - With a denied key, one lane that drops SYNs and 30 endpoints, resets once failed only after 3.4 s.
+- A crowd on a busy thread might get `peer_failed` from a peer that restarted after more than 2 s. Four runs with 2,000 endpoints did not show it.
 - Under `ulimit -v`, Mooncake's freed buffers once filled the limit after 16,384 holes.
 - While libfabric waited for relays, 16 peers once took two cores.
