@@ -134,12 +134,7 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
   for_each(jobs_, [&](Job& job) {
-    if (job.is_barrier) return;
-    job.abandoned = true;  // The barrier waits in its place.
-    abandon(job, now);
-  });
-  for_each(expiring_, [this](Job& job) {
-    if (!job.is_barrier) report(job);
+    if (!job.is_barrier) abandon(job, now);
   });
   if (!barrier || state_ == State::sound || state_ == State::fresh) return nullptr;
   barrier->is_barrier = barrier->in_doubt = true;

@@ -121,6 +121,18 @@ TEST_F(AFinalFailureTimed, IsNotReportedBeforeItsWritesHaveExpired) {
   EXPECT_GT(std::chrono::steady_clock::now() - failed_at, 20ms);
 }
 
+TEST_F(AFinalFailureTimed, NorIfAnotherThreadQuiesces) {
+  const auto began_at = std::chrono::steady_clock::now();
+  const Transfer transfer = push(8, 8, {.deadline = 600s});
+  std::this_thread::sleep_for(300ms);
+  std::jthread other([&] {
+    transfers.quiesce({});
+    EXPECT_TRUE(transfer.done());
+  });
+  EXPECT_NE(outcome_of(transfer), Errc::ok);
+  EXPECT_GT(std::chrono::steady_clock::now() - began_at, 2s);
+}
+
 TEST_F(AFinalFailureTimed, NorDoesQuiescingEndBeforeThat) {
   const auto began_at = std::chrono::steady_clock::now();
   const Transfer transfer = push(8, 8, {.deadline = 600s});
