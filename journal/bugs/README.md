@@ -188,6 +188,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### One peer holding up another
 
+- [Beside the target's own adders, a peer's add held the I/O thread for a millisecond](local-adders-starve-remote-atomics.md)
 - [A large put whose first page is slow fails after two seconds](large-put-fails-on-its-first-slow-page.md)
 - [Eight stuck endpoints cut every other endpoint's queue to 512 operations](stuck-endpoints-shorten-other-queues.md)
 - [An endpoint whose small put or atomic meets a slow page of the target fails after two seconds](small-put-fails-on-a-slow-page.md)
@@ -738,6 +739,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inboxes and transfers
 
+- [With final failures, `quiesce()` ended a push whose bytes then landed](quiesce-ends-push-that-still-lands.md)
 - [A check or an empty put froze `Grant::advanced_at()`](check-freezes-advanced-at.md)
 - [Abandoning one transfer gives another `peer_failed` from a healthy peer](abandon-fails-a-cancelled-sibling.md)
 - [Abandoning one transfer restarted the deadline of a silent peer's others](abandon-puts-off-others-deadline.md)

@@ -1,7 +1,5 @@
 #include "protocol/lease.hpp"
 
-#include "values/timely.hpp"
-
 namespace stile::protocol {
 
 std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to) {
@@ -10,11 +8,10 @@ std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to)
   return from.size();
 }
 
-std::optional<std::uint64_t> BootClock::compare_swap_before(Duration deadline, MutableBytes word,
-                                                            std::uint64_t expected,
-                                                            std::uint64_t desired) {
+std::optional<std::uint64_t> BootClock::update_before(Duration deadline, MutableBytes word,
+                                                      const values::Update& change) {
   if (boot_time() >= deadline) return std::nullopt;
-  return values::compare_swap(word, expected, desired);
+  return values::update(word, change);
 }
 
 // A reading that was slow to come says less than an older one.

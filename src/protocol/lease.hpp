@@ -8,6 +8,7 @@
 
 #include "protocol/tuning.hpp"
 #include "values/bytes.hpp"
+#include "values/timely.hpp"
 
 namespace stile::protocol {
 
@@ -48,10 +49,9 @@ class BootClock {
 
   /// As in values/timely.hpp. These defaults are for a clock that stands still during a call.
   [[nodiscard]] virtual std::size_t copy_before(Duration deadline, Bytes from, std::byte* to);
-  [[nodiscard]] virtual std::optional<std::uint64_t> compare_swap_before(Duration deadline,
-                                                                         MutableBytes word,
-                                                                         std::uint64_t expected,
-                                                                         std::uint64_t desired);
+  [[nodiscard]] virtual std::optional<std::uint64_t> update_before(Duration deadline,
+                                                                   MutableBytes word,
+                                                                   const values::Update& change);
 
  protected:
   ~BootClock() = default;

@@ -1,10 +1,9 @@
 #include "protocol/target_memory.hpp"
 
-#include <atomic>
 #include <cstdint>
 #include <utility>
 
-#include "values/page_faults.hpp"
+#include "values/timely.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -14,43 +13,6 @@ using wire::Opcode;
 Rights needed_for(Opcode opcode) {
   if (opcode == Opcode::put) return Rights::write;
   return opcode == Opcode::get ? Rights::read : Rights::atomic;
-}
-
-template <typename Word>
-Word result_of(const wire::Arrival& atomic, Word old) {
-  const auto operand = static_cast<Word>(atomic.operand);
-  switch (atomic.descriptor.atomic) {
-    case AtomicOp::add:
-      return old + operand;
-    case AtomicOp::swap:
-      return operand;
-    case AtomicOp::bit_and:
-      return old & operand;
-    case AtomicOp::bit_or:
-      return old | operand;
-    case AtomicOp::bit_xor:
-      return old ^ operand;
-    case AtomicOp::compare_swap:
-      break;
-  }
-  return old == static_cast<Word>(atomic.expected) ? operand : old;
-}
-
-// Sequentially consistent, so whoever sees the new value sees the puts before it.
-template <typename Word>
-std::optional<std::uint64_t> apply(const wire::Arrival& atomic, std::byte* at, BootClock& clock,
-                                   Duration deadline) {
-  Word old = 0;
-  const auto load = [&] {
-    old = std::atomic_ref(*reinterpret_cast<Word*>(at)).load(std::memory_order_relaxed);
-  };
-  if (!values::try_access({at, sizeof old}, load)) return std::nullopt;
-  for (;;) {
-    const auto found =
-        clock.compare_swap_before(deadline, {at, sizeof old}, old, result_of(atomic, old));
-    if (!found || *found == old) return found;
-    old = static_cast<Word>(*found);
-  }
 }
 
 // The gaps may be another key's, and are none of this one's business.
@@ -141,9 +103,9 @@ RegionPin PinnedRegions::hand_over() {
 std::optional<std::uint64_t> PinnedRegions::apply_atomic(const wire::Arrival& atomic,
                                                          std::byte* word, BootClock& clock,
                                                          Duration deadline) {
-  const auto old = atomic.descriptor.length == 4
-                       ? apply<std::uint32_t>(atomic, word, clock, deadline)
-                       : apply<std::uint64_t>(atomic, word, clock, deadline);
+  // Sequentially consistent, so whoever sees the new value sees the puts before it.
+  const auto old = clock.update_before(deadline, {word, atomic.descriptor.length},
+                                       {atomic.descriptor.atomic, atomic.operand, atomic.expected});
   if (old) regions_.changed(*pinned_, word);
   return old;
 }

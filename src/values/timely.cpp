@@ -27,10 +27,29 @@ namespace {
 constexpr std::size_t kStepBytes = 64 << 10;
 
 template <typename Word>
-Word compare_swap_word(std::byte* at, std::uint64_t expected, std::uint64_t desired) {
-  auto found = static_cast<Word>(expected);
-  std::atomic_ref(*reinterpret_cast<Word*>(at))
-      .compare_exchange_strong(found, static_cast<Word>(desired));
+std::atomic_ref<Word> atomic_at(MutableBytes word) {
+  return std::atomic_ref(*reinterpret_cast<Word*>(word.data()));
+}
+
+template <typename Word>
+Word update_word(std::atomic_ref<Word> word, const Update& change) {
+  const auto operand = static_cast<Word>(change.operand);
+  switch (change.op) {
+    case AtomicOp::add:
+      return word.fetch_add(operand);
+    case AtomicOp::swap:
+      return word.exchange(operand);
+    case AtomicOp::bit_and:
+      return word.fetch_and(operand);
+    case AtomicOp::bit_or:
+      return word.fetch_or(operand);
+    case AtomicOp::bit_xor:
+      return word.fetch_xor(operand);
+    case AtomicOp::compare_swap:
+      break;
+  }
+  auto found = static_cast<Word>(change.expected);
+  word.compare_exchange_strong(found, operand);
   return found;
 }
 
@@ -113,20 +132,24 @@ asm(R"(
   ret
   stile_abort stile_stream, %rcx
 
-  .macro stile_swap name, register
+  .macro stile_atomic name, instruction, register, result
   stile_begin \name
   mov (%rsi), %rax
   stile_start \name
-  lock cmpxchg \register, (%rdi)
+  lock \instruction \register, (%rdi)
 .L\name\()_end:
-  mov %rax, (%rsi)
+  mov \result, (%rsi)
   mov $1, %eax
   ret
   stile_abort \name, $0
   .endm
 
-  stile_swap stile_swap4, %ecx
-  stile_swap stile_swap8, %rcx
+  stile_atomic stile_add4, xadd, %ecx, %rcx
+  stile_atomic stile_add8, xadd, %rcx, %rcx
+  stile_atomic stile_swap4, xchg, %ecx, %rcx
+  stile_atomic stile_swap8, xchg, %rcx, %rcx
+  stile_atomic stile_compare4, cmpxchg, %ecx, %rax
+  stile_atomic stile_compare8, cmpxchg, %rcx, %rax
 )");
 static_assert(RSEQ_SIG == 0x53053053);
 
@@ -134,15 +157,16 @@ using Slot = const rseq_cs* volatile;
 /// Returns how many bytes are left.
 using CopySequence = std::size_t(std::byte* to, const std::byte* from, Slot*, std::size_t size);
 /// False if it was aborted. Otherwise `expected` has what the word held.
-using SwapSequence = bool(std::byte* word, std::uint64_t* expected, Slot*, std::uint64_t desired);
+using AtomicSequence = bool(std::byte* word, std::uint64_t* expected, Slot*, std::uint64_t operand);
 
 }  // namespace
 
 extern "C" {
 CopySequence stile_copy, stile_stream;
-SwapSequence stile_swap4, stile_swap8;
+AtomicSequence stile_add4, stile_add8, stile_swap4, stile_swap8, stile_compare4, stile_compare8;
 extern const rseq_cs stile_copy_section, stile_stream_section;
-extern const rseq_cs stile_swap4_section, stile_swap8_section;
+extern const rseq_cs stile_add4_section, stile_add8_section, stile_swap4_section,
+    stile_swap8_section, stile_compare4_section, stile_compare8_section;
 }
 
 namespace {
@@ -173,14 +197,48 @@ std::size_t copy_by(CopySequence& sequence, const rseq_cs& section, Duration dea
   return done;
 }
 
+struct Instruction {
+  AtomicSequence& sequence;
+  const rseq_cs& section;
+};
+
+// A loop of compare-and-swap can starve beside threads that add, so only bitwise operations have
+// one: x86-64 has no other way to fetch with them.
+Instruction instruction_for(AtomicOp op, std::size_t size) {
+  if (op == AtomicOp::add && size == 4) return {stile_add4, stile_add4_section};
+  if (op == AtomicOp::add) return {stile_add8, stile_add8_section};
+  if (op == AtomicOp::swap && size == 4) return {stile_swap4, stile_swap4_section};
+  if (op == AtomicOp::swap) return {stile_swap8, stile_swap8_section};
+  if (size == 4) return {stile_compare4, stile_compare4_section};
+  return {stile_compare8, stile_compare8_section};
+}
+
+/// Nothing if it was aborted.
+template <typename Word>
+std::optional<std::uint64_t> update_by(AtomicSequence& sequence, Slot* slot, MutableBytes word,
+                                       const Update& change) {
+  const bool is_bitwise = change.op == AtomicOp::bit_and || change.op == AtomicOp::bit_or ||
+                          change.op == AtomicOp::bit_xor;
+  std::uint64_t found =
+      is_bitwise ? atomic_at<Word>(word).load() : static_cast<Word>(change.expected);
+  for (;;) {
+    const std::uint64_t expected = found;
+    std::uint64_t operand = change.operand;
+    if (change.op == AtomicOp::bit_and) operand &= expected;
+    if (change.op == AtomicOp::bit_or) operand |= expected;
+    if (change.op == AtomicOp::bit_xor) operand ^= expected;
+    if (!sequence(word.data(), &found, slot, operand)) return std::nullopt;
+    if (!is_bitwise || found == expected) return found;
+  }
+}
+
 #endif
 
 }  // namespace
 
-std::uint64_t compare_swap(MutableBytes word, std::uint64_t expected,
-                           std::uint64_t desired) noexcept {
-  return word.size() == 4 ? compare_swap_word<std::uint32_t>(word.data(), expected, desired)
-                          : compare_swap_word<std::uint64_t>(word.data(), expected, desired);
+std::uint64_t update(MutableBytes word, const Update& change) noexcept {
+  return word.size() == 4 ? update_word(atomic_at<std::uint32_t>(word), change)
+                          : update_word(atomic_at<std::uint64_t>(word), change);
 }
 
 #ifdef STILE_HAS_RSEQ
@@ -197,18 +255,17 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
   return copy_by(stile_stream, stile_stream_section, deadline, from, to);
 }
 
-std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
-                                                 std::uint64_t expected,
-                                                 std::uint64_t desired) noexcept {
-  SwapSequence& sequence = word.size() == 4 ? stile_swap4 : stile_swap8;
-  for (;;) {
-    const Armed armed(word.size() == 4 ? stile_swap4_section : stile_swap8_section);
-    if (boot_time() >= deadline) return std::nullopt;
-    bool done = false;
-    if (!try_access(word, [&] { done = sequence(word.data(), &expected, armed.slot, desired); }))
-      return std::nullopt;
-    if (done) return expected;
+std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
+                                           const Update& change) noexcept {
+  const Instruction instruction = instruction_for(change.op, word.size());
+  const auto by = word.size() == 4 ? update_by<std::uint32_t> : update_by<std::uint64_t>;
+  std::optional<std::uint64_t> old;
+  while (!old) {
+    const Armed armed(instruction.section);
+    const auto write = [&] { old = by(instruction.sequence, armed.slot, word, change); };
+    if (boot_time() >= deadline || !try_access(word, write)) return std::nullopt;
   }
+  return old;
 }
 
 #else
@@ -231,12 +288,12 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
   return copy_before(deadline, from, to);
 }
 
-std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
-                                                 std::uint64_t expected,
-                                                 std::uint64_t desired) noexcept {
-  const auto swap = [&] { expected = compare_swap(word, expected, desired); };
-  if (boot_time() >= deadline || !try_access(word, swap)) return std::nullopt;
-  return expected;
+std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
+                                           const Update& change) noexcept {
+  std::uint64_t old = 0;
+  if (boot_time() >= deadline || !try_access(word, [&] { old = update(word, change); }))
+    return std::nullopt;
+  return old;
 }
 
 #endif

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "stile/endpoint.hpp"
 #include "values/bytes.hpp"
 #include "values/time.hpp"
 
@@ -21,13 +22,18 @@ namespace stile::values {
 /// The same for whole cache lines, past the caches where the CPU can. The caller fences the stores.
 [[nodiscard]] std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept;
 
-/// A sequentially consistent compare-and-swap of 4 or 8 bytes. Returns what the word held, or
+/// What is done to a word. Of each value, only as many bytes count as the word has.
+struct Update {
+  AtomicOp op{};
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+};
+
+/// A sequentially consistent read-modify-write of 4 or 8 bytes. Returns what the word held, or
 /// nothing if the deadline came.
-[[nodiscard]] std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
-                                                               std::uint64_t expected,
-                                                               std::uint64_t desired) noexcept;
-/// With no deadline.
-std::uint64_t compare_swap(MutableBytes word, std::uint64_t expected,
-                           std::uint64_t desired) noexcept;
+[[nodiscard]] std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
+                                                         const Update& change) noexcept;
+/// With no deadline, of a word that is there.
+std::uint64_t update(MutableBytes word, const Update& change) noexcept;
 
 }  // namespace stile::values

@@ -33,6 +33,30 @@ TEST(Timely, CopiesEveryLengthAndNoMore) {
   }
 }
 
+// A loop of compare-and-swap would.
+TEST(TimelyTimed, AnAddDoesNotStarveBesideThreadsThatAdd) {
+  alignas(64) std::uint64_t counter = 0;
+  const auto add_for_ever = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ++std::atomic_ref(counter);
+  };
+  const std::array others{std::jthread(add_for_ever), std::jthread(add_for_ever)};
+  const auto count = [](const auto& add) {
+    std::uint64_t adds = 0;
+    for (const Duration end = boot_time() + 50ms; boot_time() < end; ++adds) add();
+    return adds;
+  };
+  const MutableBytes word = std::as_writable_bytes(std::span(&counter, 1));
+  int starved = 0;
+  for (int round = 0; round < 10; ++round) {
+    const auto plain = count([&] { ++std::atomic_ref(counter); });
+    const auto timely = count([&] {
+      std::ignore = update_before(Duration::max(), word, {AtomicOp::add, 1});
+    });
+    starved += 50 * timely < plain ? 1 : 0;
+  }
+  EXPECT_LT(starved, 5);
+}
+
 struct Shared {
   alignas(64) std::array<std::byte, 256 << 10> memory;
   std::uint64_t word;
@@ -48,7 +72,7 @@ struct Shared {
     std::ignore = copy_before(shared.deadline, from[0], shared.memory.data());
     std::ignore = stream_before(shared.deadline, from[1], shared.memory.data());
     for (int add = 0; add < 1000; ++add)
-      std::ignore = compare_swap_before(shared.deadline, word, shared.word, shared.word + 1);
+      std::ignore = update_before(shared.deadline, word, {AtomicOp::add, 1});
   }
 }
 

@@ -122,10 +122,9 @@ std::size_t Session::copy_before(Duration deadline, Bytes from, std::byte* to) {
   return values::copy_before(deadline, from, to);
 }
 
-std::optional<std::uint64_t> Session::compare_swap_before(Duration deadline, MutableBytes word,
-                                                          std::uint64_t expected,
-                                                          std::uint64_t desired) {
-  return values::compare_swap_before(deadline, word, expected, desired);
+std::optional<std::uint64_t> Session::update_before(Duration deadline, MutableBytes word,
+                                                    const values::Update& change) {
+  return values::update_before(deadline, word, change);
 }
 
 std::shared_ptr<CopyClient> Session::share() {

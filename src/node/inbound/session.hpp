@@ -113,9 +113,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
-  std::optional<std::uint64_t> compare_swap_before(Duration deadline, MutableBytes word,
-                                                   std::uint64_t expected,
-                                                   std::uint64_t desired) override;
+  std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
+                                             const values::Update& change) override;
   std::shared_ptr<CopyClient> share() override;
   void handle_copy(memory::EndedCopy& ended) override;
   void handle_free_buffer() override;
