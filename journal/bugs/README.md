@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 50 fixed in part and 661 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 75 fixed in part and 637 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -31,11 +31,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+The title is of the whole bug. The entry's first lines say what is left.
+
 - [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [Hundreds of a busy thread's endpoints got `peer_failed` from a peer that had restarted](crowd-fails-a-restarted-peer.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-The title is of the whole bug. The entry's first lines say what is left.
-
 - [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
@@ -68,6 +68,31 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
+- [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
+- [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
+- [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
+- [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
+- [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
+- [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
+- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
+- [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
+- [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
+- [Another user could keep an agent from starting](squatter-keeps-the-agent-from-starting.md)
+- [One paused member made an agent keep over 2 GiB](x41-one-member-takes-gigabytes.md)
+- [After a card was reset, its thread could call a connection that had been freed](lost-card-calls-a-freed-connection.md)
+- [Hundreds of libfabric fences that waited for another address failed late](fabric-many-waiting-fences-fail-late.md)
+- [With a key that the peer denied, work failed after 30 s if an older endpoint was busy](wrong-key-beside-a-sibling-takes-30-s.md)
+- [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
+- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
+- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
+- [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
+- [A replaced process finished a copy on each thread](replaced-process-finishes-several-copies.md)
+- [X4: a NIXL WRITE that has failed lands over the receiver's own data](x4-nixl-failed-write-lands-late.md)
+- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
+- [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 - [A write to a dead process's buffer landed in its successor, with no probe](dead-peers-later-buffer-is-not-refused.md)
 - [A host name meant its IPv4 address, even where that had no route](host-name-gets-only-one-address.md)
@@ -116,13 +141,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [`initialize` took two seconds for each silent member of etcd](initialize-waits-for-each-silent-member.md)
 - [After a renumbered peer is added again, its notifications still go to the old address](notifications-go-to-old-address-after-re-add.md)
 - [A refused put froze a grant's `advanced_at`](refused-put-freezes-advanced-at.md)
-- [A replaced process finished a copy on each thread](replaced-process-finishes-several-copies.md)
 - [`reset()` was refused for ever behind a held notification](reset-refused-for-ever-behind-notifications.md)
 - [`Node::resolve` ended the process if memory ran out at its last allocation](resolve-aborts-when-memory-runs-out.md)
 - [Revoking NULL gave `STILE_OK`](revoking-null-succeeds.md)
 - [A second thread's `Serving::stop()` returned while the handler ran](second-stop-returns-under-handler.md)
 - [Strided rows given as tuples are silently cut to three columns, so a READ brings the wrong page](strided-tuples-read-wrong-page.md)
-- [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [An outbox that was kept busy reported a silent peer two seconds late](busy-outbox-fails-two-seconds-late.md)
 - [One pause left a name's holder unsure for as long as etcd was slow](one-pause-leaves-holder-unsure-for-good.md)
 - [The steps for going back to 0.3.0 left out a killed agent's slots file](rollback-is-barred-by-an-empty-slots-file.md)
@@ -140,8 +163,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After a far fallback had connected, a fabric that was back in time was not dialled](far-fallback-shortens-fabrics-deadline.md)
 - [On a full link, `peer_restarted` came over a second after the restart](restart-is-reported-late-on-a-full-link.md)
 - [Redials of a fabric that passed no data kept cancelling the fallback's dial](fabric-redials-cancel-the-fallback.md)
-- [With a key that the peer denied, work failed after 30 s if an older endpoint was busy](wrong-key-beside-a-sibling-takes-30-s.md)
-- [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
 - [A connected cluster never recovered from a partition](warm-cluster-never-recovers-from-a-split.md)
 - [A sender that was short of CPU reported a dead peer seconds late](starved-sender-reports-a-death-late.md)
 - [Slow threads alone made work be sent twice too often](slow-threads-cause-needless-reissues.md)
@@ -161,13 +182,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An idle endpoint got `peer_restarted` from a living peer, a minute after a flap](idle-endpoint-peer-restarted-after-flap.md)
 - [After a one-way cut on a full link, gets failed up to 3.8 s after their last progress](k18-one-way-cut-fails-late.md)
 - [A saturated node failed a third of its endpoints in an outage of 1.5 s](k19-saturated-node-fails-after-short-outage.md)
-- [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
-- [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [When the fabric failed under load, senders got `peer_failed` though the fallback worked](k20-full-fallback-fails-living-peer.md)
 - [When the fabric failed, endpoints that pulled got `peer_failed` though the fallback worked](k20-gets-fail-on-full-fallback.md)
 - [A stuck connection on a long lane was never replaced, so a living peer failed though its fallback worked](k23-long-lane-never-replaced.md)
 - [The tests of a lane that becomes 20 ms longer failed by chance on a busy machine](k32-longer-lane-test-fails-by-chance.md)
-- [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
 - [A crowd hung up its sound fallback, to wait in line on a mute fabric](line-hangs-up-the-fallback.md)
 - [An idle endpoint with many long lanes probed them for ever](long-lanes-never-fall-silent.md)
 - [On a ration, a first contact missed the only lane that worked](longer-first-turns-miss-the-only-lane.md)
@@ -233,10 +251,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A key file that hung kept its node from stopping](hung-key-file-keeps-node-from-stopping.md)
 - [A node started from settings read before a rotation admitted the expelled node](old-config-readmits-expelled-node.md)
 - [The manual's rotation broke a key file with no final line end](rotation-breaks-key-without-newline.md)
-- [Another user could keep an agent from starting](squatter-keeps-the-agent-from-starting.md)
 - [A stranger that was dialled fired the alert for damage](stranger-that-is-dialled-fires-damage-alert.md)
 - [Another local user could read and overwrite the region of a default agent](x40-local-user-writes-default-agent.md)
-- [One paused member made an agent keep over 2 GiB](x41-one-member-takes-gigabytes.md)
 
 ### Cards and addresses
 
@@ -269,7 +285,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [On routed rails, ranks that preferred different cards needed both rails](different-cards-cross-routed-rails.md)
 - [An endpoint forgets the lanes that it was given, and then cannot reach a live peer](endpoint-forgets-the-lanes-it-was-given.md)
 - [After a quiet minute, a Mooncake sender forgets its peer's late lanes, and one card's failure cuts it off](late-lanes-are-forgotten-after-a-quiet-minute.md)
-- [After a card was reset, its thread could call a connection that had been freed](lost-card-calls-a-freed-connection.md)
 - [On routed rails, a node without its first card's address could not be reached by its second](missing-card-crosses-routed-rails.md)
 - [A sender that preferred no card never dialled a rank's other cards](sender-without-cards-ignores-spare-lanes.md)
 
@@ -277,7 +292,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [A reset waited 1.8 s for a process whose restart its endpoint had already reported](reset-waits-again-for-a-reported-restart.md)
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
-- [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
 - [With one lane down, a lookup never recovered from a restart](lookup-fails-for-good-after-restart-with-a-lane-down.md)
 - [A standby ousted a living holder if a backup had that holder's predecessor](restored-predecessor-lets-standby-oust-holder.md)
@@ -360,8 +374,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [If etcd ran empty before it was restored, a living node's name led to its dead predecessor for a whole lease](restore-after-empty-etcd-hides-live-node.md)
 - [A restore of etcd and then a restart gave a living holder's name to a node that was ousted long before](restore-and-restart-give-name-to-ousted-node.md)
 - [A node that had lost its name in an emptied etcd took it back from its successor after a restore](restore-gives-name-to-node-ousted-in-empty-etcd.md)
-- [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [A restored etcd that was out of space led a name to a replaced node](full-restored-etcd-leads-name-to-replaced-node.md)
 - [Standbys ousted living holders when a restored etcd had space again](full-restored-etcd-lets-standby-oust-holder.md)
 - [Standbys still ousted living holders when a restored etcd had space again](full-etcd-still-ousts-holders.md)
@@ -385,7 +397,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A transfer for a dead process succeeds, and notifies its successor](notification-goes-to-the-successor.md)
 - [After a rolling restart, notifications go to a neighbour and report `ok`](notifications-go-to-restarted-neighbour.md)
 - [A released claim in a backup ousted the node that had the name](released-claim-in-a-backup-ousts-the-holder.md)
-- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
 - [A reset threw away a restarted peer's working lanes](reset-forgets-the-successors-lanes.md)
 - [Short outages of etcd in a row failed transfers to a sound peer](x25-flapping-etcd-fails-transfers.md)
 
@@ -412,7 +423,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A put that was under way when the agent got SIGTERM was "rejected", and had overwritten megabytes](stopping-agent-rejects-half-applied-put.md)
 - [When the cards of two agents on one machine exchanged addresses, both lanes stayed down](two-agents-swap-addresses-stay-down.md)
 - [A killed agent's announce file kept out a successor that could not read it](unreadable-announcement-locks-successor-out.md)
-- [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 
 ### Alerts, metrics and commands
 
@@ -486,7 +496,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A child that was forked by a thread never ended once it had a node](python-threads-child-never-ends.md)
 - [A process that a thread forked, inside a child of multiprocessing, never ended once it had a node](python-threads-grandchild-never-ends.md)
 - [`with endpoint` ended normally for work that had failed, once the main thread had ended](python-with-endpoint-hides-failure.md)
-- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [A child's exit handler lost its work](childs-exit-handler-loses-its-work.md)
 - [Memory was never declared safe if its node closed while the GPU was stalled](closed-node-keeps-tensors-for-ever.md)
 - [The exit cuts a WRITE off while its bytes are landing, if the link is slow](exit-cuts-off-slow-write.md)
@@ -508,10 +517,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [A dropped Mooncake engine's failed write can land on a new engine's](mooncake-dropped-engines-write-lands-late.md)
 - [With names in etcd, a write to a paused peer failed as the peer woke](mooncake-etcd-pause-fails-within-timeout.md)
-- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake peer that is late with its renewals makes transfers wait, or fail](mooncake-wait-outlasts-a-cut-off-peers-name.md)
 - [A Mooncake transfer could take a registration that was made up to half a second after its call](mooncake-takes-registration-after-call.md)
-- [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [After a hung Mooncake peer had been replaced, transfers to its name went on reaching it](mooncake-name-stays-with-ousted-process.md)
 - [Mooncake transfers meant for a dead process returned 0, into its successor's memory](k1-mooncake-writes-into-restarted-peer.md)
 - [With its first lane down, a Mooncake peer was never found again after a failure](k27-one-dead-lane-fails-first-contact.md)
@@ -568,11 +575,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Each idle Mooncake sender had etcd list every released name once a second](mooncake-watch-lists-released-names.md)
 - [A Mooncake peer of wire version 5 that gained a lane was taken to have been replaced](mooncake-watch-takes-a-new-lane-for-a-successor.md)
 - [After a restore of etcd, transfers to a living Mooncake peer fail for some seconds](restored-predecessor-fails-a-mooncake-peer.md)
-- [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
 - [A scatter read goes on filling its buffer after its ticket has been dropped](dropped-scatter-ticket-keeps-writing.md)
 - [Freeing scattered managed buffers left the process unable to transfer or start a thread](freed-managed-buffers-use-up-mappings.md)
 - [Asynchronous Mooncake calls blocked on a lost peer, so loads from all others stalled](mooncake-async-submit-stalls-other-peers.md)
-- [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
 - [A `TransferNotify` of bytes raised `AttributeError`](mooncake-notify-refuses-bytes.md)
 - [A scatter ticket's status printed as a number](mooncake-ticket-status-prints-a-number.md)
 - [An engine that was given 0.0.0.0 and several cards was unreachable by all but the first](mooncake-wildcard-host-gives-wrong-cards-port.md)
@@ -609,7 +614,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `fi_enable`, a fenced add by a node's old name passed the block that was tried again by its new one](fabric-lookalike-forgotten-after-enable.md)
 - [With hundreds of libfabric addresses, new regions and removals held the domain's lock for seconds](fabric-many-addresses-hold-the-lock.md)
 - [Thousands of libfabric indices of one node took eight times the memory](fabric-many-indices-take-memory.md)
-- [Hundreds of libfabric fences that waited for another address failed late](fabric-many-waiting-fences-fail-late.md)
 - [Once a selection of a peer's lanes had been used, its whole address failed with those lanes](fabric-narrow-spelling-takes-whole-name.md)
 - [A neighbour that had taken a peer's old port stayed one peer with it](fabric-neighbour-stays-merged.md)
 - [A newcomer on one of a libfabric peer's lanes let a failed write land on a later one](fabric-newcomer-ends-the-doubt.md)
@@ -690,8 +694,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A list with an empty tensor registers, but cannot be transferred](nixl-empty-tensor-fails-whole-list.md)
 - [NIXL freed a tensor under a hung copy](nixl-frees-tensor-under-a-hung-copy.md)
 - [An interrupt in NIXL's `get_new_notifs()` lost confirmed notifications](nixl-interrupt-loses-notifications.md)
-- [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
-- [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [The NIXL plugin refused a registration of no bytes](nixl-plugin-refuses-empty-registrations.md)
 - [A mapping was closed under a tensor that NIXL had registered](nixl-tensors-mapping-is-closed-under-it.md)
 - [Threads that poll one agent put a sender's notifications out of order](nixl-threads-reorder-notifs.md)
@@ -700,7 +702,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [The end of a pool's task threw away a living agent's notifications](pool-task-end-drops-nixl-notifications.md)
 - [Snapshots showed no waiting notifications at a NIXL agent](snapshot-misses-nixl-notifications.md)
 - [X12: a send_notif to a peer that has restarted is lost, and a later one arrives with no call having told of it](x12-lost-notification-never-reported.md)
-- [X4: a NIXL WRITE that has failed lands over the receiver's own data](x4-nixl-failed-write-lands-late.md)
 
 ### GPU memory
 
@@ -762,7 +763,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A million transfers that waited for one peer stalled those to all others](retrying-transfers-stall-other-peers.md)
 - [Going back to 0.3.0 deleted the blocks that waited](rollback-deletes-waiting-blocks.md)
 - [`flush()` succeeded though a block that it waited for had failed](second-flush-succeeds-for-a-lost-block.md)
-- [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
 - [`select` did not see a notification that an interrupt had put back](put-back-notification-is-hidden-from-select.md)
 - [A DataLoader hung on a tensor that its parent had registered](forked-child-inherits-torch-lock.md)
 - [A put sent freed memory if a queue was sharing its tensor](torch-share-races-the-storage-lock.md)

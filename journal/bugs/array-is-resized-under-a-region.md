@@ -1,6 +1,6 @@
 # A NumPy array could be resized under its region
 
-**Status:** fixed.
+**Status:** fixed in part: `ctypes.resize` still frees a buffer that is in use.
 
 **Found by** an independent model that tested the Python package.
 

@@ -1,6 +1,6 @@
 # Hundreds of a busy thread's endpoints got `peer_failed` from a peer that had restarted
 
-**Status:** fixed in part.
+**Status:** fixed in part: not if a lane is silent.
 
 **Found by** an independent model that tried to break [the fix of a late report](restart-is-reported-late-on-a-full-link.md).
 

@@ -1,6 +1,6 @@
 # A dead sender's write landed through a second engine
 
-**Status:** fixed.
+**Status:** fixed in part: not for two mappings of one file.
 
 **Found by** an independent model that tested Mooncake and names.
 

@@ -1,6 +1,6 @@
 # Hundreds of libfabric fences that waited for another address failed late
 
-**Status:** fixed, for up to 1,024 peers that wait at once in a domain.
+**Status:** fixed in part: for up to 1,024 peers that wait at once in a domain.
 
 **Found by** independent testing of [the questions that a waiting peer asks](fabric-dead-peer-fails-after-four-seconds.md), as a regression from them.
 

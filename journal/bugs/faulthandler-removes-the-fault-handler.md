@@ -1,6 +1,6 @@
 # After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`
 
-**Status:** fixed.
+**Status:** fixed in part: C code, or a handler from before `enable()`, can still displace Stile's.
 
 **Found by** an independent model that read the handling of page faults.
 

@@ -1,6 +1,6 @@
 # On a saturated node `peer_failed` took over 4 s
 
-**Status:** fixed for the endpoints of one peer, in [two steps](../dialling-on-a-saturated-node.md).
+**Status:** fixed in part: for the endpoints of one peer, in [two steps](../dialling-on-a-saturated-node.md). Its scene in tests/known has held of late.
 
 **Found by** independent testing of the core under overload.
 

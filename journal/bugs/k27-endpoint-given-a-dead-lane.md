@@ -1,6 +1,6 @@
 # A new endpoint given one dead port fails, though its node is using the peer's other lanes
 
-**Status:** fixed for work whose handle or address names its process, and for a bare key that the process has accepted. Open for pings, questions and first contacts.
+**Status:** fixed in part: for work whose handle or address names its process, and for a bare key that the process has accepted. It is open for pings, questions and first contacts.
 
 **Found by** independent testing of discovery.
 

@@ -1,6 +1,6 @@
 # A path that had become long was not found again after an outage of 1.3 s
 
-**Status:** fixed, where the new round trip is over 100 ms and steady.
+**Status:** fixed in part: only for a lane that has been used since, and whose new round trip is over 100 ms and steady.
 
 **Found by** independent testing of the core. Earlier releases have it too.
 

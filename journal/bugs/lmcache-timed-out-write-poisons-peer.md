@@ -1,6 +1,6 @@
 # An LMCache WRITE that outlasts its timeout overwrites the peer's own cache
 
-**Status:** fixed, for programs that have the folder of `stile.compat` on their path.
+**Status:** fixed, for programs that have [the folder of `stile.compat`](unguarded-engines-serve-wrong-cache.md) on their path. A paused writer took [another fix](lmcache-paused-writer-poisons-peer.md).
 
 **Found by** an independent model that tested other projects' connectors, on 8b727486.
 

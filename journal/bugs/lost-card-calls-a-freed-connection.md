@@ -1,6 +1,6 @@
 # After a card was reset, its thread could call a connection that had been freed
 
-**Status:** fixed.
+**Status:** fixed in part: libibverbs' memory for that card's queues is still lost.
 
 **Found by** an independent model that read the RDMA code beside rdma-core's.
 

@@ -1,6 +1,6 @@
 # A Mooncake engine that chose its port got a dead one's name, and was locked out
 
-**Status:** fixed, for engines that share /dev/shm.
+**Status:** fixed in part: only for engines that share /dev/shm.
 
 **Found by** an independent model that tested public reports.
 

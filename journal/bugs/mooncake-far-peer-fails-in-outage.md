@@ -1,6 +1,6 @@
 # A Mooncake peer that etcd had been answering slowly got no transfers in an outage
 
-**Status:** changed in 0.3, where [a name is a lease](../a-name-is-a-lease.md). An outage no longer matters, but a holder whose every answer takes over a renewal interval is never sure of its name. Mooncake's transfers to it [now go on](x25-flapping-etcd-fails-transfers.md) while three answers fit in the name lease, which `test_nor_if_its_answers_are_slow_but_several_fit_in_the_lease` shows. `connect` still gives `try_again`: a plain successor waits for nothing, and a restore could fit between two answers. What follows describes 0.2.
+**Status:** fixed in part: since 0.3 [a name is a lease](../a-name-is-a-lease.md). An outage no longer matters, but a holder whose every answer takes over a renewal interval is never sure of its name. Mooncake's transfers to it [now go on](x25-flapping-etcd-fails-transfers.md) while three answers fit in the name lease, which `test_nor_if_its_answers_are_slow_but_several_fit_in_the_lease` shows. `connect` still gives `try_again`: a plain successor waits for nothing, and a restore could fit between two answers. What follows describes 0.2.
 
 **Found by** independent testing of the Mooncake engine.
 

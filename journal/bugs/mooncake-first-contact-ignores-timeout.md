@@ -1,6 +1,6 @@
 # A first write did not wait for the sender's own cable
 
-**Status:** fixed.
+**Status:** fixed in part: a host that has no route to the peer still gives up after two seconds.
 
 **Found by** an independent model that tested the clients and connectors.
 

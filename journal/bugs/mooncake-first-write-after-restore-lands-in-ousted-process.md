@@ -1,6 +1,6 @@
 # After a restore of etcd, a first Mooncake write landed in a process that had lost the name
 
-**Status:** fixed in 0.3, where [the later claim wins](../the-later-claim-wins.md) and [a name is a lease](../a-name-is-a-lease.md), unless the successor stays out of touch with etcd after its predecessor is back. What follows describes 0.2.
+**Status:** fixed in part: since 0.3 [the later claim wins](../the-later-claim-wins.md) and [a name is a lease](../a-name-is-a-lease.md). [It is left](restore-leads-name-to-replaced-node.md) if the successor stays out of touch with etcd after its predecessor is back. What follows describes 0.2.
 
 **Found by** independent testing of the Mooncake engine.
 

@@ -1,6 +1,6 @@
 # An expired request's metadata reads the next request's buffer
 
-**Status:** fixed.
+**Status:** fixed in part: old descriptors that are prepared after newer metadata was added still mean the next buffer.
 
 **Found by** an independent model that tested public reports.
 

@@ -1,6 +1,6 @@
 # Deregistering a tensor breaks transfers to a view of it that is still registered
 
-**Status:** fixed.
+**Status:** fixed in part: a transfer to only a part of the view still fails.
 
 **Found by** an independent model that tested public reports.
 

@@ -1,6 +1,6 @@
 # One slow sender let dead senders keep an inbox's slots
 
-**Status:** fixed in part.
+**Status:** fixed in part: in a crowd, one slow sender is still enough.
 
 **Found by** an independent model that tested the agent and its inbox.
 

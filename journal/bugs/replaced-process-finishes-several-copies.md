@@ -1,6 +1,6 @@
 # A replaced process finished a copy on each thread
 
-**Status:** fixed in host memory. Copies that a GPU's driver has cannot be recalled.
+**Status:** fixed in part: for host memory. [Copies that a GPU's driver has](gpu-copy-cannot-be-recalled.md) cannot be recalled.
 
 **Found by** an independent model that tested stress.
 

@@ -1,6 +1,6 @@
 # After a peer restarted, thousands of endpoints' resets failed
 
-**Status:** fixed.
+**Status:** fixed in part: no reset fails, but outcomes are late, and [a few are `peer_failed`](crowd-fails-a-restarted-peer.md).
 
 **Found by** an independent model that tested stress.
 

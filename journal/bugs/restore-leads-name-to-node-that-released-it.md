@@ -1,6 +1,6 @@
 # After a restore of etcd, a name led to a living node that had released it
 
-**Status:** fixed, for the last 16 names that a node has released, and if both nodes are of this release.
+**Status:** fixed in part: only for the last 16 names that a node has released, and if both nodes are of this release.
 
 **Found by** independent testing of the operator's tools.
 

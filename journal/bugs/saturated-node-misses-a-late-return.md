@@ -1,6 +1,6 @@
 # A saturated node fails a few endpoints in an outage of 1.8 s
 
-**Status:** fixed, in [two steps](../dialling-on-a-saturated-node.md).
+**Status:** fixed in part: after [two steps](../dialling-on-a-saturated-node.md) its scene in tests/known has held of late, but a heavier load still failed some.
 
 **Found by** the measurements for [late failures on such a node](k22-saturated-node-reports-failure-late.md).
 

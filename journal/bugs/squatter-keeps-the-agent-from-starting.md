@@ -1,6 +1,6 @@
 # Another user could keep an agent from starting
 
-**Status:** fixed.
+**Status:** fixed in part: not for a path that the user has chosen, or a user who has no private directory.
 
 **Found by** an independent model that tested the agent.
 

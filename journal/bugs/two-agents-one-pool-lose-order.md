@@ -1,6 +1,6 @@
 # WRITEs into the same bytes land out of order if they go to two agents of one process
 
-**Status:** fixed.
+**Status:** fixed in part: writes through two mappings of one file still land out of order.
 
 **Found by** an independent model that tested NIXL and vLLM.
 

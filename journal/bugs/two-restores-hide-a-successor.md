@@ -1,6 +1,6 @@
 # Two restores of etcd can let writes reach a replaced Mooncake engine
 
-**Status:** fixed.
+**Status:** fixed in part: with lease checkpoints, a backup and two restores within about 2 s can be missed.
 
 **Found by** reasoning about the fix for [short outages of etcd](x25-flapping-etcd-fails-transfers.md), which made it possible.
 

@@ -1,6 +1,6 @@
 # Nodes in two VRFs of one network namespace could pass for each other's restart
 
-**Status:** fixed, for nodes that are run by `ip vrf exec`. It has not been seen on a real VRF: the kernel at hand had none.
+**Status:** fixed, by [pinning an endpoint to one process](../who-may-answer.md). What follows is from before that, and the entry on it lists the present tests. It has not been seen on a real VRF.
 
 **Found by** a review of how a peer is recognised.
 

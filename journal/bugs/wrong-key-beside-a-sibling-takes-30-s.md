@@ -1,6 +1,6 @@
 # With a key that the peer denied, work failed after 30 s if an older endpoint was busy
 
-**Status:** fixed.
+**Status:** fixed in part: by reading, versions or terms that do not agree still take 30 s.
 
 **Found by** an independent model that tried to break the shared search.
 

@@ -1,6 +1,6 @@
 # libfabric: a fenced signal passed a failed block whose key was nobody's
 
-**Status:** fixed in part.
+**Status:** fixed in part: not if the block's key is mistaken and its address has moved.
 
 **Found by** an independent model that tested libfabric, C and RDMA.
 

@@ -1,6 +1,6 @@
 # After a partition healed, a cluster of first contacts never recovered
 
-**Status:** fixed.
+**Status:** fixed in part: [a fuller link](healed-split-overloads-a-link.md) still collapses.
 
 **Found by** an independent model that tested stress.
 

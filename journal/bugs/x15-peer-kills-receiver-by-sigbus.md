@@ -1,6 +1,6 @@
 # A peer's put killed a receiver whose file was truncated or could not grow
 
-**Status:** fixed.
+**Status:** fixed in part: not if `faulthandler.enable()` comes after the first registration.
 
 **Found by** an independent model that tested the operator's tools.
 

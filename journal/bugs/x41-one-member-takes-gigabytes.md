@@ -1,6 +1,6 @@
 # One paused member made an agent keep over 2 GiB
 
-**Status:** fixed.
+**Status:** fixed in part: only descriptors bound the number of a member's endpoints, each of which takes memory.
 
 **Found by** an independent model that tested the operator's tools.
 
