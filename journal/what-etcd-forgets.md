@@ -1,6 +1,6 @@
 # What etcd forgets about a name
 
-**Problem.** [The later claim wins](the-later-claim-wins.md), but only if the two meet. Testers found seven ways in which they did not, or met wrongly: a release erased the later one,
+**Problem.** [The later claim wins](the-later-claim-wins.md), but only if the two meet. Independent models found seven ways in which they did not, or met wrongly: a release erased the later one,
 a successor came back too slowly, or a claimant went by an absence that was stale or had just been caused by a restore.
 
 **The rule.** Whoever acts on an absence first gives the absent one time to write, and acts only if nothing has been written. Whoever may have seemed absent writes, and is quick enough.

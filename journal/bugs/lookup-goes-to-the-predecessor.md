@@ -2,7 +2,7 @@
 
 **Status:** fixed. It came with [another fix](lookup-fails-for-good-after-restart-with-a-lane-down.md), and was never released.
 
-**Found by** an independent model that tested this round's changes to the protocol.
+**Found by** an independent model that tested the changes to the protocol.
 
 **How it showed.** A node had an idle endpoint to a process whose fabric addresses a standby then took. `lookup` by the standby's address returned the old process's handle, with no error.
 After a restart with one lane dark, it gave `peer_restarted` for the living process.

@@ -1,6 +1,6 @@
 # A released WRITE lands over a later one that was DONE and announced
 
-**Status:** fixed in part: a receiver that was stopped in a copy [may still finish it](paused-machine-applies-old-writes.md).
+**Status:** fixed in part: a copy that has begun can still finish.
 
 **Found by** an independent model that tested NIXL and vLLM.
 

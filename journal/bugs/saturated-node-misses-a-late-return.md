@@ -1,6 +1,6 @@
 # A saturated node fails a few endpoints in an outage of 1.8 s
 
-**Status:** fixed in part: after [two steps](../dialling-on-a-saturated-node.md) its scene in tests/known has held of late, but a heavier load still failed some.
+**Status:** fixed in part: after [two steps](../dialling-on-a-saturated-node.md) its scene in tests/known has held of late, but a few endpoints still failed where each had a peer of its own.
 
 **Found by** the measurements for [late failures on such a node](k22-saturated-node-reports-failure-late.md).
 

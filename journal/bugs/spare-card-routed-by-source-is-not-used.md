@@ -2,7 +2,7 @@
 
 **Status:** fixed. It came with [another fix](missing-card-crosses-routed-rails.md), and was never released.
 
-**Found by** an independent model that tested this round's changes to the pairing of cards.
+**Found by** an independent model that tested the changes to the pairing of cards.
 
 **How it showed.** The card with the default route lost its cable. Work for a routed peer with one lane got `peer_failed`, though a second card reached that peer by `ip rule from`.
 

@@ -1,6 +1,6 @@
 # X4: a NIXL WRITE that has failed lands over the receiver's own data
 
-**Status:** fixed in part: a receiver that was stopped in a copy [may still finish it](paused-machine-applies-old-writes.md).
+**Status:** fixed in part: a copy that has begun can still finish.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
