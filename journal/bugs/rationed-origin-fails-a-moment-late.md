@@ -1,6 +1,6 @@
 # On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed
 
-**Status:** fixed in part: about one seed of 200,000 still misses a sound lane.
+**Status:** fixed in part: about one seed of 200,000 still misses a sound lane, or fails a moment late. Those in tests/known now hold, but 1460395, 1795466, 1861608 and 1893300 show it.
 
 **Found by** running the simulator's `rationed` weather beyond the 20,000 seeds of the gate.
 
