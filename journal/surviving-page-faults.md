@@ -20,7 +20,7 @@ cut down to a refusal before it leaves. Only that operation fails: the region ma
 an address in the bytes being accessed. All else goes to the earlier handler, or gets the default. A fault on a
 protected page goes there too if there is one, since collectors and the tests of slow pages resolve such faults. A
 handler that is installed later is left on top: to go above it again would make a loop if it passes signals to ours.
-If it passes on nothing, or only raises the signal again as Python's `faulthandler` does, the process ends as it did before.
+If it passes on nothing, the process ends as it did before. It [may pass a fault on by `raise`](bugs/late-faulthandler-lets-peer-kill.md).
 
 **Cost.** A `sigsetjmp` and two thread-specific stores for each slice or atomic, which has not been measured. The
 shared library can no longer be unloaded.

@@ -466,6 +466,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
+- [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
 - [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)

@@ -12,4 +12,5 @@ truncated file then killed the target.
 **Fix.** The package follows each `disable()` with a registration, which installs them again. C code that does the same,
 or a handler from before `enable()`, still displaces them.
 
-**Test.** The cases named `disabled` in page_faults_test.py.
+**Test.** The cases named `disabled` in page_faults_test.py. Its `test_a_get_is_survived_though_the_program_has_displaced_the_handler` is expected to fail.
+A process has one handler for a signal, and nothing tells a library of a change. To take it back at each access would cost a system call, and overrule the program.

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <ucontext.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -15,6 +16,7 @@ namespace {
 struct Attempt {
   Bytes memory;
   sigjmp_buf way_out;
+  volatile std::sig_atomic_t held_signal = 0;
 };
 
 /// What the process did with a signal before we came.
@@ -62,8 +64,18 @@ void pass_on(int signal, siginfo_t* info, void* context) {
   if (was_sent) ::pthread_kill(::pthread_self(), signal);
 }
 
+// A later handler may pass a fault on by raise(), as Python's faulthandler does, which loses its
+// address. So an attempt holds back one such signal, until it has seen whether the fault recurs.
+bool may_hold(const Attempt& attempt, const siginfo_t& info) {
+  return attempt.held_signal == 0 && info.si_code == SI_TKILL && info.si_pid == ::getpid();
+}
+
 void handle(int signal, siginfo_t* info, void* context) {
   auto* const attempt = static_cast<Attempt*>(::pthread_getspecific(attempt_key));
+  if (attempt != nullptr && may_hold(*attempt, *info)) {
+    attempt->held_signal = signal;
+    return;
+  }
   if (attempt == nullptr || !is_ours(*attempt, signal, *info))
     return pass_on(signal, info, context);
   ::pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
@@ -88,6 +100,17 @@ void install_first() {
   }
 }
 
+/// Faults wherever a write would, and changes nothing.
+void probe_for_writing(MutableBytes memory) {
+  constexpr std::size_t kSmallestPage = 4096;
+  const auto start = reinterpret_cast<std::uintptr_t>(memory.data());
+  for (std::size_t at = 0; at < memory.size(); at += kSmallestPage - (start + at) % kSmallestPage) {
+    const std::atomic_ref byte(memory[at]);
+    std::byte value = byte.load();
+    byte.compare_exchange_strong(value, value);
+  }
+}
+
 }  // namespace
 
 // A later handler is left in place. It may pass signals on to ours, and they would go round.
@@ -102,7 +125,8 @@ void catch_page_faults() noexcept {
   }
 }
 
-bool try_access(Bytes memory, void (*access)(const void*), const void* context) noexcept {
+bool try_access(Bytes memory, void (*access)(const void*), const void* context,
+                MutableBytes abortable) noexcept {
   if (!has_key) {
     access(context);
     return true;
@@ -115,7 +139,9 @@ bool try_access(Bytes memory, void (*access)(const void*), const void* context) 
   }
   ::pthread_setspecific(attempt_key, &attempt);
   access(context);
+  if (attempt.held_signal != 0) probe_for_writing(abortable);
   ::pthread_setspecific(attempt_key, nullptr);
+  if (attempt.held_signal != 0) ::pthread_kill(::pthread_self(), attempt.held_signal);
   return true;
 }
 

@@ -192,7 +192,7 @@ std::size_t copy_by(CopySequence& sequence, const rseq_cs& section, Duration dea
     const auto copy = [&] {
       done += step - sequence(to + done, from.data() + done, armed.slot, step);
     };
-    if (!try_access({to + done, step}, copy)) break;
+    if (!try_abortable_write({to + done, step}, copy)) break;
   }
   return done;
 }
@@ -263,7 +263,7 @@ std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
   while (!old) {
     const Armed armed(instruction.section);
     const auto write = [&] { old = by(instruction.sequence, armed.slot, word, change); };
-    if (boot_time() >= deadline || !try_access(word, write)) return std::nullopt;
+    if (boot_time() >= deadline || !try_abortable_write(word, write)) return std::nullopt;
   }
   return old;
 }

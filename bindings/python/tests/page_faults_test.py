@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from support import StillOpen
 
 _SCRIPT = """
 from faulthandler import disable
@@ -12,7 +13,7 @@ import ctypes, faulthandler, mmap, os, resource, signal, sys, stile
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 for each in signal.SIGSEGV, signal.SIGBUS:
     signal.signal(each, signal.SIG_DFL)
-if sys.argv[1] != "none":
+if sys.argv[1] in ("faulthandler", "disabled"):
     faulthandler.enable()
 file = os.memfd_create("region")
 os.truncate(file, 4096)
@@ -21,15 +22,27 @@ at = node.register(mapping).handle.at(0)
 os.truncate(file, 0)
 if sys.argv[1] == "disabled":
     assert disable()
+if sys.argv[1] == "late":
+    faulthandler.enable(all_threads=False)  # To read a running thread's stack would be a race.
+if sys.argv[1] == "displaced":
+    signal.signal(signal.SIGBUS, signal.SIG_DFL)
+peer = node.connect(node.address)
 try:
-    node.connect(node.address).get(bytearray(8), at).wait(60)
-except stile.OutOfBounds:
+    eval(sys.argv[3]).wait(60)
+except getattr(stile, sys.argv[4]):
     print("survived", flush=True)
 exec(sys.argv[2])
 """
 
 
-@pytest.mark.parametrize("handler", ["none", "faulthandler", "disabled"])
+def run(
+    handler: str, then: str, access: str = "peer.get(bytearray(8), at)", error: str = "OutOfBounds"
+) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", _SCRIPT, handler, then, access, error]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("handler", ["none", "faulthandler", "disabled", "late"])
 @pytest.mark.parametrize(
     "cause, number",
     [
@@ -39,7 +52,24 @@ exec(sys.argv[2])
     ],
 )
 def test_the_programs_own_faults_still_end_it(handler, cause, number):
-    command = [sys.executable, "-c", _SCRIPT, handler, cause]
-    ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    ended = run(handler, cause)
     assert (ended.stdout, ended.returncode) == ("survived\n", -number), ended.stderr
-    assert ("Fatal Python error" in ended.stderr) == (handler == "faulthandler")
+    assert ("Fatal Python error" in ended.stderr) == (handler in ("faulthandler", "late"))
+
+
+@pytest.mark.parametrize(
+    "write, error", [("peer.put(bytes(8), at)", "Cancelled"), ("peer.fetch_add(at, 1)", "OutOfBounds")]
+)
+def test_a_write_is_survived_though_faulthandler_came_later(write, error):
+    ended = run("late", "", write, error)
+    assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="journal/bugs/faulthandler-removes-the-fault-handler.md"
+)
+def test_a_get_is_survived_though_the_program_has_displaced_the_handler():
+    ended = run("displaced", "")
+    if ended.returncode == -signal.SIGBUS:
+        raise StillOpen
+    assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr

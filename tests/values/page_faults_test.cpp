@@ -1,0 +1,72 @@
+// Signals that reach the handler by raise(), and so without the address of a fault.
+#include "values/page_faults.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace stile::values {
+namespace {
+
+using testing::ExitedWithCode;
+using testing::KilledBySignal;
+
+constexpr int kCutShort = 7;
+struct sigaction displaced;
+
+void pass_on_by_raising(int signal) {
+  ::sigaction(signal, &displaced, nullptr);
+  ::pthread_kill(::pthread_self(), signal);
+}
+
+void pass_on_and_stay(int signal) {
+  struct sigaction own {};
+  ::sigaction(signal, nullptr, &own);
+  pass_on_by_raising(signal);
+  ::sigaction(signal, &own, nullptr);
+}
+
+Bytes page_beyond_its_file() {
+  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, ::memfd_create("empty", 0), 0);
+  return {static_cast<const std::byte*>(page), 1};
+}
+
+void load(Bytes memory) {
+  [[maybe_unused]] const std::byte value = *static_cast<const volatile std::byte*>(memory.data());
+}
+
+[[noreturn]] void attempt_under(void (*later_handler)(int), void (*access)(Bytes)) {
+  ::prctl(PR_SET_DUMPABLE, 0);
+  struct sigaction action {};
+  ::sigaction(SIGBUS, &action, nullptr);  // A sanitizer has a handler of its own.
+  catch_page_faults();
+  action.sa_handler = later_handler;
+  action.sa_flags = SA_NODEFER;
+  ::sigaction(SIGBUS, &action, &displaced);
+  const Bytes memory = page_beyond_its_file();
+  ::_exit(try_access(memory, [&] { access(memory); }) ? 0 : kCutShort);
+}
+
+TEST(ALaterHandlerThatRaises, LetsAFaultInTheMemoryBeSurvived) {
+  EXPECT_EXIT(attempt_under(pass_on_by_raising, load), ExitedWithCode(kCutShort), "");
+}
+
+TEST(ALaterHandlerThatRaises, LetsAFaultElsewhereEndTheProcess) {
+  const auto stray = [](Bytes) { load(page_beyond_its_file()); };
+  EXPECT_EXIT(attempt_under(pass_on_by_raising, stray), KilledBySignal(SIGBUS), "");
+}
+
+TEST(ALaterHandlerThatRaises, LetsASignalThatWasNoFaultEndTheProcess) {
+  const auto signalled = [](Bytes) { ::pthread_kill(::pthread_self(), SIGBUS); };
+  EXPECT_EXIT(attempt_under(pass_on_by_raising, signalled), KilledBySignal(SIGBUS), "");
+}
+
+TEST(ALaterHandlerThatRaises, MakesNoLoopByInstallingItselfAgain) {
+  EXPECT_EXIT(attempt_under(pass_on_and_stay, load), KilledBySignal(SIGBUS), "");
+}
+
+}  // namespace
+}  // namespace stile::values
