@@ -1,6 +1,6 @@
 # On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed
 
-**Status:** fixed in part: about one seed of 200,000 still misses a sound lane, or fails a moment late. Those in tests/known now hold, but 1460395, 1795466, 1861608 and 1893300 show it.
+**Status:** fixed in part: about one seed of 200,000 still misses a sound lane, or fails a moment late. The four that are traced below now hold, but 1460395, 1795466, 1861608 and 1893300 show it.
 
 **Found by** running the simulator's `rationed` weather beyond the 20,000 seeds of the gate.
 
@@ -30,4 +30,4 @@ Seeds 2007805, 2095669 and 2108456 fail too: the work stands still beside a lane
 **Test.** `RationedOnNarrowLanes.FindsTheOneThatPassesWork` and `AnOrigin.ThatWasStoppedInBothStepsOfAHandshake…` in tests/protocol/ration_test.cpp, and the seeds above in sim/CMakeLists.txt.
 Those of 714867 and 907007 (`sim.AndOneThatWasLostWithItsConnection` and `sim.AndOneThatAnotherOvertook`) no longer guard the checker's fix: they fail without it on the protocol of 0.2.1, but pass either way on today's.
 None of the 250,000 seeds from 2000000 on tells the two checkers apart.
-The planted bug `not-asking-is-an-excuse` guards the checker. tests/known/rationed-origin-fails-a-moment-late runs the seeds that are left, and is expected to fail.
+The planted bug `not-asking-is-an-excuse` guards the checker. tests/known/rationed-origin-fails-a-moment-late runs all eight, and is expected to fail.

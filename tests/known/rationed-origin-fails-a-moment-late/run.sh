@@ -3,7 +3,7 @@
 # A change to the protocol moves them: `stile-sim --weather rationed --seeds 1000000` finds others.
 set -u
 shown=()
-for seed in 1315798 1399823 1573319 1588817; do
+for seed in 1315798 1399823 1573319 1588817 1460395 1795466 1861608 1893300; do
   said=$("$1/stile-sim" --weather rationed --first $seed --seeds 1 --threads 1 2>&1) && continue
   if ! grep -E -m 1 '^seed .*(peer_failed is [0-9]+ ms overdue|though lane [0-9]+ was sound)' <<<"$said"; then
     echo "$said" | tail -n 3
