@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -19,6 +20,8 @@ struct sigaction displaced;
 
 void pass_on_by_raising(int signal) {
   ::sigaction(signal, &displaced, nullptr);
+  const sigset_t none{};
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);  // TSan ignores SA_NODEFER.
   ::pthread_kill(::pthread_self(), signal);
 }
 
@@ -40,11 +43,13 @@ void load(Bytes memory) {
 
 [[noreturn]] void attempt_under(void (*later_handler)(int), void (*access)(Bytes)) {
   ::prctl(PR_SET_DUMPABLE, 0);
+  const rlimit cpu_s{10, 10};  // A loop ends by SIGKILL.
+  ::setrlimit(RLIMIT_CPU, &cpu_s);
   struct sigaction action {};
   ::sigaction(SIGBUS, &action, nullptr);  // A sanitizer has a handler of its own.
   catch_page_faults();
   action.sa_handler = later_handler;
-  action.sa_flags = SA_NODEFER;
+  action.sa_flags = 0;
   ::sigaction(SIGBUS, &action, &displaced);
   const Bytes memory = page_beyond_its_file();
   ::_exit(try_access(memory, [&] { access(memory); }) ? 0 : kCutShort);
