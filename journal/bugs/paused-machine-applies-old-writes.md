@@ -13,4 +13,4 @@
 **Attempts to refute it.** An independent model tried a clock that runs through the pause, and asking the origin before each write. Either would stop writes that are only queued, the second at a round trip each. But the pause can fall between any check and its store.
 Only a hardware transaction is aborted there, and most processors have none. The argument does not cover a stopped process on another processor: Linux has `rseq` on arm64 too, and that sequence is left to write.
 
-**Test.** None: it takes a hypervisor.
+**Test.** `TimelyKnownIssue` in tests/values shows one copy that ends late, in a process whose `rseq` is turned off. The rest takes a hypervisor.

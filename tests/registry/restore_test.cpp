@@ -227,6 +227,16 @@ TEST_F(Restores, ANameDoesNotLeadToALivingNodeThatHadReleasedIt) {
   EXPECT_THAT(registry_.claim(node_, "a"), Succeeds());
 }
 
+TEST_F(Restores, NorToOneThatHasReleasedManyMoreSince) {
+  NameClaim first = must(open_with_lease(1h).claim(other_, "a"));
+  etcd_.back_up();
+  first.release();
+  for (int more = 0; more < 20; ++more)
+    must(registry_.claim(other_, std::to_string(more))).release();
+  etcd_.restore();
+  EXPECT_THAT(registry_.connect(node_, "a"), FailsWith(Errc::peer_restarted, "released"));
+}
+
 TEST_F(Restores, NorToOneThatKnowsThatItHasLostIt) {
   replace_the_first();
   ASSERT_EQ(code_of(first_.renew()), Errc::access_denied);

@@ -24,7 +24,7 @@ import stile
 from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Worker, outstanding
 from stile import Fault
 from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search, _steps
-from support import MIB, PATIENCE_S, eventually, noise, private_host, run_program
+from support import MIB, PATIENCE_S, StillOpen, eventually, noise, private_host, run_program
 
 
 
@@ -329,6 +329,26 @@ def test_a_sender_whose_machine_is_suspended_never_takes_a_later_registration(ne
         with at_the_start_of_the_call(suspend):
             assert near.write(far) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="docs/internals/mooncake-engine.md")
+def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(near, far):
+    """The clock is a stand-in for a paused virtual machine's: it moves only when it is read."""
+    assert near.write(far.register(), PAGE) == 0
+    margin_s = unknowable_s(near, far)
+    readings = itertools.count(_clock.now(), 1e-7)
+
+    def register_again():
+        time.sleep(margin_s)
+        far.unregister()
+        far.register()
+
+    with mock.patch.object(_clock, "now", lambda: next(readings)):
+        with at_the_start_of_the_call(register_again):
+            code = near.write(far)
+    if (code, far.read(0, PAGE)) == (0, near.read(0, PAGE)):
+        raise StillOpen
+    assert (code, far.read(0, PAGE)) == (-1, bytes(PAGE))
 
 
 @pytest.mark.parametrize("ahead_s", [-1000, 1000])
