@@ -10,8 +10,8 @@
 - Arm a restartable sequence, read the clock, and write inside the sequence. The kernel disarms or aborts it if
   the thread leaves its core, and the thread reads the clock again. The prototype had 0 late in 3,000. Chosen.
 
-src/values/timely.cpp has the sequences. Every atomic is a compare-and-swap loop, so one sequence for each width
-serves them all. What expires is held, like early work, and goes on if the lease is extended.
+src/values/timely.cpp has the sequences. At first every atomic was a compare-and-swap loop, so that one sequence for each width
+served them all, but [that starved](bugs/local-adders-starve-remote-atomics.md). What expires is held, like early work, and goes on if the lease is extended.
 
 **Cost.** One reading of the clock for each slice, chunk, atomic and call. It was [measured](what-the-fixes-of-0.3-cost.md) only with the other fixes.
 

@@ -31,6 +31,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
 - [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)

@@ -117,5 +117,21 @@ TEST_F(ALedger, SaysWhatItHasForgottenAndDeliversNoneOfIt) {
   EXPECT_EQ(delivered, 2);
 }
 
+TEST_F(ALedger, DoubtsNoOtherSenderForOneWhoseClockWasAhead) {
+  EXPECT_EQ(send(1, {9'000'000, 1, 0}), Errc::ok);
+  for (std::uint64_t other = 0; other < node::NotificationLedger::kMostStreams; ++other) {
+    ASSERT_EQ(send(2, {2 + other, 1, 0}), Errc::ok);
+  }
+  EXPECT_EQ(send(3, {1'000'000, 1, 1}), Errc::ok);
+  EXPECT_EQ(send(1, {9'000'000, 1, 1}), Errc::not_found);
+}
+
+TEST_F(ALedger, KnownIssueDoubtsANewSenderWhoseClockIsBehind) {
+  for (std::uint64_t other = 1; other <= 2 * node::NotificationLedger::kMostStreams; ++other) {
+    ASSERT_EQ(send(other, {9'000'000, 1, 0}), Errc::ok);
+  }
+  EXPECT_EQ(send(1'000'000, {8'000'000, 1, 1}), Errc::not_found) << "It is fixed: expect ok.";
+}
+
 }  // namespace
 }  // namespace stile::test

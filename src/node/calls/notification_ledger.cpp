@@ -24,15 +24,18 @@ NotificationLedger::Stream& NotificationLedger::find(std::uint64_t sender,
     streams_.splice(streams_.end(), streams_, found->second);
     return streams_.back();
   }
+  if (streams_.size() == kMostStreams) highest_evicted_.resize(kGroups);
   // Higher serials may have overtaken this one, but only those that were in flight with it.
-  const bool may_be_old = number.stream <= highest_evicted_;
+  const bool may_be_old =
+      !highest_evicted_.empty() && number.stream <= highest_evicted_[sender % kGroups];
   std::list<Stream> fresh{
       {.name = name,
        .forgotten = may_be_old ? number.serial + NotificationNumber::kRemembered : 0}};
   by_name_.emplace(name, fresh.begin());
   streams_.splice(streams_.end(), fresh);
   if (streams_.size() > kMostStreams) {
-    highest_evicted_ = std::max(highest_evicted_, streams_.front().name.second);
+    std::uint64_t& highest = highest_evicted_[streams_.front().name.first % kGroups];
+    highest = std::max(highest, streams_.front().name.second);
     by_name_.erase(streams_.front().name);
     streams_.pop_front();
   }

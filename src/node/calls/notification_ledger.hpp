@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "node/mutex.hpp"
 #include "stile/notifications.hpp"
@@ -36,6 +37,8 @@ class NotificationLedger {
   }
 
  private:
+  static constexpr std::size_t kGroups = 1 << 14;
+
   using Name = std::pair<std::uint64_t, std::uint64_t>;  // The sender, and its stream.
 
   struct Stream {
@@ -54,7 +57,9 @@ class NotificationLedger {
   Mutex mutex_;
   std::list<Stream> streams_;  // The one that was used last is last.
   std::map<Name, std::list<Stream>::iterator> by_name_;
-  std::uint64_t highest_evicted_ = 0;
+  // A stream's number is its sender's wall clock, which may be wrong. So senders are kept apart, in
+  // groups by their incarnations. Empty until the ledger is full.
+  std::vector<std::uint64_t> highest_evicted_;
 };
 
 }  // namespace stile::node
