@@ -10,4 +10,4 @@
 
 **Fix.** The plugin keeps its own record, of handshakes that succeeded. A handoff of an unknown run only causes a new handshake. The known agent is dropped when another run answers.
 
-**Test.** The last three in bindings/python/tests/vllm_plugin_test.py, on a stand-in. The first cases were run again with vLLM 0.10.2.
+**Test.** `…_after_a_handshake_that_failed` and `test_a_stale_handoff_…` in bindings/python/tests/vllm_handshake_test.py, on a stand-in. The first cases were run again with vLLM 0.10.2.

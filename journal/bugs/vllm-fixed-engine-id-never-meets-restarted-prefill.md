@@ -10,4 +10,4 @@
 
 **Fix.** A handoff of a new run makes decode forget that engine, so that vLLM shakes hands again. One of a former run is computed at once, with no `READ`.
 
-**Test.** `test_decode_shakes_hands_again_…` in bindings/python/tests/vllm_plugin_test.py, on a stand-in. The first case was run again with vLLM 0.10.2.
+**Test.** `test_decode_shakes_hands_again_…` in bindings/python/tests/vllm_handshake_test.py, on a stand-in. The first case was run again with vLLM 0.10.2.

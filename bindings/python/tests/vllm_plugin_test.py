@@ -3,11 +3,8 @@
 tests/vllm has the tests with the real 0.10.2.
 """
 
-import collections
-import contextlib
 import importlib.metadata
 import sys
-import threading
 from types import SimpleNamespace as Record
 
 import pytest
@@ -185,55 +182,3 @@ def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guard
         prefill.add_request(Record(request_id="a", kv_transfer_params={"do_remote_decode": True}))
         names.update(prefill.requests)
     assert len(names) == 2
-
-
-class Decode:
-    """What vLLM's worker does with a handoff of the engine "p"."""
-
-    def __init__(self, rank) -> None:
-        self.nixl_wrapper, self.engine_id, self.tp_rank = rank("decode").agent, "decode", 0
-        self._handshake_lock, self._tp_size = threading.Lock(), {"decode": 2}
-        self._remote_agents: dict[str, dict[int, str]] = collections.defaultdict(dict)
-        self._recving_transfers: dict[str, list[tuple[None, int]]] = {}
-        self.dst_xfer_side_handles: dict[str, None] = {}
-        self.dst_num_blocks: dict[str, int] = {}
-        self.prefills = {run: rank(run).agent for run in ("first", "second")}
-        self.guard = nixl._Rank(self)
-
-    def reads(self, run: str, living: str, *, size: int = 1, fits: bool = True) -> bool:
-        def add_agent() -> str:
-            if self._tp_size.setdefault("p", size) != size or not fits:
-                raise ValueError
-            return self.nixl_wrapper.add_remote_agent(self.prefills[living].get_agent_metadata())
-
-        meta = Record(remote_engine_id="p", stile_run=run, stile_number=1, local_block_ids=[1])
-        meta.stile_name, posted = "request", []
-        self.guard.ask_again_if_new(meta)
-        if "p" not in self._remote_agents:
-            with contextlib.suppress(ValueError):
-                answer = Record(engine_id="p", stile_run=living, stile_table=1)
-                self._remote_agents["p"] = {0: self.guard.meet(answer, add_agent)}
-        self.guard.begin("request", meta, lambda name, _: posted.append(name))
-        assert self.guard.take_ended() == {"request"}
-        return bool(posted)
-
-
-def test_decode_shakes_hands_again_with_a_restarted_prefill_of_the_same_id(rank) -> None:
-    decode = Decode(rank)
-    assert decode.reads("first", "first") and decode.reads("second", "second", size=2)
-    assert not decode.nixl_wrapper.check_remote_metadata("first")
-    assert not decode.reads("first", "second") and decode.reads("second", "second")
-
-
-@pytest.mark.parametrize("run", ["first", "second"])
-def test_decode_shakes_hands_again_after_a_handshake_that_failed(rank, run: str) -> None:
-    decode = Decode(rank)
-    assert not decode.reads("first", "first", size=2, fits=False)
-    assert decode.reads(run, run)
-
-
-def test_a_stale_handoff_of_an_unknown_run_leaves_the_living_agent_alone(rank) -> None:
-    decode = Decode(rank)
-    assert decode.reads("second", "second")
-    assert not decode.reads("first", "second", fits=False)
-    assert decode.reads("second", "second", fits=False)  # It could not be added anew.

@@ -3,7 +3,8 @@
 Prefill numbers its handoffs. Before a rank lets one's blocks go, it raises that number's word in a
 table to the number. Decode reads the blocks, then the word, and only then notifies. A message could
 not do this, since an idle prefill answers none. A prefill that restarts may keep its engine id, and
-counts from 1 again, so a number holds only for one run.
+counts from 1 again, so a number holds only for one run. Two runs may even have that id at once, so
+decode knows an engine by its id and its address. Each of those has one run at a time.
 """
 
 import array
@@ -72,10 +73,8 @@ class _Rank:
         if engine in self.runs:
             self._former_runs.add(self.runs.pop(engine))
             self._agent.remove_remote_agent(self._sources.pop(engine))
-        worker.dst_xfer_side_handles.pop(engine, None)
-        if engine != worker.engine_id:  # A handshake that failed may have left these too.
-            worker._tp_size.pop(engine, None)
-            worker.dst_num_blocks.pop(engine, None)
+        for known in (worker.dst_xfer_side_handles, worker._tp_size, worker.dst_num_blocks):
+            known.pop(engine, None)  # A handshake that failed may have left some too.
         self._sources[engine] = add_agent()
         self.tables[engine], self.runs[engine] = metadata.stile_table, run
         return self._sources[engine]
@@ -160,6 +159,10 @@ def guard(module: Any) -> None:
     _guard_transfers(module)
 
 
+def _at(host: str, port: int) -> str:
+    return f" at {host}:{port}"
+
+
 def _guard_scheduler(owner: Any) -> None:
     counter = itertools.count(1)
 
@@ -184,6 +187,7 @@ def _guard_scheduler(owner: Any) -> None:
             params = wanted[name][0].kv_transfer_params
             meta.stile_name, meta.stile_number = params["remote_request_id"], params.get(_NUMBER)
             meta.stile_run = params.get(_RUN)
+            meta.remote_engine_id = f"{meta.remote_engine_id}{_at(meta.remote_host, meta.remote_port)}"
         step.stile_numbers, self._stile_numbers = self._stile_numbers, {}
         return step
 
@@ -219,9 +223,15 @@ def _guard_handshake(module: Any) -> None:
         old(caches)
 
     @around(owner)
+    def _nixl_handshake(self: Any, old: _Call, host: str, port: int, size: int, engine: str) -> Any:
+        self._stile_asked = _at(host, port)  # One thread makes all handshakes.
+        return old(host, port, size, engine.removesuffix(self._stile_asked))
+
+    @around(owner)
     def add_remote_agent(self: Any, old: _Call, metadata: Any, *arguments: Any) -> Any:
         if not metadata.stile_table:
             _log.warning("Prefill lacks this plugin, so a READ of expired blocks goes unnoticed.")
+        metadata.engine_id += self._stile_asked
         return self._stile.meet(metadata, lambda: old(metadata, *arguments))
 
 
