@@ -73,6 +73,23 @@ def test_lmcache_ends_a_task_whose_transfer_has_failed() -> None:
     assert Adapter().query_load_result(1) == "miss"
 
 
+def test_a_write_that_ends_after_lmcaches_timeout_is_left_to_its_commit() -> None:
+    events: list[str] = []
+
+    class Adapter:
+        _req_client = Record(p2p_finish_write=lambda *_: events.append("freed"))
+        _tc_client = Record(cancel=lambda _: not events.append("cancelled"))
+
+        def _check_write(self, task: Record, transfer: int, now: float) -> None:
+            task.commit_future = "sent"
+
+        query_load_result = print
+
+    _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
+    task = Record(deadline=0, commit_future=None, reserved_keys=["key"])
+    assert (Adapter()._check_write(task, 1, 1), task.commit_future, events) == (None, "sent", [])
+
+
 def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
     class Adapter:
         _load_tasks = {

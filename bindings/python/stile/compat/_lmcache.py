@@ -41,7 +41,8 @@ def guard(module: Any) -> None:
     @around(owner)
     def _check_write(self: Any, old: _Call, task: Any, transfer: int, now: float) -> Any:
         result = _without_deadline(task, lambda: old(task, transfer, now))
-        if result is None and _is_given_up(self._tc_client, task, transfer):
+        is_writing = result is None and getattr(task, "commit_future", None) is None
+        if is_writing and _is_given_up(self._tc_client, task, transfer):
             self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
             return module.L2StoreResult(False, 0)
         return result
