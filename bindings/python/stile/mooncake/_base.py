@@ -137,12 +137,15 @@ class EngineBase(Owner):
         return 0
 
     def unregister_memory(self, buffer_addr: int) -> int:
-        """On return no peer touches the buffer, and it may be freed. -3 if it is unknown."""
+        """On return no peer touches the buffer, and it may be freed. -3 if it is unknown.
+
+        -1 if its GPU has hung: it is unregistered, but a copy may yet land, so do not free it.
+        """
         return self.batch_unregister_memory([buffer_addr])
 
     @on_error(-1)
     def batch_unregister_memory(self, buffer_addresses: Sequence[int]) -> int:
-        """Unregisters all that are registered, and gives -3 if any is not.
+        """Unregisters all that are registered, and gives -3 if any is not, or -1 if a GPU has hung.
 
         It waits for this engine's transfers that use them, or cancels those if it is interrupted.
         """
