@@ -122,6 +122,16 @@ class Scheduling(unittest.TestCase):
         self.add("other", 1, **output.kv_transfer_params)
         self.assertEqual((self.step(), self.computed, len(self.reads)), (["other"], BLOCK - 1, 1))
 
+    def test_a_handoff_is_copied_to_the_host_buffer_in_its_prompts_last_step(self) -> None:
+        [nixl] = getattr(self.scheduler.connector, "_connectors", [self.scheduler.connector])
+        nixl.connector_scheduler.use_host_buffer = True
+        self.scheduler.scheduler_config.long_prefill_token_threshold = BLOCK + 1
+        unset = {f"remote_{field}": None for field in ("engine_id", "block_ids", "host", "port")}
+        self.add("a", 3, 1, do_remote_decode=True, **unset)
+        last = [self.scheduler.schedule() for _ in range(3)][-1].kv_connector_metadata
+        saves = getattr(last, "metadata", [last])[0].reqs_to_save
+        self.assertEqual([each.local_block_ids for each in saves.values()], [[1, 2, 3]])
+
     def test_a_filled_request_passes_a_preempted_one(self) -> None:
         self.add("a", 1)
         self.hand_off("b", 7, tokens=1)

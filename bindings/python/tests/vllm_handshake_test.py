@@ -98,6 +98,7 @@ def decode(request: pytest.FixtureRequest, rank: Any, monkeypatch: pytest.Monkey
 
     module = Record(NixlConnectorScheduler=Guarded.scheduler, NixlConnectorWorker=Guarded)
     module.NixlAgentMetadata = module.NixlWrapper = module.zmq_ctx = object
+    module.NixlConnector = Record()
     monkeypatch.setitem(sys.modules, "msgspec", Record(defstruct=lambda *_, bases: Record))
     nixl.guard(module)
     (worker := Guarded(rank, request.param)).register_kv_caches(None)

@@ -85,13 +85,21 @@ def guarded(monkeypatch):
             self.requests, self.finished_req_ids = {}, set()
             self.finished_recving_kv_req_ids, self.freed = set(), []
             self.kv_cache_manager = Record(free=self._free_blocks)
+            self.kv_cache_manager.get_block_ids = lambda name: [self.requests[name].blocks]
+            self.counts, self.cached, self.saved = {}, None, {}
 
         def add_request(self, request):
             self.requests[request.request_id] = request
 
         def schedule(self):
             reads = {name: Record(local_block_ids=it.blocks) for name, it in self.requests.items()}
-            return Record(num_scheduled_tokens={}, kv_connector_metadata=Record(reqs_to_recv=reads))
+            step = Record(num_scheduled_tokens=self.counts, scheduled_cached_reqs=self.cached)
+            step.kv_connector_metadata = Record(reqs_to_recv=reads, add_new_req=self._save)
+            return step
+
+        def _save(self, name, blocks, params, *, load_remote_cache, save_to_host):
+            assert save_to_host and not load_remote_cache
+            self.saved[name] = blocks
 
         def finish_requests(self, names, status):
             for request in map(self.requests.get, names):
@@ -182,3 +190,21 @@ def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guard
         prefill.add_request(Record(request_id="a", kv_transfer_params={"do_remote_decode": True}))
         names.update(prefill.requests)
     assert len(names) == 2
+
+
+@pytest.mark.parametrize(
+    "computed, is_resumed, is_saved",
+    [(19, False, False), (20, False, True), (27, False, True), (28, False, False), (28, True, True)],
+)
+@pytest.mark.parametrize("has_host_buffer", [True, False])
+def test_a_handoff_is_copied_to_the_host_buffer_in_its_prompts_last_step(
+    guarded, add, has_host_buffer: bool, computed: int, is_resumed: bool, is_saved: bool
+) -> None:
+    setattr(type(guarded.connector), scheduler.SAVE, nixl._save_handoffs)
+    guarded.connector.connector_scheduler = Record(use_host_buffer=has_host_buffer)
+    for request in (add("handoff", [1, 2], do_remote_decode=True), add("local", [3, 4])):
+        request.num_prompt_tokens, request.num_computed_tokens = 20, computed
+        guarded.counts[request.request_id] = 8
+    guarded.cached = Record(req_ids=["handoff"], resumed_from_preemption=[is_resumed])
+    guarded.schedule()
+    assert guarded.saved == ({"handoff": [1, 2]} if is_saved and has_host_buffer else {})

@@ -17,7 +17,7 @@ from importlib import import_module
 from typing import Any
 
 from .._patching import around
-from .scheduler import report
+from .scheduler import SAVE, report
 
 # Handoffs this far apart share a word, so the older one may be computed again for nothing.
 _WORDS, _WORD_BYTES = 1 << 16, 8
@@ -155,8 +155,17 @@ class _Rank:
 
 def guard(module: Any) -> None:
     _guard_scheduler(module.NixlConnectorScheduler)
+    setattr(module.NixlConnector, SAVE, _save_handoffs)
     _guard_handshake(module)
     _guard_transfers(module)
+
+
+def _save_handoffs(self: Any, step: Any, handoffs: Iterator[tuple[str, list[int]]]) -> None:
+    """vLLM copies to its host buffer only what a prompt's first step has computed."""
+    if self.connector_scheduler.use_host_buffer:
+        unused = {f"remote_{field}": None for field in ("block_ids", "engine_id", "host", "port")}
+        for name, blocks in handoffs:
+            step.add_new_req(name, blocks, unused, load_remote_cache=False, save_to_host=True)
 
 
 def _at(host: str, port: int) -> str:

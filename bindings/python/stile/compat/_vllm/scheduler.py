@@ -8,6 +8,7 @@ import array
 import copy
 import functools
 import hashlib
+import itertools
 import logging
 import math
 import uuid
@@ -20,6 +21,8 @@ from .._patching import around
 GUARDED = "_is_guarded_by_stile"
 # Marks a connector in which nothing but the request's id tells one handoff from another.
 BY_ID = "_finds_handoffs_by_id"
+# A connector's method that puts handoffs where decode reads them, if that is not the cache itself.
+SAVE = "_save_handoffs"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
 _PROMPT = "stile_prompt"
@@ -93,7 +96,10 @@ class _Guard:
             request.priority = priority
         for name in self._filled.keys() & step.num_scheduled_tokens.keys():
             del self._filled[name]
-        self._filling.update(_to_fill(self._scheduler.connector, step.kv_connector_metadata))
+        for connector, its_step in _guarded(self._scheduler.connector, step.kv_connector_metadata):
+            self._filling.update(name for name, it in its_step.reqs_to_recv.items() if it.local_block_ids)
+            if hasattr(connector, SAVE):
+                getattr(connector, SAVE)(its_step, self._whole_handoffs(step))
         return step
 
     def update_from_kv_xfer_finished(self, update: _Call, output: Any) -> None:
@@ -132,6 +138,17 @@ class _Guard:
         self._just_finished.clear()
         return batches
 
+    def _whole_handoffs(self, step: Any) -> Iterator[tuple[str, list[int]]]:
+        """The prompts for decode that this step computes to their end, with their blocks."""
+        cached = step.scheduled_cached_reqs
+        resumed = set(itertools.compress(cached.req_ids, cached.resumed_from_preemption))
+        for name, count in step.num_scheduled_tokens.items():
+            request = self._scheduler.requests[name]
+            beyond = request.num_computed_tokens - request.num_prompt_tokens  # After this step.
+            is_last = beyond >= 0 and (beyond < count or name in resumed)
+            if is_last and (request.kv_transfer_params or {}).get("do_remote_decode"):
+                yield name, self._scheduler.kv_cache_manager.get_block_ids(name)[0]
+
     def _for_client(self, name: str) -> str:
         return self._clients[name] if name in self._clients else self._just_finished[name]
 
@@ -145,13 +162,13 @@ def _has(connector: Any, mark: str) -> bool:
     return hasattr(connector, mark) or any(_has(each, mark) for each in inner)
 
 
-def _to_fill(connector: Any, step: Any) -> Iterator[str]:
-    """The requests whose blocks a guarded connector begins to fill in this step."""
+def _guarded(connector: Any, step: Any) -> Iterator[tuple[Any, Any]]:
+    """Each guarded connector, with its own part of the step."""
     if hasattr(connector, GUARDED):
-        yield from (name for name, it in step.reqs_to_recv.items() if it.local_block_ids)
+        yield connector, step
     elif _has(connector, GUARDED):
         for inner, its_step in zip(connector._connectors, step.metadata, strict=True):
-            yield from _to_fill(inner, its_step)
+            yield from _guarded(inner, its_step)
 
 
 def guard_connector(owner: Any) -> None:
