@@ -785,6 +785,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
+- [In LMCache's synchronous PD backend, an outage took a living prefill's slots for good](lmcache-sync-pd-outage-leaks-slots.md)
 - [With host buffers, a prompt that vLLM's prefill computed in several steps got wrong tokens](vllm-chunked-prefill-hands-off-stale-blocks.md)
 - [The LMCache guard cancelled a write that had just finished](lmcache-guard-cancels-a-finished-write.md)
 - [After a rolling restart, vLLM's decode never read from the new prefill again](vllm-rolling-restart-bars-the-new-prefill.md)

@@ -8,6 +8,6 @@
 
 **Cause.** That fix lets a slot have several writers. It relied on the reference that LMCache takes for each, but any retrieval drops one.
 
-**Fix.** Decode counts each slot's writers, and keeps its chunk from the allocator until all have notified. LMCache's own pins would not do, since they time out. The slot of a WRITE that fails is kept for good, as LMCache's reference already kept it unless a retrieval was repeated.
+**Fix.** Decode counts each slot's writers, and keeps its chunk from the allocator until all have notified. LMCache's own pins would not do, since they time out. [A later fix](lmcache-sync-pd-outage-leaks-slots.md) frees the slot of a WRITE that fails.
 
 **Test.** `test_lmcaches_decode_keeps_a_slot_until_each_of_its_senders_has_written` in bindings/python/tests/compat_test.py, on a stand-in. The first case was run again with LMCache 0.4.7.

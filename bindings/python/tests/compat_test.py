@@ -142,6 +142,9 @@ def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
 class CountedPage:
     count, parent_allocator = 1, None
 
+    def get_ref_count(self):
+        return self.count
+
     def ref_count_up(self):
         self.count += 1
 
@@ -160,8 +163,10 @@ def backend():
         def __init__(self):
             self.data, self.data_lock, self._freed = {}, threading.Lock(), []
             agent = Record(make_prepped_xfer=lambda *arguments: notes.append(arguments[5]))
-            agent.get_new_notifs = lambda: {"prefill": [notes.pop() for _ in list(notes)]}
+            agent.get_new_notifs = lambda: {"prefill": [notes.pop(0) for _ in list(notes)]}
             self.transfer_channel = Record(nixl_agent=agent, batched_write=self._write)
+            agent.send_notif, self.notes = lambda _, note: notes.append(note), notes
+            self.transfer_channel.remote_xfer_handlers_dict = {"decode": Record(_owner="decode")}
             self._init_sender(), self._init_receiver()
 
         def _init_sender(self):
@@ -171,7 +176,15 @@ def backend():
 
         def _write(self, objects, spec):
             agent = self.transfer_channel.nixl_agent
-            agent.make_prepped_xfer("WRITE", None, objects, None, spec["remote_indexes"])
+            if spec.get("arrives", True):
+                agent.make_prepped_xfer("WRITE", None, objects, None, spec["remote_indexes"])
+            if "arrives" in spec:
+                raise ConnectionError
+
+        def fail(self, slots, arrives=False):
+            spec = {"receiver_id": "decode", "remote_indexes": slots, "arrives": arrives}
+            with pytest.raises(ConnectionError):
+                self.transfer_channel.batched_write(slots, spec)
 
         def allocate(self):
             return self._freed.pop() if self._freed else None
@@ -179,13 +192,15 @@ def backend():
         def _allocate_and_put(self, request):
             answer = Record(already_sent_indexes=[], remote_indexes=[])
             for at, key in enumerate(request.keys):
-                if self.data.get(key, None):
+                if chunk := self.data.get(key, None):
+                    chunk.ref_count_up()
                     answer.already_sent_indexes.append(at)
                 else:
                     answer.remote_indexes.append(slot := len(self.data))
                     (chunk := CountedPage()).meta = Record(address=slot)
                     chunk.parent_allocator = Record(free=self._freed.append)
                     self.data[key] = chunk
+            getattr(request, "meanwhile", bool)()
             return answer
 
     _lmcache_pd.guard(Record(PDBackend=Backend, CacheEngineKey=Record(from_string=str)))
@@ -206,10 +221,43 @@ def test_lmcaches_decode_keeps_a_slot_until_each_of_its_senders_has_written(back
     backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
     chunk = backend.data.get("a")
     del backend.data["a"]
-    chunk.ref_count_down()
+    for _ in range(2):
+        chunk.ref_count_down()
     assert backend.allocate() is None
     backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
     assert [backend.allocate(), backend.allocate()] == [chunk, None]
+
+
+@pytest.mark.parametrize("count", [1, 1200])
+def test_lmcaches_decode_frees_a_chunk_once_all_its_writes_have_failed(backend, count: int) -> None:
+    for _ in range(2):
+        slots = backend._allocate_and_put(Record(keys=list(map(str, range(count))))).remote_indexes
+    backend.fail(slots)
+    assert backend.allocate() is None and backend.data.get("0") is None
+    backend.fail(slots)
+    assert len(list(iter(backend.allocate, None))) == count and not backend.data
+
+
+@pytest.mark.parametrize("is_in_order", [True, False])
+def test_a_failed_write_that_reached_lmcaches_decode_counts_once(backend, is_in_order: bool) -> None:
+    for _ in range(2):
+        backend._allocate_and_put(Record(keys="a"))
+    backend.fail([0], arrives=True)
+    if not is_in_order:
+        backend.notes.reverse()
+    assert bool(backend.data.get("a")) == is_in_order and not backend.data["a"].parent_allocator
+
+
+def test_a_chunk_whose_write_fails_while_it_is_asked_for_again_is_sent_again(backend) -> None:
+    def fail() -> None:
+        backend.fail([0])
+        assert backend.allocate() is None
+
+    backend._allocate_and_put(Record(keys="a"))
+    assert backend._allocate_and_put(Record(keys="a", meanwhile=fail)).remote_indexes == [0]
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    (chunk := backend.data.get("a")).ref_count_down()
+    assert backend.allocate() is chunk
 
 
 @pytest.mark.parametrize("fate", ["times out", "is repeated", "is cancelled"])

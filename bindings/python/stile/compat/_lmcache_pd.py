@@ -3,19 +3,18 @@
 LMCache lists a chunk as soon as it has room for it, and tells the next sender that it has been
 sent. With this each WRITE notifies decode of its slots. Until then a chunk is hidden from lookups,
 and any sender of it is told to write it. Its slot stays until every one of them has notified.
+If all their WRITEs have failed, the chunk is freed.
 """
 
-import array
 import logging
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from ._lmcache_outcomes import Listener, Teller
 from ._patching import around
 
-WRITTEN = b"stile-pd"
-SLOTS_FOR_A_WRITE = 500  # So that they fit a notification that goes with the WRITE.
 _Call = Callable[..., Any]
 
 
@@ -23,6 +22,7 @@ _Call = Callable[..., Any]
 class _Held:
     """A chunk cannot free itself without its allocator. A reference would be anyone's to drop."""
 
+    key: Any
     chunk: Any
     allocator: Any
     writers: int = 1
@@ -35,18 +35,22 @@ class _Chunks(dict[Any, Any]):
     def __init__(self, agent: Any):
         super().__init__()
         self.allocating_thread: int | None = None
-        self._agent = agent
+        self.promised: set[Any] = set()  # Keys that this thread has found, for one more sender.
+        self._listener = Listener(agent)
         self._held: dict[int, _Held] = {}  # By slot.
 
     def __setitem__(self, key: Any, chunk: Any) -> None:
         super().__setitem__(key, chunk)
-        self._held[chunk.meta.address] = _Held(chunk, chunk.parent_allocator)
+        self._held[chunk.meta.address] = _Held(key, chunk, chunk.parent_allocator)
         chunk.parent_allocator = None
 
     def get(self, key: Any, default: Any = None) -> Any:
         self.hear()
-        is_hidden = self.allocating_thread != threading.get_ident() and self._awaited(key)
-        return default if is_hidden else super().get(key, default)
+        if self._awaited(key):
+            if self.allocating_thread != threading.get_ident():
+                return default
+            self.promised.add(key)
+        return super().get(key, default)
 
     def add_writer(self, key: Any) -> int | None:
         """The slot to write, or None if the chunk has arrived."""
@@ -56,26 +60,30 @@ class _Chunks(dict[Any, Any]):
         return int(held.chunk.meta.address)
 
     def hear(self) -> None:
-        for notes in self._agent.get_new_notifs().values():
-            for note in notes:
-                if note.startswith(WRITTEN):
-                    for slot in array.array("Q", note[len(WRITTEN) :]):
-                        self._end_write(slot)
+        for slots, arrived in self._listener.ended():
+            for slot in slots:
+                self._end_write(slot, arrived=arrived)
 
     def _awaited(self, key: Any) -> _Held | None:
         held = self._held.get(self[key].meta.address) if key in self else None
         return None if held is None or held.has_arrived else held
 
-    def _end_write(self, slot: int) -> None:
+    def _end_write(self, slot: int, *, arrived: bool) -> None:
         if (held := self._held.get(slot)) is None:
             return
-        held.has_arrived = True
+        held.has_arrived |= arrived
         held.writers -= 1
-        if held.writers == 0:
-            del self._held[slot]
+        if not arrived and held.chunk.get_ref_count() > 1:  # The last may be a reader's.
+            held.chunk.ref_count_down()  # LMCache took one for this sender's request.
+        if held.writers or (not held.has_arrived and held.key in self.promised):
+            return
+        del self._held[slot]
+        if held.has_arrived:
             held.chunk.ref_count_up()
-            held.chunk.parent_allocator = held.allocator
-            held.chunk.ref_count_down()  # This frees it, if its last user has gone meanwhile.
+        else:
+            del self[held.key]
+        held.chunk.parent_allocator = held.allocator
+        held.chunk.ref_count_down()  # This frees it, if it has no user left.
 
 
 def guard(module: Any) -> None:
@@ -125,22 +133,23 @@ def guard(module: Any) -> None:
                     sent.append(at)
                 else:
                     slots.append(slot)
+            self.data.promised.clear()
         answer.already_sent_indexes, answer.remote_indexes = sent, slots
         return answer
 
 
 def _notify_of_writes(channel: Any) -> None:
-    write, prepare = channel.batched_write, channel.nixl_agent.make_prepped_xfer
-
-    def make_prepped_xfer(operation: str, ours: Any, pages: Any, theirs: Any, slots: Any) -> Any:
-        note = WRITTEN + array.array("Q", slots).tobytes() if operation == "WRITE" else b""
-        return prepare(operation, ours, pages, theirs, slots, note)
+    write, teller = channel.batched_write, Teller(channel)
 
     def batched_write(objects: Any, transfer_spec: dict[str, Any]) -> int:
-        for first in range(0, len(objects), SLOTS_FOR_A_WRITE):
-            part = slice(first, first + SLOTS_FOR_A_WRITE)
-            slots = transfer_spec["remote_indexes"][part]
-            write(objects[part], transfer_spec | {"remote_indexes": slots})
+        left = teller.split(objects, transfer_spec)
+        try:
+            while left:
+                write(*left[0])
+                del left[0]
+        except Exception:
+            teller.tell_of_failure(left)
+            raise
         return len(objects)
 
-    channel.nixl_agent.make_prepped_xfer, channel.batched_write = make_prepped_xfer, batched_write
+    channel.batched_write = batched_write

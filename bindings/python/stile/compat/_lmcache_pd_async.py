@@ -6,24 +6,17 @@ chunk is kept aside until its sender says that the WRITE has succeeded, or can n
 A request that is cancelled or rolled back frees only the chunks that nobody else has a claim on.
 """
 
-import array
 import asyncio
-import collections
 import contextlib
 import contextvars
-import itertools
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
-from ._lmcache_pd import SLOTS_FOR_A_WRITE, WRITTEN
+from ._lmcache_outcomes import Listener, Teller
 from ._patching import around
 
-# Either mark is followed by the WRITE's slots, and then by its number, which is no slot's.
-_FAILED = b"stile-failed-pd"
-_FIRST_NUMBER = 1 << 63
-_NUMBERS_KEPT = 1024
 _AGENT = "stile_agent"  # In a message to decode: the agent that its sender would write to.
 _READER = object()  # Its claim lasts until it removes the chunk, as every reader does.
 _Call = Callable[..., Any]
@@ -40,22 +33,6 @@ class _Awaited:
     task: object  # The one that allocated it.
 
 
-class _Arrivals:
-    """One sender's. A WRITE that failed may have arrived, and its slots be another's by now."""
-
-    def __init__(self) -> None:
-        self._latest: collections.deque[int] = collections.deque()
-        self._forgotten = 0
-
-    def add(self, number: int) -> None:
-        self._latest.append(number)
-        if len(self._latest) > _NUMBERS_KEPT:
-            self._forgotten = max(self._forgotten, self._latest.popleft())
-
-    def may_have(self, number: int) -> bool:
-        return number <= self._forgotten or number in self._latest
-
-
 class _Decode:
     """The chunks that are kept aside. Hold LMCache's `data_lock` for every call."""
 
@@ -64,7 +41,7 @@ class _Decode:
         self._awaited: dict[int, _Awaited] = {}  # By slot.
         self._wanted: dict[Any, set[int]] = {}  # By key, the slots allocated since its removal.
         self._claims: dict[Any, set[object]] = {}  # By listed key, who brought or is reading it.
-        self._arrivals: dict[str, _Arrivals] = collections.defaultdict(_Arrivals)
+        self._listener = Listener(backend.transfer_channel.nixl_agent)
 
     def expect(self, key: Any, chunk: Any, request: object) -> None:
         self._awaited[chunk.meta.address] = _Awaited(key, chunk, request, asyncio.current_task())
@@ -98,16 +75,8 @@ class _Decode:
         self._end([at for at, each in self._awaited.items() if each.task is task], arrived=False)
 
     def hear(self) -> None:
-        for sender, notes in self._backend.transfer_channel.nixl_agent.get_new_notifs().items():
-            for note in notes:
-                if note.startswith(WRITTEN):
-                    words = array.array("Q", note[len(WRITTEN) :])
-                    self._arrivals[sender].add(words[-1])
-                    self._end(words, arrived=True)
-                elif note.startswith(_FAILED):
-                    words = array.array("Q", note[len(_FAILED) :])
-                    if not self._arrivals[sender].may_have(words[-1]):
-                        self._end(words, arrived=False)
+        for slots, arrived in self._listener.ended():
+            self._end(slots, arrived=arrived)
 
     def _end(self, slots: Iterable[int], *, arrived: bool) -> None:
         for slot in slots:
@@ -227,28 +196,17 @@ async def _wake(waiters: asyncio.Condition) -> None:
 
 
 def _notify_of_outcomes(channel: Any) -> None:
-    agent, numbers = channel.nixl_agent, itertools.count(_FIRST_NUMBER)
-    write, prepare = channel.async_batched_write, agent.make_prepped_xfer
-
-    def make_prepped_xfer(operation: str, ours: Any, pages: Any, theirs: Any, words: Any) -> Any:
-        note = WRITTEN + array.array("Q", words).tobytes()
-        return prepare(operation, ours, pages, theirs, words[:-1], note)
+    write, teller = channel.async_batched_write, Teller(channel)
 
     async def async_batched_write(objects: Any, transfer_spec: dict[str, Any]) -> int:
-        starts = range(0, len(objects), SLOTS_FOR_A_WRITE)
-        parts = (slice(first, first + SLOTS_FOR_A_WRITE) for first in starts)
-        slots = transfer_spec["remote_indexes"]
-        left = [(objects[part], [*slots[part], next(numbers)]) for part in parts]
+        left = teller.split(objects, transfer_spec)
         try:
             while left:
-                chunks, words = left[0]
-                await write(chunks, transfer_spec | {"remote_indexes": words})
+                await write(*left[0])
                 del left[0]
         except Exception:  # Not a task that is cancelled, since its WRITE goes on.
-            decode = channel.remote_xfer_handlers_dict[transfer_spec["receiver_id"]]
-            for _, words in left:
-                agent.send_notif(decode._owner, _FAILED + array.array("Q", words).tobytes())
+            teller.tell_of_failure(left)
             raise
         return len(objects)
 
-    agent.make_prepped_xfer, channel.async_batched_write = make_prepped_xfer, async_batched_write
+    channel.async_batched_write = async_batched_write
