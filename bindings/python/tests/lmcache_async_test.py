@@ -199,6 +199,20 @@ def test_a_new_decode_gives_no_slots_for_a_write_to_its_predecessor(backend: Ung
     assert not used_slots(backend)
 
 
+def test_a_cancel_wakes_an_allocation_that_waits_for_a_slot(backend: Any) -> None:
+    async def wait_for_a_slot() -> None:
+        backend._recv_loop = asyncio.get_running_loop()
+        backend._alloc_freed_condition = freed = asyncio.Condition()
+        async with freed:
+            message = {"type": "CancelNotif", "req_id": "x", "keys": "a"}
+            await backend._async_remote_allocate("decode", message)
+            await freed.wait()
+
+    write(backend, allocate(backend, "a", "x"))
+    asyncio.run(asyncio.wait_for(wait_for_a_slot(), 60))
+    assert not used_slots(backend)
+
+
 @pytest.mark.xfail(
     strict=True, raises=StillOpen, reason="journal/bugs/lmcache-dead-writers-pages-stay-taken.md"
 )

@@ -1,12 +1,13 @@
 """The guard that ends LMCache's reservations, on stand-ins for its client and its server."""
 
 import queue
+import runpy
 from concurrent.futures import Future
 from types import SimpleNamespace as Record
 from typing import Any, NamedTuple
 
 import pytest
-from stile.compat import _lmcache_reservations
+from stile.compat import _lmcache, _lmcache_reservations, _patching
 
 
 class Key(NamedTuple):
@@ -62,6 +63,7 @@ class Pair:
 
     def _call(self, handler: Any, arguments: Any) -> Any:
         future: Future[Any] = Future()
+        self.last_request = lambda: handler(*arguments)
         answer = None if self.lost == "request" else handler(*arguments)
         if self.lost:
             future.set_exception(ConnectionError())
@@ -109,3 +111,31 @@ def test_a_repeat_ends_no_later_reservation(is_owner_guarded: bool) -> None:
     assert pair.reserved >= set(KEYS)
     assert pair.finish().result() == [True, True]
     assert not pair.reserved and pair.stored == set(KEYS)
+
+
+def test_a_repeat_spares_a_key_that_another_writer_had_reserved() -> None:
+    pair = Pair()
+    pair.reserved.add(KEYS[0])
+    pair.reserve(lost="answer")
+    pair.heal()
+    assert pair.reserved == {KEYS[0]}
+
+
+def test_an_end_that_arrives_after_its_repeat_commits_no_later_reservation() -> None:
+    pair = Pair()
+    pair.reserve()
+    pair.finish(lost="request")
+    arrive_late = pair.last_request
+    pair.heal()
+    pair.reserve()
+    arrive_late()
+    assert pair.reserved == set(KEYS) and not pair.stored
+
+
+def test_both_ends_are_guarded_when_lmcache_is_imported(monkeypatch: pytest.MonkeyPatch) -> None:
+    guards: dict[str, Any] = {}
+    monkeypatch.setattr(_patching, "when_imported", guards.__setitem__)
+    runpy.run_path(_lmcache.__file__, run_name=_lmcache.__name__)
+    assert guards["lmcache.v1.distributed.p2p"] is _lmcache_reservations.guard_writer
+    owner = "lmcache.v1.multiprocess.modules.p2p_controller"
+    assert guards[owner] is _lmcache_reservations.guard_owner

@@ -128,7 +128,7 @@ def test_nothing_is_kept_of_a_prefill_whose_successor_does_not_fit(decode: Worke
 @pytest.mark.parametrize("run", ["first", "second"])
 def test_decode_shakes_hands_again_after_a_handshake_that_failed(decode: Worker, run: str) -> None:
     answer = decode.start("first", size=2, fits=False)
-    assert not decode.reads("first")
+    assert not decode.reads("first") and not decode._remote_agents
     answer.update(size=1, fits=True)
     if run != "first":
         decode.start(run)
@@ -154,3 +154,9 @@ def test_decode_reads_from_two_prefills_of_one_id(decode: Worker, elsewhere: Add
 def test_decode_reads_nothing_from_a_prefill_of_another_id(decode: Worker) -> None:
     decode.start("first", engine_id="q")
     assert not decode.reads("first")
+
+
+@pytest.mark.parametrize("run", [None, ["first"]], ids=str)
+def test_a_handoff_whose_run_is_lost_causes_no_handshake(decode: Worker, run: Any) -> None:
+    decode.start("first")
+    assert decode.reads("first") and not decode.reads(run) and decode.handshakes == 1
