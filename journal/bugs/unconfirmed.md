@@ -12,7 +12,7 @@ These were seen on older code, or inferred from the design. None has a test.
 - After a peer and its neighbour on a bridge both restarted, one or two transfers by a typed address gave `peer_restarted` though the peer was back.
 - On a target with an eighth of a core and 1,500 busy endpoints, 400 of 600 first contacts failed in one run, and 201 with 0.3.0.
 - After a restore of etcd, a replaced holder whose virtual machine's clock stood still might [pass for a new one](corrected-clock-misleads-reached-claims.md).
-- An LMCache reader that is paused between its lookup and its load might outlive the read lock.
+- An LMCache reader that outlives its read lock still sends its unlock, which might end another reader's lock.
 - In six of 168 random scenes, work failed though a lane had been sound for 0.3 to 1.1 s. Three had a fabric that passed only SYNs.
 - With a denied key, one lane that drops SYNs and 30 endpoints, resets once failed only after 3.4 s.
 - Under `ulimit -v`, Mooncake's freed buffers once filled the limit after 16,384 holes.

@@ -45,7 +45,7 @@ class Unguarded:
     def __init__(self) -> None:
         self.data: dict[Any, Any] = {}
         self.data_lock, self.transfer_channel = threading.Lock(), Channel()
-        self.free = list(range(SLOTS))
+        self.free, self.local_id = list(range(SLOTS)), "host7300"
         self._init_sender()
         self._init_receiver()
 
@@ -211,6 +211,16 @@ def test_a_cancel_wakes_an_allocation_that_waits_for_a_slot(backend: Any) -> Non
     write(backend, allocate(backend, "a", "x"))
     asyncio.run(asyncio.wait_for(wait_for_a_slot(), 60))
     assert not used_slots(backend)
+
+
+def test_a_new_prefill_gets_no_answer_that_is_for_its_predecessor(backend: Unguarded) -> None:
+    identities = set()
+    for agent in ("predecessor", "successor"):
+        backend.local_id, backend.transfer_channel = "host7300", Channel()
+        backend.transfer_channel.name = agent
+        backend._init_sender()
+        identities.add(backend.local_id)
+    assert len(identities) == 2
 
 
 @pytest.mark.xfail(

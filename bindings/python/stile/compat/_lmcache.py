@@ -2,8 +2,9 @@
 
 At its own timeout LMCache frees them, here or at the peer, and lets the transfer run on. With this
 it cancels the transfer first, and waits for the end. A load that ends late is still a miss, since
-the owner's lock on its pages may have expired. Pages that are reserved for a peer's write never
-expire, since a writer that has been paused goes on before it can cancel anything.
+the owner's lock on its pages may have expired. That lock begins at the lookup. Pages that are
+reserved for a peer's write never expire, since a writer that has been paused goes on before it can
+cancel anything.
 """
 
 import logging
@@ -16,6 +17,7 @@ from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservation
 from ._patching import around, when_imported
 
 _PEERS_TAG = "p2p"
+_TRUSTED_SHARE_OF_TTL = 0.99  # The owner's clock may run faster than ours.
 _Call = Callable[..., Any]
 
 
@@ -25,6 +27,9 @@ def guard(module: Any) -> None:
         log = logging.getLogger("stile.compat")
         log.warning("In this LMCache, a transfer that times out may overwrite another's cache.")
         return
+
+    if hasattr(owner, "_process_lookup_result"):
+        _end_loads_within_their_locks(owner)
 
     @around(owner)
     def query_load_result(self: Any, old: _Call, task_id: int) -> Any:
@@ -46,6 +51,32 @@ def guard(module: Any) -> None:
             self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
             return module.L2StoreResult(False, 0)
         return result
+
+
+def _end_loads_within_their_locks(owner: Any) -> None:
+    def lock_ends(adapter: Any) -> Any:
+        """For each of its `_remote_addresses`, until when the owner keeps the chunk there."""
+        return vars(adapter).setdefault("_stile_lock_ends", {})
+
+    @around(owner)
+    def _process_lookup_result(self: Any, old: _Call, keys: Any, addresses: Any, *began_at: Any) -> Any:
+        if began_at and hasattr(self._config, "read_ttl_s"):  # Not every LMCache may tell both.
+            end = began_at[0] + _TRUSTED_SHARE_OF_TTL * self._config.read_ttl_s
+            lock_ends(self).update((key, end) for key, at in zip(keys, addresses) if at.is_valid())
+        return old(keys, addresses, *began_at)
+
+    @around(owner)
+    def submit_load_task(self: Any, old: _Call, keys: Any, objects: Any) -> Any:
+        task = self._load_tasks[task_id := old(keys, objects)]
+        task.deadline = min([task.deadline, *(lock_ends(self).get(key, math.inf) for key in keys)])
+        return task_id
+
+    @around(owner)
+    def submit_unlock(self: Any, old: _Call, keys: Any) -> None:
+        old(keys)
+        for key in keys:
+            if key not in self._remote_addresses:
+                lock_ends(self).pop(key, None)
 
 
 def guard_mooncake(module: Any) -> None:

@@ -113,6 +113,8 @@ def guard(module: Any) -> None:
     def _init_sender(self: Any, old: _Call) -> None:
         if hasattr(self.transfer_channel, "nixl_agent"):
             _notify_of_outcomes(self.transfer_channel)
+            # Decode's answers go to this id and name no request, so no successor may have it.
+            self.local_id = self.transfer_channel.nixl_agent.name
         old()
 
     @around(owner)
