@@ -239,7 +239,7 @@ def test_lmcaches_decode_frees_a_chunk_once_all_its_writes_have_failed(backend, 
 
 
 @pytest.mark.parametrize("is_in_order", [True, False])
-def test_a_failed_write_that_reached_lmcaches_decode_counts_once(backend, is_in_order: bool) -> None:
+def test_a_failed_write_that_reached_decode_counts_once(backend, is_in_order: bool) -> None:
     for _ in range(2):
         backend._allocate_and_put(Record(keys="a"))
     backend.fail([0], arrives=True)

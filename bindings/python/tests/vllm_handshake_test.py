@@ -1,4 +1,4 @@
-"""Which prefill the plugin makes decode read from, on a stand-in for vLLM 0.10.2's NIXL connector."""
+"""Which prefill the plugin makes decode read from, on a stand-in for vLLM 0.10.2's connector."""
 
 import collections
 import contextlib

@@ -194,7 +194,7 @@ def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guard
 
 @pytest.mark.parametrize(
     "computed, is_resumed, is_saved",
-    [(19, False, False), (20, False, True), (27, False, True), (28, False, False), (28, True, True)],
+    [*((tokens, False, tokens in (20, 27)) for tokens in (19, 20, 27, 28)), (28, True, True)],
 )
 @pytest.mark.parametrize("has_host_buffer", [True, False])
 def test_a_handoff_is_copied_to_the_host_buffer_in_its_prompts_last_step(

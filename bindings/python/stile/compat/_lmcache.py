@@ -59,7 +59,9 @@ def _end_loads_within_their_locks(owner: Any) -> None:
         return vars(adapter).setdefault("_stile_lock_ends", {})
 
     @around(owner)
-    def _process_lookup_result(self: Any, old: _Call, keys: Any, addresses: Any, *began_at: Any) -> Any:
+    def _process_lookup_result(
+        self: Any, old: _Call, keys: Any, addresses: Any, *began_at: float
+    ) -> Any:
         if began_at and hasattr(self._config, "read_ttl_s"):  # Not every LMCache may tell both.
             end = began_at[0] + _TRUSTED_SHARE_OF_TTL * self._config.read_ttl_s
             lock_ends(self).update((key, end) for key, at in zip(keys, addresses) if at.is_valid())

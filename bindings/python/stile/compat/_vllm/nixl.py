@@ -196,7 +196,8 @@ def _guard_scheduler(owner: Any) -> None:
             params = wanted[name][0].kv_transfer_params
             meta.stile_name, meta.stile_number = params["remote_request_id"], params.get(_NUMBER)
             meta.stile_run = params.get(_RUN)
-            meta.remote_engine_id = f"{meta.remote_engine_id}{_at(meta.remote_host, meta.remote_port)}"
+            place = _at(meta.remote_host, meta.remote_port)
+            meta.remote_engine_id = f"{meta.remote_engine_id}{place}"
         step.stile_numbers, self._stile_numbers = self._stile_numbers, {}
         return step
 

@@ -97,7 +97,8 @@ class _Guard:
         for name in self._filled.keys() & step.num_scheduled_tokens.keys():
             del self._filled[name]
         for connector, its_step in _guarded(self._scheduler.connector, step.kv_connector_metadata):
-            self._filling.update(name for name, it in its_step.reqs_to_recv.items() if it.local_block_ids)
+            reads = its_step.reqs_to_recv
+            self._filling.update(name for name in reads if reads[name].local_block_ids)
             if hasattr(connector, SAVE):
                 getattr(connector, SAVE)(its_step, self._whole_handoffs(step))
         return step
