@@ -139,3 +139,21 @@ def test_both_ends_are_guarded_when_lmcache_is_imported(monkeypatch: pytest.Monk
     assert guards["lmcache.v1.distributed.p2p"] is _lmcache_reservations.guard_writer
     owner = "lmcache.v1.multiprocess.modules.p2p_controller"
     assert guards[owner] is _lmcache_reservations.guard_owner
+
+
+@pytest.mark.parametrize("can_begin", [True, False])
+def test_a_write_that_cannot_begin_ends_its_reservation(can_begin: bool) -> None:
+    pair = Pair()
+
+    class Adapter:
+        _req_client, query_load_result, _check_write = pair._client, print, print
+
+        def _start_transfer(self, task: Any, _reservation: Any) -> Any:
+            task.reserved_keys = KEYS
+            if not can_begin:
+                raise AttributeError
+
+    _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
+    result = Adapter()._start_transfer(Record(), pair.reserve())
+    assert (result, pair.reserved) == ((None, set(KEYS)) if can_begin else ("failed", set()))
+    assert not pair.stored

@@ -48,9 +48,23 @@ def guard(module: Any) -> None:
         result = _without_deadline(task, lambda: old(task, transfer, now))
         is_writing = result is None and getattr(task, "commit_future", None) is None
         if is_writing and _is_given_up(self._tc_client, task, transfer):
-            self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
-            return module.L2StoreResult(False, 0)
+            return fail_store(self, task)
         return result
+
+    def _start_transfer(self: Any, old: _Call, task: Any, *rest: Any) -> Any:
+        """LMCache leaves the pages of a write that cannot begin to their TTL, which we remove."""
+        try:
+            return old(task, *rest)
+        except Exception as error:
+            logging.getLogger("stile.compat").warning("An LMCache write did not begin: %r", error)
+            return fail_store(self, task)
+
+    def fail_store(self: Any, task: Any) -> Any:
+        self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
+        return module.L2StoreResult(False, 0)
+
+    if hasattr(owner, "_start_transfer"):
+        around(owner)(_start_transfer)
 
 
 def _end_loads_within_their_locks(owner: Any) -> None:
