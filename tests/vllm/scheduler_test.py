@@ -132,6 +132,12 @@ class Scheduling(unittest.TestCase):
         saves = getattr(last, "metadata", [last])[0].reqs_to_save
         self.assertEqual([each.local_block_ids for each in saves.values()], [[1, 2, 3]])
 
+    def test_a_prompt_whose_logprobs_are_wanted_is_computed_here_and_prefill_is_told(self) -> None:
+        self.hand_off("a", 3)
+        [request] = self.scheduler.requests.values()
+        request.sampling_params.prompt_logprobs = 0
+        self.assertEqual((self.step(), self.computed, len(self.reads)), (["a"], 3 * BLOCK - 1, 1))
+
     def test_a_filled_request_passes_a_preempted_one(self) -> None:
         self.add("a", 1)
         self.hand_off("b", 7, tokens=1)

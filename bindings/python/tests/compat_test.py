@@ -14,7 +14,7 @@ import stile.compat
 from engines import PAGE, SIZE, Worker
 from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
-from stile.compat._vllm.scheduler import BY_ID, report
+from stile.compat._vllm.scheduler import BY_ID, ONE_LAYOUT, report
 from stile.nixl import nixlRemoteDisconnectError
 from support import MIB, private_host
 
@@ -336,7 +336,7 @@ def guard_mooncakes_connector(worker):
     module = Record(MooncakeConnectorWorker=worker, RecvReqMeta=Record(remote_request_id=None))
     module.MooncakeConnector = Record()
     vllm_mooncake.guard(module)
-    assert hasattr(module.MooncakeConnector, BY_ID)
+    assert vars(module.MooncakeConnector).keys() == {BY_ID, ONE_LAYOUT}
 
 
 def test_vllms_prefill_frees_a_handoff_once_however_often_it_is_asked_for(near):

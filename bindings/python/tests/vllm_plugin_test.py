@@ -19,6 +19,9 @@ class Connector:
     def request_finished(self, request, block_ids):
         return request.request_id == "prefilled", "reply"
 
+    def get_num_new_matched_tokens(self, request, computed):
+        return 20, True
+
     def update_connector_output(self, output):
         pass
 
@@ -208,3 +211,38 @@ def test_a_handoff_is_copied_to_the_host_buffer_in_its_prompts_last_step(
     guarded.cached = Record(req_ids=["handoff"], resumed_from_preemption=[is_resumed])
     guarded.schedule()
     assert guarded.saved == ({"handoff": [1, 2]} if is_saved and has_host_buffer else {})
+
+
+@pytest.mark.parametrize("logprobs, taken", [(None, (20, True)), (0, (0, False)), (1, (0, False))])
+def test_a_prompt_whose_logprobs_are_wanted_is_computed_here(guarded, logprobs, taken) -> None:
+    request = Record(sampling_params=Record(prompt_logprobs=logprobs))
+    assert guarded.connector.get_num_new_matched_tokens(request, 0) == taken
+
+
+def settings(ranks: int = 1, block: int = 16, cache: str = "auto", model: str = "half") -> Record:
+    return Record(
+        parallel_config=Record(tensor_parallel_size=ranks),
+        cache_config=Record(block_size=block, cache_dtype=cache),
+        model_config=Record(dtype=model),
+    )
+
+
+@pytest.mark.parametrize("needs_one_layout", [True, False])
+@pytest.mark.parametrize(
+    "change", [{}, {"ranks": 2}, {"block": 32}, {"cache": "fp8"}, {"model": "bfloat16"}], ids=str
+)
+def test_no_handoff_is_written_in_another_layout(guarded, change, needs_one_layout: bool) -> None:
+    class Prefill(Connector):
+        connector_scheduler = Record(vllm_config=settings(**change))
+
+        def request_finished(self, request, block_ids):
+            return True, {"do_remote_prefill": True}
+
+    scheduler.guard_connector(Prefill)
+    if needs_one_layout:
+        setattr(Prefill, scheduler.ONE_LAYOUT, True)
+    request = Record(request_id="a", prompt_token_ids=[1], num_prompt_tokens=1)
+    request.kv_transfer_params = Prefill().request_finished(request, [1])[1]
+    guarded.vllm_config = settings()
+    guarded.add_request(request)
+    assert (request.kv_transfer_params is None) == (needs_one_layout and bool(change))

@@ -13,7 +13,7 @@ from typing import Any
 
 from ...mooncake import _names
 from .._patching import around
-from .scheduler import BY_ID, report
+from .scheduler import BY_ID, ONE_LAYOUT, report
 
 _ANSWERED_WITHIN_S = 59
 _Call = Callable[..., Any]
@@ -69,6 +69,7 @@ def guard(module: Any) -> None:
     if not hasattr(getattr(module, "RecvReqMeta", None), "remote_request_id"):
         raise RuntimeError("Stile's plugin needs a Mooncake connector that has remote_request_id")
     setattr(module.MooncakeConnector, BY_ID, True)
+    setattr(module.MooncakeConnector, ONE_LAYOUT, True)
 
     @around(owner)
     def register_kv_caches(self: Any, old: _Call, caches: Any) -> None:

@@ -21,11 +21,13 @@ from .._patching import around
 GUARDED = "_is_guarded_by_stile"
 # Marks a connector in which nothing but the request's id tells one handoff from another.
 BY_ID = "_finds_handoffs_by_id"
+# Marks one that takes decode's cache to be laid out as prefill's is, and never checks.
+ONE_LAYOUT = "_needs_equal_layouts"
 # A connector's method that puts handoffs where decode reads them, if that is not the cache itself.
 SAVE = "_save_handoffs"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
-_PROMPT = "stile_prompt"
+_PROMPT, _LAYOUT = "stile_prompt", "stile_layout"
 _log = logging.getLogger("vllm.stile")
 
 
@@ -52,6 +54,9 @@ class _Guard:
         if params.get("do_remote_prefill") and params.get(_PROMPT) not in (None, _digest(request)):
             # Prefill's reply to a list of prompts has the handoff of only the first.
             _log.warning("The handoff of %s is another prompt's. Computing it here.", name)
+            request.kv_transfer_params = None
+        elif params.get(_LAYOUT) and params[_LAYOUT] != _layout(self._scheduler.vllm_config):
+            _log.warning("Unlike this server, prefill has %s. Computing it here.", params[_LAYOUT])
             request.kv_transfer_params = None
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
             params["remote_request_id"] = name
@@ -158,6 +163,12 @@ def _digest(request: Any) -> str:
     return hashlib.blake2b(array.array("q", request.prompt_token_ids), digest_size=16).hexdigest()
 
 
+def _layout(config: Any) -> str:
+    ranks, cache = config.parallel_config.tensor_parallel_size, config.cache_config
+    kind = config.model_config.dtype if cache.cache_dtype == "auto" else cache.cache_dtype
+    return f"{ranks} rank(s), and blocks of {cache.block_size} tokens in {kind}"
+
+
 def _has(connector: Any, mark: str) -> bool:
     inner = getattr(connector, "_connectors", ())  # A MultiConnector's.
     return hasattr(connector, mark) or any(_has(each, mark) for each in inner)
@@ -176,13 +187,22 @@ def guard_connector(owner: Any) -> None:
     setattr(owner, GUARDED, True)
 
     @around(owner)
+    def get_num_new_matched_tokens(self: Any, old: _Call, request: Any, computed: int) -> Any:
+        """No cache has a prompt's logprobs. The connector then only has prefill free its blocks."""
+        if getattr(request.sampling_params, "prompt_logprobs", None) is not None:
+            return 0, False
+        return old(request, computed)
+
+    @around(owner)
     def request_finished(self: Any, old: _Call, request: Any, blocks: list[int]) -> Any:
         """Decode takes the last blocks for the prompt's last, so none beyond it is offered."""
-        block_tokens = self.connector_scheduler.vllm_config.cache_config.block_size
-        count = math.ceil(request.num_prompt_tokens / block_tokens)
+        config = self.connector_scheduler.vllm_config
+        count = math.ceil(request.num_prompt_tokens / config.cache_config.block_size)
         keeps_blocks, reply = old(request, blocks[:count])
         if keeps_blocks:
             reply[_PROMPT] = _digest(request)
+            if hasattr(self, ONE_LAYOUT):
+                reply[_LAYOUT] = _layout(config)
         return keeps_blocks, reply
 
 
