@@ -10,6 +10,7 @@
 #include <functional>
 #include <string_view>
 
+#include "ctypes_lock.hpp"
 #include "failure.hpp"
 #include "interpreter.hpp"
 
@@ -71,6 +72,7 @@ PyObject* array_under(PyObject* object) {
 
 /// NumPy does not count its exports, but it never resizes an array that has a weak reference.
 Memory with_size_locked(Memory memory, PyObject* object) {
+  if (auto lock = lock_ctypes_size(object)) return memory.keeping({{}, false, std::move(lock)});
   PyObject* const array = array_under(object);
   if (array == nullptr) return memory;
   return memory.keeping(Memory().owned_by(pybind11::weakref(pybind11::handle(array)).ptr()));

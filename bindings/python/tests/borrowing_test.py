@@ -42,6 +42,29 @@ def test_an_array_cannot_be_resized_under_its_region(pair, view):
     values.resize(1 << 20, refcheck=False)
 
 
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda it: it,
+        lambda it: it[1],
+        memoryview,
+        np.ctypeslib.as_array,
+        lambda it: np.frombuffer(it, np.uint8),
+        (ctypes.c_uint8 * 64).from_buffer,
+    ],
+)
+def test_nor_can_a_buffer_of_ctypes(pair, view) -> None:
+    resize, kind = ctypes.resize, ctypes.c_uint8 * 2048 * 2
+    values = kind()
+    regions = [pair.target.register(view(values)) for _ in range(2)]
+    resize(kind(), 1 << 20)
+    while regions:
+        with pytest.raises(BufferError, match="cannot be resized"):
+            resize(values, 1 << 20)
+        regions.pop().revoke()
+    resize(values, 1 << 20)
+
+
 def test_each_pair_of_a_generator_is_taken_before_its_next_step(pair):
     there = bytearray(3)
     region = pair.target.register(there)
