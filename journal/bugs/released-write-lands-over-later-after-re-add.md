@@ -1,6 +1,6 @@
 # A released WRITE lands over a later one that was DONE and announced
 
-**Status:** fixed.
+**Status:** fixed in part: a copy that has begun can still finish.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
