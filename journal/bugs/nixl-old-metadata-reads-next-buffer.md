@@ -11,3 +11,5 @@
 **Fix.** Older metadata is refused if some of its addresses have since been registered anew. Descriptors that are prepared after newer metadata was added still mean the newer memory.
 
 **Test.** `test_stale_metadata_opens_nothing_and_does_not_replace_newer` in bindings/python/tests/nixl_faults_test.py.
+
+What is left is an expected failure in bindings/python/tests/known_issues_test.py.

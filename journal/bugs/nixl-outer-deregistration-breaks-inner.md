@@ -11,3 +11,5 @@
 **Fix.** A descriptor that is exactly a nested registration gets its key. A part of one still gets the outer key, so that a pool's pages do not depend on a view.
 
 **Test.** `test_a_registered_view_outlasts_the_registration_around_it` in bindings/python/tests/nixl_answers_test.py.
+
+What is left is an expected failure in bindings/python/tests/known_issues_test.py.

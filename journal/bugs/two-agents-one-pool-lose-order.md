@@ -11,3 +11,5 @@
 **Fix.** Metadata names the process in the top 24 bits of its edition, which release 0.3 still reads. The sequencer compares that. Two mappings of one file still escape.
 
 **Test.** `test_writes_into_one_pool_keep_their_order_through_two_agents` in bindings/python/tests/nixl_answers_test.py.
+
+What is left is an expected failure in bindings/python/tests/known_issues_test.py.

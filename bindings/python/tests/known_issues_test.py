@@ -1,5 +1,8 @@
 """Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
 
+import contextlib
+import mmap
+import os
 import subprocess
 
 import numpy as np
@@ -8,7 +11,7 @@ import stile
 from engines import PAGE, SIZE, Worker
 from stile import nixl
 from stile.mooncake import TransferEngine, _names
-from support import MIB, PATIENCE_S, StillOpen, ip, private_host
+from support import MIB, PATIENCE_S, StillOpen, eventually, ip, private_host
 
 
 def known_issue(journal_file, raises=StillOpen):
@@ -67,6 +70,54 @@ def test_a_confirmed_block_outlasts_a_receiver_that_had_not_taken_it():
         with on_the_ports_of(address) as restarted:
             if stile.Inbox(restarted, slots=2, block_bytes=PAGE).poll() is None:
                 raise StillOpen
+
+
+@known_issue("nixl-old-metadata-reads-next-buffer")
+def test_an_abandoned_requests_descriptors_do_not_read_the_next_buffer(ranks) -> None:
+    reader, owner = ranks
+    abandoned = owner.pages
+    owner.agent.deregister_memory(owner.registered)
+    owner.pool[:], reader.pool[:] = 2, 0
+    owner.agent.register_memory(owner.registered)
+    name = reader.agent.add_remote_agent(owner.agent.get_agent_metadata())
+    with contextlib.suppress(nixl.nixlBackendError, nixl.nixlNotFoundError):
+        reader.there = reader.agent.prep_xfer_dlist(name, abandoned, "DRAM")
+        reader.move("READ", [0], [0])
+    if reader.pool.any():
+        raise StillOpen
+
+
+@known_issue("two-agents-one-pool-lose-order")
+def test_writes_keep_their_order_through_two_mappings_of_one_file(rank) -> None:
+    sender, receivers, writes, pages = rank("sender"), [rank("first"), rank("second")], [], []
+    sender.pool[0], sender.pool[1], size = 1, 2, sender.pool[0].nbytes
+    with open(os.memfd_create("pool"), "r+b") as file:
+        file.truncate(size)
+        for source, receiver in enumerate(receivers):
+            pages.append(np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8))
+            receiver.pool, receiver.pages = pages[-1], [(pages[-1].ctypes.data, size, 0)]
+            receiver.agent.register_memory(receiver.pages, "DRAM")
+            sender.meet(receiver)
+            writes.append(sender.prepare("WRITE", [source], [0]))
+    sender.agent.node.inject(stile.Fault.STALL, peer=receivers[0].agent.node.address)
+    for write in writes:
+        sender.agent.transfer(write)
+    with contextlib.suppress(nixl.nixlRemoteDisconnectError):  # The first fails, if the next waits.
+        eventually(lambda: pages[0].any() or sender.agent.check_xfer_state(writes[0]) == "DONE")
+        sender.agent.node.clear_faults()
+        for write in writes:
+            sender.finish(write)
+    if (pages[0] == 1).any():
+        raise StillOpen
+
+
+@known_issue("nixl-outer-deregistration-breaks-inner", raises=nixl.nixlBackendError)
+def test_a_part_of_a_registered_view_outlasts_the_pool_around_it(ranks) -> None:
+    sender, receiver = ranks
+    receiver.agent.register_memory([(receiver.base, receiver.pool[:2].nbytes, 0)], "DRAM")
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(receiver.registered)
+    sender.move("WRITE", [1], [1])
 
 
 @known_issue("nixl-inner-deregistration-breaks-pool", raises=nixl.nixlBackendError)
