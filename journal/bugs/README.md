@@ -73,7 +73,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
 - [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
-- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
@@ -467,6 +466,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)
@@ -789,6 +789,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
+- [With Mooncake's connector, unequal tensor-parallel sizes gave wrong tokens](vllm-mooncake-unequal-ranks-give-wrong-tokens.md)
+- [With a handoff, vLLM's decode gave wrong logprobs for the prompt, or died](vllm-prompt-logprobs-with-a-handoff.md)
+- [An LMCache write that could not begin kept its peer's pages for good](lmcache-restarted-owner-loses-its-pages.md)
+- [A restarted LMCache prefill wrote each request into another's slots](lmcache-restarted-prefill-takes-predecessors-slots.md)
+- [An LMCache reader that was paused after its lookup served another prompt's cache](lmcache-paused-reader-outlives-read-lock.md)
+- [In LMCache's synchronous PD backend, an outage took a living prefill's slots for good](lmcache-sync-pd-outage-leaks-slots.md)
+- [With host buffers, a prompt that vLLM's prefill computed in several steps got wrong tokens](vllm-chunked-prefill-hands-off-stale-blocks.md)
+- [The LMCache guard cancelled a write that had just finished](lmcache-guard-cancels-a-finished-write.md)
+- [After a rolling restart, vLLM's decode never read from the new prefill again](vllm-rolling-restart-bars-the-new-prefill.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)

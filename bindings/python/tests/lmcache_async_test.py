@@ -45,7 +45,7 @@ class Unguarded:
     def __init__(self) -> None:
         self.data: dict[Any, Any] = {}
         self.data_lock, self.transfer_channel = threading.Lock(), Channel()
-        self.free = list(range(SLOTS))
+        self.free, self.local_id = list(range(SLOTS)), "host7300"
         self._init_sender()
         self._init_receiver()
 
@@ -197,6 +197,30 @@ def test_a_new_decode_gives_no_slots_for_a_write_to_its_predecessor(backend: Ung
     with pytest.raises(RuntimeError, match="earlier decode"):
         allocate(backend, "a")
     assert not used_slots(backend)
+
+
+def test_a_cancel_wakes_an_allocation_that_waits_for_a_slot(backend: Any) -> None:
+    async def wait_for_a_slot() -> None:
+        backend._recv_loop = asyncio.get_running_loop()
+        backend._alloc_freed_condition = freed = asyncio.Condition()
+        async with freed:
+            message = {"type": "CancelNotif", "req_id": "x", "keys": "a"}
+            await backend._async_remote_allocate("decode", message)
+            await freed.wait()
+
+    write(backend, allocate(backend, "a", "x"))
+    asyncio.run(asyncio.wait_for(wait_for_a_slot(), 60))
+    assert not used_slots(backend)
+
+
+def test_a_new_prefill_gets_no_answer_that_is_for_its_predecessor(backend: Unguarded) -> None:
+    identities = set()
+    for agent in ("predecessor", "successor"):
+        backend.local_id, backend.transfer_channel = "host7300", Channel()
+        backend.transfer_channel.name = agent
+        backend._init_sender()
+        identities.add(backend.local_id)
+    assert len(identities) == 2
 
 
 @pytest.mark.xfail(

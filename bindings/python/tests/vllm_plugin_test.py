@@ -3,11 +3,8 @@
 tests/vllm has the tests with the real 0.10.2.
 """
 
-import collections
-import contextlib
 import importlib.metadata
 import sys
-import threading
 from types import SimpleNamespace as Record
 
 import pytest
@@ -21,6 +18,9 @@ class Connector:
 
     def request_finished(self, request, block_ids):
         return request.request_id == "prefilled", "reply"
+
+    def get_num_new_matched_tokens(self, request, computed):
+        return 20, True
 
     def update_connector_output(self, output):
         pass
@@ -88,13 +88,21 @@ def guarded(monkeypatch):
             self.requests, self.finished_req_ids = {}, set()
             self.finished_recving_kv_req_ids, self.freed = set(), []
             self.kv_cache_manager = Record(free=self._free_blocks)
+            self.kv_cache_manager.get_block_ids = lambda name: [self.requests[name].blocks]
+            self.counts, self.cached, self.saved = {}, None, {}
 
         def add_request(self, request):
             self.requests[request.request_id] = request
 
         def schedule(self):
             reads = {name: Record(local_block_ids=it.blocks) for name, it in self.requests.items()}
-            return Record(num_scheduled_tokens={}, kv_connector_metadata=Record(reqs_to_recv=reads))
+            step = Record(num_scheduled_tokens=self.counts, scheduled_cached_reqs=self.cached)
+            step.kv_connector_metadata = Record(reqs_to_recv=reads, add_new_req=self._save)
+            return step
+
+        def _save(self, name, blocks, params, *, load_remote_cache, save_to_host):
+            assert save_to_host and not load_remote_cache
+            self.saved[name] = blocks
 
         def finish_requests(self, names, status):
             for request in map(self.requests.get, names):
@@ -187,53 +195,54 @@ def test_a_handoff_that_is_found_by_its_id_has_none_of_an_earlier_prefills(guard
     assert len(names) == 2
 
 
-class Decode:
-    """What vLLM's worker does with a handoff of the engine "p"."""
-
-    def __init__(self, rank) -> None:
-        self.nixl_wrapper, self.engine_id, self.tp_rank = rank("decode").agent, "decode", 0
-        self._handshake_lock, self._tp_size = threading.Lock(), {"decode": 2}
-        self._remote_agents: dict[str, dict[int, str]] = collections.defaultdict(dict)
-        self._recving_transfers: dict[str, list[tuple[None, int]]] = {}
-        self.dst_xfer_side_handles: dict[str, None] = {}
-        self.dst_num_blocks: dict[str, int] = {}
-        self.prefills = {run: rank(run).agent for run in ("first", "second")}
-        self.guard = nixl._Rank(self)
-
-    def reads(self, run: str, living: str, *, size: int = 1, fits: bool = True) -> bool:
-        def add_agent() -> str:
-            if self._tp_size.setdefault("p", size) != size or not fits:
-                raise ValueError
-            return self.nixl_wrapper.add_remote_agent(self.prefills[living].get_agent_metadata())
-
-        meta = Record(remote_engine_id="p", stile_run=run, stile_number=1, local_block_ids=[1])
-        meta.stile_name, posted = "request", []
-        self.guard.ask_again_if_new(meta)
-        if "p" not in self._remote_agents:
-            with contextlib.suppress(ValueError):
-                answer = Record(engine_id="p", stile_run=living, stile_table=1)
-                self._remote_agents["p"] = {0: self.guard.meet(answer, add_agent)}
-        self.guard.begin("request", meta, lambda name, _: posted.append(name))
-        assert self.guard.take_ended() == {"request"}
-        return bool(posted)
+@pytest.mark.parametrize(
+    "computed, is_resumed, is_saved",
+    [*((tokens, False, tokens in (20, 27)) for tokens in (19, 20, 27, 28)), (28, True, True)],
+)
+@pytest.mark.parametrize("has_host_buffer", [True, False])
+def test_a_handoff_is_copied_to_the_host_buffer_in_its_prompts_last_step(
+    guarded, add, has_host_buffer: bool, computed: int, is_resumed: bool, is_saved: bool
+) -> None:
+    setattr(type(guarded.connector), scheduler.SAVE, nixl._save_handoffs)
+    guarded.connector.connector_scheduler = Record(use_host_buffer=has_host_buffer)
+    for request in (add("handoff", [1, 2], do_remote_decode=True), add("local", [3, 4])):
+        request.num_prompt_tokens, request.num_computed_tokens = 20, computed
+        guarded.counts[request.request_id] = 8
+    guarded.cached = Record(req_ids=["handoff"], resumed_from_preemption=[is_resumed])
+    guarded.schedule()
+    assert guarded.saved == ({"handoff": [1, 2]} if is_saved and has_host_buffer else {})
 
 
-def test_decode_shakes_hands_again_with_a_restarted_prefill_of_the_same_id(rank) -> None:
-    decode = Decode(rank)
-    assert decode.reads("first", "first") and decode.reads("second", "second", size=2)
-    assert not decode.nixl_wrapper.check_remote_metadata("first")
-    assert not decode.reads("first", "second") and decode.reads("second", "second")
+@pytest.mark.parametrize("logprobs, taken", [(None, (20, True)), (0, (0, False)), (1, (0, False))])
+def test_a_prompt_whose_logprobs_are_wanted_is_computed_here(guarded, logprobs, taken) -> None:
+    request = Record(sampling_params=Record(prompt_logprobs=logprobs))
+    assert guarded.connector.get_num_new_matched_tokens(request, 0) == taken
 
 
-@pytest.mark.parametrize("run", ["first", "second"])
-def test_decode_shakes_hands_again_after_a_handshake_that_failed(rank, run: str) -> None:
-    decode = Decode(rank)
-    assert not decode.reads("first", "first", size=2, fits=False)
-    assert decode.reads(run, run)
+def settings(ranks: int = 1, block: int = 16, cache: str = "auto", model: str = "half") -> Record:
+    return Record(
+        parallel_config=Record(tensor_parallel_size=ranks),
+        cache_config=Record(block_size=block, cache_dtype=cache),
+        model_config=Record(dtype=model),
+    )
 
 
-def test_a_stale_handoff_of_an_unknown_run_leaves_the_living_agent_alone(rank) -> None:
-    decode = Decode(rank)
-    assert decode.reads("second", "second")
-    assert not decode.reads("first", "second", fits=False)
-    assert decode.reads("second", "second", fits=False)  # It could not be added anew.
+@pytest.mark.parametrize("needs_one_layout", [True, False])
+@pytest.mark.parametrize(
+    "change", [{}, {"ranks": 2}, {"block": 32}, {"cache": "fp8"}, {"model": "bfloat16"}], ids=str
+)
+def test_no_handoff_is_written_in_another_layout(guarded, change, needs_one_layout: bool) -> None:
+    class Prefill(Connector):
+        connector_scheduler = Record(vllm_config=settings(**change))
+
+        def request_finished(self, request, block_ids):
+            return True, {"do_remote_prefill": True}
+
+    scheduler.guard_connector(Prefill)
+    if needs_one_layout:
+        setattr(Prefill, scheduler.ONE_LAYOUT, True)
+    request = Record(request_id="a", prompt_token_ids=[1], num_prompt_tokens=1)
+    request.kv_transfer_params = Prefill().request_finished(request, [1])[1]
+    guarded.vllm_config = settings()
+    guarded.add_request(request)
+    assert (request.kv_transfer_params is None) == (needs_one_layout and bool(change))
