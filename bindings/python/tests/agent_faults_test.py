@@ -169,7 +169,7 @@ def test_an_interrupt_while_the_agent_is_asked_takes_no_block(agent: Agent) -> N
 
 
 BOOT_ID = "/proc/sys/kernel/random/boot_id"
-BOOT_ID_AT, BOOT_TIME_AT = 4096 + 32, 4096 + 80  # In the slots' file.
+BOOT_ID_AT, BOOT_TIME_AT, BOOT_STAMP_AT = 4096 + 32, 4096 + 80, 4096 + 88  # In the slots' file.
 
 
 def enter_a_new_container(folder: Path) -> None:
@@ -239,14 +239,57 @@ def test_blocks_on_a_disk_outlive_a_container(isolated: bool, disk: Path) -> Non
     assert inherited_by(agent) == [0, 1, 2]
 
 
+def kernels_stamp() -> int:
+    """Zero if the kernel did not know the date as it started."""
+    with open(os.eventfd(0), "rb") as file:
+        stamp = os.fstat(file.fileno()).st_atime_ns
+    start = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return stamp if abs(stamp / 1e9 - start) < 365 * 86400 else 0
+
+
+@pytest.mark.parametrize("first_is_contained", [True, False])
+def test_and_a_step_of_the_clock_or_a_move_into_a_container(
+    isolated: bool, disk: Path, first_is_contained: bool
+) -> None:
+    if not isolated:
+        return
+    if first_is_contained:
+        enter_a_new_container(disk)
+    agent = killed_with_three_blocks(disk)
+    if first_is_contained:
+        change_a_word(agent, BOOT_TIME_AT, 10**9)
+    enter_a_new_container(disk)
+    assert inherited_by(agent) == ([0, 1, 2] if kernels_stamp() else [])
+
+
+def test_a_file_with_no_stamp_outlives_a_container_too(isolated: bool, disk: Path) -> None:
+    if not isolated:
+        return
+    enter_a_new_container(disk)
+    agent = killed_with_three_blocks(disk)
+    change_a_word(agent, BOOT_STAMP_AT, -kernels_stamp())
+    enter_a_new_container(disk)
+    assert inherited_by(agent) == [0, 1, 2]
+
+
 def test_but_not_a_crash_of_the_machine_which_may_have_torn_them(disk: Path) -> None:
     agent = killed_with_three_blocks(disk)
     change_a_word(agent, BOOT_ID_AT, 1)
-    change_a_word(agent, BOOT_TIME_AT, 10**9)
     assert inherited_by(agent) == []
 
 
-def test_known_issue_a_new_container_and_a_step_of_the_clock_look_like_a_crash(
+def test_nor_a_crash_under_a_container(isolated: bool, disk: Path) -> None:
+    if not isolated:
+        return
+    enter_a_new_container(disk)
+    agent = killed_with_three_blocks(disk)
+    change_a_word(agent, BOOT_TIME_AT, 10**9)
+    change_a_word(agent, BOOT_STAMP_AT, 1)
+    enter_a_new_container(disk)
+    assert inherited_by(agent) == []
+
+
+def test_known_issue_with_no_stamp_a_new_container_and_a_step_look_like_a_crash(
     isolated: bool, disk: Path
 ) -> None:
     """It passes only if it sees its bug: journal/bugs/container-restart-discards-blocks.md."""
@@ -255,5 +298,6 @@ def test_known_issue_a_new_container_and_a_step_of_the_clock_look_like_a_crash(
     enter_a_new_container(disk)
     agent = killed_with_three_blocks(disk)
     change_a_word(agent, BOOT_TIME_AT, 10**9)
+    change_a_word(agent, BOOT_STAMP_AT, -kernels_stamp())
     enter_a_new_container(disk)
     assert inherited_by(agent) == []

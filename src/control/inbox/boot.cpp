@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
@@ -31,6 +33,18 @@ nanoseconds kernels_start() {
   return 0ns;
 }
 
+// All eventfds share an inode that the kernel makes as it starts. A write to a mapping of that
+// inode can change its other two times. Zero unless the kernel knew the date by then, since a clock
+// that begins anew may show the same at every boot.
+nanoseconds kernels_stamp(nanoseconds start) {
+  const values::File any(::eventfd(0, EFD_CLOEXEC));
+  struct stat inode {};
+  if (start == 0ns || !any || ::fstat(any.get(), &inode) != 0) return 0ns;
+  const auto stamp =
+      std::chrono::seconds(inode.st_atim.tv_sec) + nanoseconds(inode.st_atim.tv_nsec);
+  return std::chrono::abs(stamp - start) < std::chrono::years(1) ? stamp : 0ns;
+}
+
 bool ends_with_its_boot(const std::filesystem::path& file) {
   struct statfs system {};
   if (::statfs(file.c_str(), &system) != 0) return false;
@@ -44,9 +58,11 @@ Boot Boot::current() {
   Boot boot;
   const values::File file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
   if (!file || ::read(file.get(), boot.id.data(), sizeof boot.id) != sizeof boot.id) return {};
+  const nanoseconds start = kernels_start();
+  boot.stamp_ns = kernels_stamp(start).count();
   struct statfs system {};
   if (::fstatfs(file.get(), &system) == 0 && system.f_type != PROC_SUPER_MAGIC) {
-    boot.began_at_ns = kernels_start().count();
+    boot.began_at_ns = start.count();
   }
   return boot;
 }
@@ -54,6 +70,8 @@ Boot Boot::current() {
 bool Boot::vouches_for(const std::filesystem::path& file) const {
   const Boot now = current();
   if (id == now.id || id == Id{} || now.id == Id{} || ends_with_its_boot(file)) return true;
+  const bool is_either_id_made_up = began_at_ns != 0 || now.began_at_ns != 0;
+  if (is_either_id_made_up && stamp_ns != 0 && stamp_ns == now.stamp_ns) return true;
   return now.began_at_ns != 0 && began_at_ns > now.began_at_ns - kPrecision.count() &&
          began_at_ns < now.began_at_ns + kPrecision.count();
 }

@@ -14,6 +14,9 @@ struct Boot {
   /// When the kernel started, by the wall clock. Zero unless `id` is a container's own: some get a
   /// new one at each start, so it does not tell of the kernel.
   std::int64_t began_at_ns = 0;
+  /// What the wall clock showed at one moment of the kernel's start, or zero. No container, step of
+  /// the clock or suspension changes it.
+  std::int64_t stamp_ns = 0;
 
   [[nodiscard]] static Boot current();
 

@@ -80,6 +80,7 @@ struct SlotsFile::Header {
   Word arrived;   ///< How many blocks have.
   Word taken;     ///< So many of the oldest have been, at least.
   std::int64_t boot_began_at_ns;  ///< See Boot. A file may lack it, and then has zero here.
+  std::int64_t boot_stamp_ns;     ///< Likewise.
 };
 
 struct SlotsFile::Record {
@@ -99,7 +100,7 @@ SlotsFile::SlotsFile(SharedRegion region, std::filesystem::path path, std::size_
       block_bytes_(block_bytes) {}
 
 std::size_t SlotsFile::slots_offset(std::size_t slots) {
-  static_assert(sizeof(Header) == 88 && sizeof(Record) == 1056);
+  static_assert(sizeof(Header) == 96 && sizeof(Record) == 1056);
   return kPageBytes + (slots * sizeof(Record) + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
 
@@ -173,8 +174,8 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
   if (!region) return tl::unexpected(region.error());
   SlotsFile file(std::move(*region), whole, slots, block_bytes);
   const Boot boot = Boot::current();
-  new (&file.header())
-      Header{kMagic, kVersion, slots, block_bytes, boot.id, {0}, {0}, boot.began_at_ns};
+  new (&file.header()) Header{kMagic, kVersion,         slots,        block_bytes, boot.id, {0},
+                              {0},    boot.began_at_ns, boot.stamp_ns};
   std::ranges::copy(std::as_bytes(std::span(RegionLabel::kLasting)),
                     file.region_.memory().data() - RegionLabel::kHeaderBytes);
   file.inode_ = inode_at(draft);
@@ -288,7 +289,9 @@ void SlotsFile::clear(std::size_t slot) const {
 
 bool SlotsFile::may_have_lost_pages() const {
   Boot boot;
-  const auto read_boot = [&] { boot = {header().boot, header().boot_began_at_ns}; };
+  const auto read_boot = [&] {
+    boot = {header().boot, header().boot_began_at_ns, header().boot_stamp_ns};
+  };
   return values::try_access(region_.memory(), read_boot) && !boot.vouches_for(path_);
 }
 
