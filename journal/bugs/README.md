@@ -275,6 +275,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A claim that failed after its write erased etcd's record of the name](failed-claim-erases-the-record.md)
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
 - [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)

@@ -366,7 +366,9 @@ void Tenure::end() {
 void Tenure::withdraw(const Patience& patience) {
   standing_->end();
   etcd_->revoke(std::exchange(claim_.lease, LeaseId::none), patience);
-  const bool is_left = std::exchange(holds_, false) && ousted_ && leave_record(patience);
+  const bool has_held = std::exchange(holds_, false);
+  const bool is_left =
+      record_lease_ != LeaseId::none && ousted_ && leave_record(has_held, patience);
   const LeaseId lease = std::exchange(record_lease_, LeaseId::none);
   if (!is_left) etcd_->revoke(lease, patience);
   rebuttal_.abandon();
@@ -374,13 +376,15 @@ void Tenure::withdraw(const Patience& patience) {
 
 // An earlier claim's node may be asleep, even one that etcd had forgotten when we came. Gives
 // whether etcd may now have our record, under either key.
-bool Tenure::leave_record(const Patience& patience) {
+bool Tenure::leave_record(bool has_held, const Patience& patience) {
   for (int race = 0; race < kMaxRaces; ++race) {
     const auto holding = Holding::read(*etcd_, key_, patience);
     if (!holding) return true;
     if (holding->has_ended(claim_)) return false;
     if (holding->released && holding->released->standing == id_) return true;
     const bool is_there = holding->claim && holding->claim->standing == id_;
+    // A claim that has failed counts if it was written: it has replaced the record of all before.
+    if (!has_held && !is_there) return false;
     if (!keep_record_lease(patience)) return is_there;
     Change change{.unchanged = {holding->record, holding->release},
                   .puts = {{holding->release.key, claim_.to_string(), record_lease_}},

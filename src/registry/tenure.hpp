@@ -68,7 +68,7 @@ class Tenure {
   [[nodiscard]] Result<bool> write_over(const Holding& holding, const Patience& patience);
   [[nodiscard]] Status keep_record_lease(const Patience& patience);
   [[nodiscard]] std::uint64_t date_s() const;
-  [[nodiscard]] bool leave_record(const Patience& patience);
+  [[nodiscard]] bool leave_record(bool has_held, const Patience& patience);
   void hold_without_writing(const Holding& holding, const Patience& patience);
   void withdraw(const Patience& patience);
   void answer_until_etcd_does(node::Agent& agent);

@@ -51,6 +51,46 @@ class Succession : public Names {
   Tenure second_ = tenure_with(1h);
 };
 
+class AFailedClaim : public Succession {
+ protected:
+  /// It is stopped at the first message with that text, which is lost.
+  void fail_at(std::string_view text, bool can_read_afterwards = true) {
+    must(first_.begin(node_));
+    const std::stop_source stop;
+    const Forwarder member(must(SocketAddress::parse(etcd_.endpoint())), [&](auto& passage) {
+      if (text_of(passage).find(text) != std::string_view::npos &&
+          std::stop_source(stop).request_stop()) {
+        passage.instead.emplace();
+      } else if (stop.stop_requested() && !can_read_afterwards &&
+                 text_of(passage).starts_with("POST /v3/kv/range")) {
+        passage.instead.emplace(passage.bytes.begin() + 1, passage.bytes.end());
+      }
+    });
+    Tenure failing(client_of(member), {"/stile/", "a", 1h});
+    ASSERT_FALSE(failing.begin(node_, {stop.get_token()}));
+    ASSERT_TRUE(stop.stop_requested());
+  }
+};
+
+TEST_F(AFailedClaim, ThatWasWrittenEndsAnEarlierOneAndBarsNoNewOne) {
+  fail_at("response_put");
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+  const NameClaim afresh = must(registry_.claim(other_, "a"));
+  EXPECT_EQ(reached_by_name(), other_.incarnation());
+}
+
+TEST_F(AFailedClaim, EndsItEvenIfItCannotTellThatItWasWritten) {
+  fail_at("response_put", false);
+  EXPECT_TRUE(holding_of("a").claim);
+  EXPECT_THAT(first_.renew(), FailsWith(Errc::access_denied, "this claim has ended"));
+}
+
+TEST_F(AFailedClaim, ThatWasNotWrittenEndsNothing) {
+  fail_at("request_put");
+  must(first_.renew());
+  EXPECT_FALSE(holding_of("a").released);
+}
+
 TEST_F(Succession, AReleasedClaimEndsAnEarlierOneAndBarsNoNewOne) {
   must(first_.begin(node_));
   must(second_.begin(node_));
