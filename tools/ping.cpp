@@ -156,12 +156,12 @@ Result<Address> resolve_each_lane(std::string_view peer) {
 /// If the one lane that we know does not name the others, pinging it will say why.
 Result<Address> find_lanes(Node& node, std::string_view peer) {
   if (peer.find(',') != std::string_view::npos) return resolve_each_lane(peer);
-  const auto socket =
-      SocketAddress::resolve(without_incarnation(peer.substr(peer.starts_with('+') ? 1 : 0)));
+  const std::string host_port = without_incarnation(peer.substr(peer.starts_with('+') ? 1 : 0));
+  const auto socket = SocketAddress::resolve(host_port);
   if (!socket) return tl::unexpected(socket.error());
   const Address lone{.lanes = {{*socket}}};
   if (auto valid = lone.validate(); !valid) return tl::unexpected(valid.error());
-  return node.resolve(socket->to_string()).value_or(lone);
+  return node.resolve(host_port).value_or(lone);
 }
 
 /// The address that the kernel sends from, left to itself. Connecting a UDP socket sends nothing.

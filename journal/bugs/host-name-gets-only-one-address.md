@@ -12,10 +12,11 @@
 
 If both have routes, `resolve` asks by IPv6 too once IPv4 has not answered for 50 ms, and uses that answer only if IPv4 gives `peer_failed`.
 To try each in turn would report a dead host after four seconds. To take the first answer would let a race choose between two nodes that have one port in different families.
+`stile ping` still looked the name up by itself, as an independent model that tested the commands found. It now gives `resolve` the name. In a list of lanes, each name still means one address, since that lane is what it tests.
 
 **Cost.** A node that is only on IPv6 is found after two seconds. A dead host with both is reported 50 ms later.
 
 **What is left.** Mooncake's engine turns the name into one address before it calls `resolve`, since it puts that address in place of the one that a peer on wildcards has guessed. `resolve` does not say which family answered, so this needs an addition to the API. It was not tried.
 
-**Test.** `test_a_name_means_an_address_that_has_a_route` and `test_a_name_with_routes_for_both_families_means_ipv6_only_if_ipv4_fails` in bindings/python/tests/host_names_test.py.
+**Test.** `test_a_name_means_an_address_that_has_a_route` and the next two in bindings/python/tests/host_names_test.py.
 `…_reaches_an_engine_on_ipv6` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -8,6 +8,7 @@
 
 **Cause.** A card that the main table gives no route was presumed to be routed by source address.
 
-**Fix.** It is presumed so only if the kernel has a rule that leads to another table. On such a host it is still a guess.
+**Fix.** It is presumed so only if the kernel has a rule that leads to another table, and such a table has a route by that card, or with several next hops, to more than the card's subnet. Pairing is then [by order](rails-routed-by-source-are-crossed.md), even if no rule picks that route for the peer.
+At first any rule was enough, so a VPN's or a firewall's brought the bug back. An independent model that read the fix found that.
 
-**Test.** `Pairing.ACardThatSurelyHasNoRouteLeavesTheLaneToOneThatHas` in tests/ports.
+**Test.** `Pairing.ACardThatSurelyHasNoRouteLeavesTheLaneToOneThatHas` and `RoutedRails.APeersOnlyLaneIsDialledFromTheCardThatHasARoute` in tests/ports. Both fail without the fix.

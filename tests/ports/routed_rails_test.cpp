@@ -1,6 +1,7 @@
 // Nodes that are not alike, on rails that each have routes of their own.
 #include <fmt/core.h>
 
+#include "lanes/ports/pairing.hpp"
 #include "two_machines.hpp"
 
 namespace stile::test {
@@ -41,6 +42,32 @@ TEST_F(RoutedRails, APeerWhoseFirstCardHasNoAddressIsReachedByItsSecond) {
   start_target("%eth0:7000,%eth1:7000");
   start_origin("%eth0:7000,%eth1:7000");
   await_puts_by({"eth1"});
+}
+
+TEST_F(RoutedRails, APeersOnlyLaneIsDialledFromTheCardThatHasARoute) {
+  wire();
+  a->ip("route del 10.0.0.0/16");
+  a->ip("route del 10.1.0.0/16");
+  a->ip("route add default via 10.1.1.254");
+  const std::array names{must(ports::PortName::parse({"%eth0:0"})),
+                         must(ports::PortName::parse({"%eth1:0"}))};
+  const auto own_lane = [&] {
+    const ports::Host host = must(a->inside([] { return ports::Host::read(); }));
+    const auto ours = ports::survey(names, host, {}, [](const SocketAddress&) { return false; });
+    return ports::pair_lanes(ours, must(Address::parse("10.1.2.1:7000")), host.routes).at(0);
+  };
+  EXPECT_EQ(own_lane(), 1U);
+  for (const char* change :
+       {"rule add fwmark 2 table 2004", "route add default via 10.1.1.254 table 2004",
+        "route add local 10.9.0.0/16 dev lo table 2004", "-6 route add default dev eth0 table 9",
+        "rule add from 10.0.1.1 table 9", "route add 10.0.1.0/24 dev eth0 table 9"}) {
+    a->ip(change);
+    EXPECT_EQ(own_lane(), 1U) << change;
+  }
+  for (const char* way : {"via 10.0.1.254", "nexthop via 10.1.1.254 nexthop via 10.0.1.254"}) {
+    a->ip(fmt::format("route replace default table 9 {}", way));
+    EXPECT_EQ(own_lane(), 0U) << way;
+  }
 }
 
 TEST_F(RoutedRails, ASenderThatPrefersNoCardUsesThoseThatItsPeerDoesNotPrefer) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lanes/ports/ranks.hpp"
 #include "support/result_matchers.hpp"
 
 namespace stile::ports {
@@ -55,6 +56,36 @@ TEST(PortName, ThatMakesNoSenseIsRefusedWithAnExample) {
   refused("fd00::/64:7000", "[fd00:1::]/64");
   refused("10.0.0.0/33:7000", "0 to 32");
   refused("10.0.0.0/:7000", "0 to 32");
+}
+
+class PreferredCards : public Survey {
+ protected:
+  /// Only eth0 and eth2 have their addresses. A plus sign is a fallback.
+  std::string kinds(const std::vector<std::string>& cards, const std::string& second_lane) {
+    add_card("eth0", "10.0.0.1/24");
+    add_card("eth2", "10.0.2.1/24");
+    const std::vector<std::string> lanes{"%eth0:1", second_lane, "%eth2:1", "%eth3:1"};
+    look(lanes);
+    std::vector<PortName> names;
+    for (const std::string& lane : lanes) names.push_back(PortName::parse({lane}).value());
+    std::ignore = prefer_cards(cards, ports, names);
+    std::string found;
+    for (const PortName& name : names) found += name.fallback ? '+' : '.';
+    return found;
+  }
+};
+
+TEST_F(PreferredCards, IncludeOneWhoseAddressIsLate) {
+  EXPECT_EQ(kinds({"eth0", "eth1"}, "%eth1:1"), "..++");
+}
+
+// These two pass only if they see their bug: journal/bugs/late-preferred-card-stays-a-fallback.md.
+TEST_F(PreferredCards, KnownIssueButNotIfItsLaneDoesNotNameIt) {
+  EXPECT_EQ(kinds({"eth0", "eth1"}, "10.0.1.0/24:1"), ".+++");
+}
+
+TEST_F(PreferredCards, KnownIssueNoneIsPreferredIfAllAreLate) {
+  EXPECT_EQ(kinds({"eth1"}, "%eth1:1"), "....");
 }
 
 TEST_F(Survey, LanesNamedByOneSubnetTakeACardEachAfterThoseNamedMoreExactly) {

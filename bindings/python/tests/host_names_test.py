@@ -2,12 +2,13 @@
 
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 import stile
 from engines import PAGE, Near
 from stile.mooncake import TransferEngine, _names, _setup
-from support import ip
+from support import eventually, ip
 
 
 @pytest.mark.parametrize(
@@ -164,3 +165,35 @@ def test_a_name_with_routes_for_both_families_means_ipv6_only_if_ipv4_fails(isol
             assert node.resolve("decode:7000") == on_ipv4.address
         with pytest.raises(stile.PeerFailed, match="10.8.0.2:7100"):
             node.resolve("decode:7100")
+
+
+def test_so_it_does_for_the_command_that_pings(isolated: bool, tmp_path: Path) -> None:
+    if not isolated:
+        return
+    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    ip("addr add fd00::2/64 dev lo nodad")
+    ip("addr add 10.8.0.2/24 dev lo")
+    (key := stile.ClusterKey.generate()).save(tmp_path / "key")
+    command = Path(stile.__file__).parents[2] / "stile"
+    with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)):
+        subprocess.run([command, "ping", "--key-file", tmp_path / "key", "decode:7000"], check=True)
+
+
+def test_a_wildcard_advertises_the_default_route_that_has_the_lowest_metric(isolated: bool) -> None:
+    if not isolated:
+        return
+    ip("link add spare type veth peer name usual")
+    for card, network, metric in (("spare", 8, 900), ("usual", 9, 110)):
+        ip(f"link set {card} up")
+        ip(f"addr add 10.{network}.0.2/24 dev {card}")
+        ip(f"addr add fd0{network}::2/64 dev {card} nodad")
+        for family in (4, 6):
+            ip(f"-{family} route add default dev {card} metric {metric}")
+    for card in ("spare", "usual"):
+        eventually(lambda card=card: b"state UP" in subprocess.check_output(["ip", "link", "show", card]))
+    for wildcard, host in (("0.0.0.0", "10.9.0.2"), ("::", "[fd09::2]")):
+        with stile.Node(stile.Config.on_host(wildcard, key=stile.ClusterKey.generate())) as node:
+            assert hosts_of(node) == {host}

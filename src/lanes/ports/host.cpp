@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <ifaddrs.h>
-#include <linux/fib_rules.h>
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
@@ -20,6 +19,7 @@
 #include <memory>
 #include <sstream>
 
+#include "lanes/ports/other_tables.hpp"
 #include "values/text.hpp"
 
 namespace stile::ports {
@@ -118,41 +118,20 @@ std::vector<Route> read_routes() {
     const auto to = values::parse_digits<std::uint32_t>(words[1], 16);
     const auto mask = values::parse_digits<std::uint32_t>(words[7], 16);
     if (!to || !mask) return;
-    routes.push_back({{from_ipv4(*to), static_cast<unsigned>(std::popcount(*mask))}, words[0]});
+    routes.push_back({{from_ipv4(*to), static_cast<unsigned>(std::popcount(*mask))},
+                      words[0],
+                      values::parse_digits<std::uint32_t>(words[6]).value_or(UINT32_MAX)});
   });
   for_each_row("ipv6_route", 10, [&](const std::vector<std::string>& words) {
     const auto to = parse_ipv6(words[0]);
     const auto bits = values::parse_digits<unsigned>(words[1], 16);
     // Those by "lo" are the ones that lead nowhere.
     if (!to || !bits || *bits > 128 || words[9] == "lo") return;
-    routes.push_back({{*to, *bits}, words[9]});
+    routes.push_back({{*to, *bits},
+                      words[9],
+                      values::parse_digits<std::uint32_t>(words[5], 16).value_or(UINT32_MAX)});
   });
   return routes;
-}
-
-/// Also if the rules cannot be read. The kernel has each part of its answer ready when it is asked.
-bool has_rules_for_other_tables() {
-  const values::File socket(
-      ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
-  struct Message {
-    nlmsghdr header;
-    fib_rule_hdr rule;
-  } message{{.nlmsg_len = sizeof message,
-             .nlmsg_type = RTM_GETRULE,
-             .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
-            {}};
-  if (!socket || ::send(socket.get(), &message, sizeof message, 0) < 0) return true;
-  std::array<std::byte, 8192> part{};
-  for (ssize_t size = 0; (size = ::recv(socket.get(), part.data(), part.size(), 0)) > 0;) {
-    for (auto at = ssize_t{0}; at < size; at += NLMSG_ALIGN(message.header.nlmsg_len)) {
-      std::memcpy(&message, &part.at(at), std::min<std::size_t>(sizeof message, size - at));
-      if (message.header.nlmsg_type == NLMSG_DONE) return false;
-      if (message.header.nlmsg_type != RTM_NEWRULE || message.header.nlmsg_len < sizeof message ||
-          message.rule.table < RT_TABLE_DEFAULT)
-        return true;
-    }
-  }
-  return true;
 }
 
 /// Before Linux 5.7 it takes CAP_NET_RAW.
@@ -182,10 +161,9 @@ Result<Host> Host::read() {
     }
   }
   heed_duplicate_checks(found);
-  Host host{.routes = read_routes(),
-            .may_bind = may_bind_to_a_device(),
-            .has_other_tables = has_rules_for_other_tables()};
+  Host host{.routes = read_routes(), .may_bind = may_bind_to_a_device()};
   for (auto& [name, interface] : found) host.interfaces.push_back(std::move(interface));
+  host.other_routes = read_other_routes(host.interfaces);
   return host;
 }
 

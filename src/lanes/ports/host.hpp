@@ -31,6 +31,7 @@ struct Interface {
 struct Route {
   Subnet to;
   std::string interface;
+  std::uint32_t metric = 0;  ///< Of equal routes, the kernel takes the lowest.
 
   friend bool operator==(const Route&, const Route&) = default;
 };
@@ -39,7 +40,9 @@ struct Host {
   std::vector<Interface> interfaces{};  ///< By name.
   std::vector<Route> routes{};          ///< Of the main table.
   bool may_bind = true;                 ///< A socket may be bound to a device.
-  bool has_other_tables = true;         ///< A rule may lead to routes that are not listed here.
+  /// Those of other tables, if any rule leads to one, or nullopt if that is not known. A route that
+  /// has several next hops names no interface.
+  std::optional<std::vector<Route>> other_routes{};
   /// All its addresses, just before each time that it lost one: the first time, and the last few.
   std::vector<std::vector<SocketAddress>> earlier{};
 

@@ -7,6 +7,7 @@
 #include <cctype>
 #include <climits>
 #include <string>
+#include <utility>
 
 namespace stile::ports {
 namespace {
@@ -17,22 +18,32 @@ std::string first_label(std::string_view name) {
   return label;
 }
 
+/// The lowest, if the interface has a default route.
+std::optional<std::uint32_t> metric_of_default(const Host& host, const Interface& interface,
+                                               bool is_ipv4) {
+  std::optional<std::uint32_t> lowest;
+  for (const Route& route : host.routes) {
+    if (route.to.bits == 0 && route.interface == interface.name &&
+        route.to.member.is_ipv4() == is_ipv4)
+      lowest = std::min(lowest.value_or(route.metric), route.metric);
+  }
+  return lowest;
+}
+
 }  // namespace
 
 SocketAddress main_address(const Host& host, std::optional<SocketAddress> like) {
   SocketAddress best = *SocketAddress::parse(!like || like->is_ipv4() ? "127.0.0.1:0" : "[::1]:0");
-  int best_rank = -1;
+  std::pair<int, std::uint32_t> best_rank{-1, 0};
   for (const Interface& interface : host.interfaces) {
     if (!interface.enabled) continue;
     for (const Subnet& own : interface.addresses) {
       const bool is_ipv4 = own.member.is_ipv4();
       if (own.member.is_loopback() || (like && like->is_ipv4() != is_ipv4)) continue;
-      const bool is_default = std::ranges::any_of(host.routes, [&](const Route& route) {
-        return route.to.bits == 0 && route.interface == interface.name &&
-               route.to.member.is_ipv4() == is_ipv4;
-      });
-      const int rank = (is_default ? 8 : 0) + (interface.carrier ? 4 : 0) +
-                       (interface.is_card ? 2 : 0) + (is_ipv4 ? 1 : 0);
+      const auto metric = metric_of_default(host, interface, is_ipv4);
+      const int merit = (metric ? 8 : 0) + (interface.carrier ? 4 : 0) +
+                        (interface.is_card ? 2 : 0) + (is_ipv4 ? 1 : 0);
+      const std::pair rank{merit, ~metric.value_or(0)};
       if (rank > best_rank) best = own.member;
       best_rank = std::max(best_rank, rank);
     }

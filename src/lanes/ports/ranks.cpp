@@ -67,7 +67,9 @@ bool prefer_cards(std::span<const std::string> cards, std::span<const Port> port
   if (std::ranges::none_of(ports, is_preferred)) return false;
   for (std::size_t lane = 0; lane < ports.size(); ++lane) {
     names[lane].either_kind = !ports[lane].fallback;
-    names[lane].fallback = !is_preferred(ports[lane]);
+    Port port = ports[lane];
+    if (port.interface.empty()) port.interface = names[lane].interface;  // Its address is late.
+    names[lane].fallback = !is_preferred(port);
   }
   return true;
 }

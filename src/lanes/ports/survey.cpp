@@ -201,6 +201,16 @@ void warn_of_one_card(Port& port, std::span<const Port> all) {
                              fmt::join(lanes, ", "), port.interface);
 }
 
+/// Whether another table may lead by the port's card to more than its subnet.
+bool may_have_own_table(const Port& port, const Host& host) {
+  return !host.other_routes || std::ranges::any_of(*host.other_routes, [&](const Route& route) {
+    if (!route.interface.empty() && route.interface != port.interface) return false;
+    const bool is_within =
+        port.subnet && route.to.bits >= port.subnet->bits && port.subnet->holds(route.to.member);
+    return can_reach(port, route.to.member) && !is_within;
+  });
+}
+
 bool is_beside_no_port(std::span<const Port> ports, const Host& host, const SocketAddress& to) {
   const auto holds = [&](const std::optional<Subnet>& subnet) {
     return subnet && subnet->holds(to);
@@ -220,7 +230,6 @@ std::vector<Port> survey(std::span<const PortName> names, const Host& host,
   for (const PortName& name : names) {
     Port& port = ports.emplace_back(Port{name.fallback, name.address, name.subnet});
     port.either_kind = name.either_kind;
-    port.may_have_own_table = host.has_other_tables;
     if (!before.empty()) {
       port.address = before[ports.size() - 1].address;
       port.subnet = before[ports.size() - 1].subnet;
@@ -235,6 +244,7 @@ std::vector<Port> survey(std::span<const PortName> names, const Host& host,
   choose_places(names, host, before.empty(), ports);
 
   for (std::size_t lane = 0; lane < ports.size(); ++lane) {
+    ports[lane].may_have_own_table = may_have_own_table(ports[lane], host);
     const auto own = std::ranges::find(host.interfaces, ports[lane].interface, &Interface::name);
     if (own == host.interfaces.end() || !own->is_card) continue;
     bind_or_warn(ports[lane], names[lane], *own, host);
