@@ -85,7 +85,7 @@ std::vector<Layout> all_layouts() {
     }
     all = std::move(more);
   };
-  vary(&Layout::own_rails, 2, kMostRails);
+  vary(&Layout::own_rails, 1, kMostRails);
   vary(&Layout::peer_rails, 1, (1 << kMostRails) - 1);
   for (const auto rail : {&Layout::own_choice, &Layout::peer_choice, &Layout::down})
     vary(rail, kNone, 2);
@@ -218,7 +218,7 @@ TEST(EveryLayout, PairsOurPreferredRailWithAPeerThatPrefersNone) {
 // Routers may join rails that nothing shows to be apart.
 TEST(EveryLayout, TriesThePeersFabricFromALiveRailUnlessRailsAreShown) {
   expect_of_all([](const Layout& it) {
-    if (it.shows_rails()) return true;
+    if (it.shows_rails() || (it.own_rails == 1 && it.down == 0)) return true;
     const auto from = sources(it);
     for (int rail = 0; rail < kMostRails; ++rail) {
       if (it.peer_choice != kNone && rail != it.peer_choice) continue;

@@ -124,8 +124,7 @@ class Pairing {
     const auto is_on_its_rail = [&](Index port, Index lane) {
       return !ours_[port].fallback && is_placed(port, lane);
     };
-    const bool has_rails = std::ranges::count(ours_, false, &Port::fallback) > 1;
-    if (has_paired_fabric() || (has_rails && !are_kinds_crossed()))
+    if (has_paired_fabric() || !are_kinds_crossed())
       pair_all(
           [&](Index port, Index lane) { return is_on_its_rail(port, lane) && uses_[port] == 0; });
     if (std::ranges::any_of(ours_, &Port::either_kind)) reserve_for(routed_fallbacks);
