@@ -241,6 +241,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
 - [A node on a wildcard advertised the card of a spare default route](wildcard-advertises-a-spare-default-route.md)
 - [A card with no route took a peer's only lane from the card that had one](unrouted-card-takes-the-routed-lane.md)
 - [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)
@@ -800,3 +801,4 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
 - [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
 - [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)
+- [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)

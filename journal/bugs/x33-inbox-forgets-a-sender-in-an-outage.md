@@ -10,4 +10,4 @@
 
 **Fix.** The process with most streams loses one first.
 
-**Test.** None in the repository yet.
+**Test.** `AFullTable.LetsNoProcessPushAnotherOut` in tests/inbox.

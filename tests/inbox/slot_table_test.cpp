@@ -153,5 +153,47 @@ TEST_F(Slots, AreKeptForBoundedlyManySendersAndAForgottenOneIsToldSo) {
   EXPECT_EQ(ask(first, Kind::resume), Errc::peer_restarted);
 }
 
+struct AFullTable : Slots {
+  Errc ask_as(std::uint64_t process, std::uint64_t stream, Kind kind = Kind::open) {
+    Address sender = node.address();
+    sender.incarnation = process;
+    const InboxRequest request{stream, 0, kind, 0, 1, 1, stream};
+    return table.handle(sender, std::as_bytes(std::span(&request, 1)), now).status;
+  }
+  void hear_from(std::uint64_t process, std::uint64_t streams) {
+    for (std::uint64_t stream = 0; stream < streams; ++stream)
+      ASSERT_EQ(ask_as(process, stream), Errc::ok);
+  }
+  /// Each of the others has one stream, and has been silent for that long.
+  void fill_around(std::uint64_t live_streams, Duration silence) {
+    for (std::uint64_t other = live_streams; other < kStreams; ++other) hear_from(other, 1);
+    now += silence;
+    hear_from(kLive, live_streams);
+  }
+
+  static constexpr std::uint64_t kLive = 100;
+  static constexpr std::uint64_t kNewcomer = 101;
+};
+
+TEST_F(AFullTable, AdmitsANewcomerThoughTheProcessWithMostStreamsIsBusy) {
+  fill_around(2, 1s);
+  EXPECT_EQ(ask_as(kNewcomer, 0), Errc::ok);
+}
+
+TEST_F(AFullTable, ForgetsTheLongSilentBeforeASenderInAnOutage) {
+  fill_around(2, 1h);
+  now += 2s;
+  EXPECT_EQ(ask_as(kNewcomer, 0), Errc::ok);
+  EXPECT_EQ(ask_as(kLive, 0, Kind::resume), Errc::ok);
+}
+
+TEST_F(AFullTable, LetsNoProcessPushAnotherOut) {
+  fill_around(kStreams - 1, 1min);
+  EXPECT_EQ(ask_as(kLive, kStreams), Errc::try_again);
+  now += kIdlenessAllowed;
+  EXPECT_EQ(ask_as(kLive, kStreams), Errc::ok);
+  EXPECT_EQ(ask_as(kStreams - 1, 0, Kind::resume), Errc::ok);
+}
+
 }  // namespace
 }  // namespace stile::test

@@ -14,6 +14,7 @@ using Kind = InboxRequest::Kind;
 constexpr Duration kLongestSilenceAllowed = 32s;
 /// On a link that is full, a living sender may be paced to one piece in eight seconds.
 constexpr Duration kSilenceAllowedWhileSlow = 16s;
+constexpr Duration kPresumedClosedAfter = 10min;
 constexpr std::size_t kCrowd = 16;
 constexpr Duration kReclaimEvery = 1ms;
 constexpr Duration kShortestRetry = 50us;
@@ -95,21 +96,39 @@ void SlotTable::make_youngest(Stream& stream) {
 }
 
 // An outbox does not say when it closes, so one process's closed ones must not push out another's.
+// But in time the table is full of dead processes' streams, and then a living one may have most.
 bool SlotTable::forget_one(Instant now) {
-  const auto most = std::ranges::max_element(processes_, {}, [](const auto& each) {
-    return std::pair(each.second.by_age.size(), ~each.second.turn);
-  });
-  auto& by_age = most->second.by_age;
-  Stream& oldest = by_age.front();
-  if (!is_quiet(oldest, now)) {
-    make_youngest(oldest);
-    return false;
+  Stream* stalest = nullptr;
+  for (auto& [incarnation, process] : processes_) {
+    if (process.by_age.empty()) continue;  // Memory ran out.
+    Stream& oldest = process.by_age.front();
+    if ((stalest == nullptr || oldest.heard_at < stalest->heard_at) && is_quiet(oldest, now))
+      stalest = &oldest;
   }
-  dispossess(oldest);
-  by_age.pop_front();
-  streams_.erase({oldest.sender->incarnation, oldest.number});
-  if (by_age.empty()) processes_.erase(most);
+  Stream* loser = stalest;
+  if (stalest == nullptr || now - stalest->heard_at < kPresumedClosedAfter) {
+    const auto largest = std::ranges::max_element(processes_, {}, [](const auto& each) {
+      return std::pair(each.second.by_age.size(), ~each.second.turn);
+    });
+    auto& most = largest->second.by_age;
+    if (is_quiet(most.front(), now)) {
+      loser = &most.front();
+    } else {
+      make_youngest(most.front());
+      if (stalest == nullptr || most.size() > most_streams_ / 2) return false;
+    }
+  }
+  forget(*loser);
   return true;
+}
+
+void SlotTable::forget(Stream& stream) {
+  dispossess(stream);
+  const auto process = processes_.find(stream.sender->incarnation);
+  auto& by_age = process->second.by_age;
+  by_age.erase(by_age.iterator_to(stream));
+  streams_.erase({process->first, stream.number});
+  if (by_age.empty()) processes_.erase(process);
 }
 
 // The call ends the block's batch, so it is handled only if all of the block has landed.

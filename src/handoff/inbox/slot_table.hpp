@@ -26,7 +26,7 @@ namespace stile::handoff {
 /// either: slots are taken back only for a sender that waits, and that one keeps asking.
 class SlotTable {
  public:
-  /// Beyond this, the process with most streams loses the one that has been quiet for longest.
+  /// Beyond this, a quiet one is forgotten for each that is new.
   static constexpr std::size_t kMostStreams = 1 << 14;
 
   SlotTable(const Region& region, std::size_t slots, std::size_t block_bytes,
@@ -82,6 +82,7 @@ class SlotTable {
 
   void make_youngest(Stream& stream);
   [[nodiscard]] bool forget_one(Instant now);
+  void forget(Stream& stream);
   [[nodiscard]] Result<Stream*> find(const Address& sender, const InboxRequest& request,
                                      Instant now);
   [[nodiscard]] Errc commit(Stream& stream, const InboxRequest& request);
