@@ -2,6 +2,7 @@
 
 import socket
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -197,3 +198,18 @@ def test_a_wildcard_advertises_the_default_route_that_has_the_lowest_metric(isol
     for wildcard, host in (("0.0.0.0", "10.9.0.2"), ("::", "[fd09::2]")):
         with stile.Node(stile.Config.on_host(wildcard, key=stile.ClusterKey.generate())) as node:
             assert hosts_of(node) == {host}
+
+
+def test_known_issue_a_wildcard_keeps_the_address_that_it_began_with(isolated: bool) -> None:
+    """It passes only if it sees its bug: journal/bugs/wildcard-keeps-a-stale-address.md."""
+    if not isolated:
+        return
+    ip("link add late type veth peer name switch")
+    for card in ("late", "switch"):
+        ip(f"link set {card} up")
+    config = stile.Config.on_host("0.0.0.0", key=stile.ClusterKey.generate())
+    witness = replace(stile.Config().lanes[0], listen="%late:0")  # It shows that the node looked.
+    with stile.Node(replace(config, lanes=(*config.lanes, witness))) as node:
+        ip("addr add 10.9.0.2/24 dev late")
+        eventually(lambda: "10.9.0.2" in hosts_of(node))
+        assert "127.0.0.1" in hosts_of(node)
