@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
@@ -39,6 +40,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
+- [A preferred card whose address came late was a fallback for good](late-preferred-card-stays-a-fallback.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
@@ -257,6 +259,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
+- [A node on a wildcard advertised the card of a spare default route](wildcard-advertises-a-spare-default-route.md)
 - [A card with no route took a peer's only lane from the card that had one](unrouted-card-takes-the-routed-lane.md)
 - [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)
 - [A card that was set down shifted the others onto the wrong rails](downed-card-shifts-the-other-rails.md)
@@ -291,6 +295,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
+- [A claim that failed after its write erased etcd's record of the name](failed-claim-erases-the-record.md)
 - [A reset waited 1.8 s for a process whose restart its endpoint had already reported](reset-waits-again-for-a-reported-restart.md)
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
@@ -810,3 +815,4 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
 - [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
 - [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)
+- [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)
