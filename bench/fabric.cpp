@@ -82,18 +82,4 @@ void check_rdma(const Snapshot& snapshot) {
   }
 }
 
-std::optional<std::size_t> idle_rdma_lane(const Snapshot& snapshot) {
-  constexpr std::uint64_t kMessageBytes = 16 << 10;
-  constexpr std::uint64_t kMuchBytes = 4 << 20;
-  for (const OriginSnapshot& origin : snapshot.origins) {
-    std::uint64_t total = 0;
-    for (const InboundLaneSnapshot& lane : origin.lanes) total += lane.received_bytes;
-    for (std::size_t lane = 0; lane < origin.lanes.size() && total >= kMuchBytes; ++lane) {
-      if (snapshot.ports[lane].rdma && origin.lanes[lane].received_bytes < kMessageBytes)
-        return lane;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace stile::bench

@@ -1,7 +1,6 @@
 // `--fabric rdma`, for replay and pair.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,9 +33,5 @@ struct Fabric {
 
 /// Throws if an RDMA lane got bytes by TCP, since the run would then qualify nothing.
 void check_rdma(const Snapshot& snapshot);
-
-/// An RDMA lane that has brought no whole message from some peer that has sent much on the others.
-/// Its total would not show that, since peers on the same card need no cable.
-[[nodiscard]] std::optional<std::size_t> idle_rdma_lane(const Snapshot& snapshot);
 
 }  // namespace stile::bench

@@ -32,7 +32,7 @@ The code was read again with real cards in mind. Only the rows marked * could be
 |---|---|
 | LIDs | A port that needs no global header must still send one to a virtual function that does. The ends now tell each other |
 | Lossless queues * | Every packet went in traffic class 0, which switches seldom keep lossless. There are now `tc=` and `sl=` |
-| MTU * | The ends agree on the smaller. A switch that passes less lets handshakes through and drops payload, and **the qualifying command passed**, since the other lanes did the work. A first remedy looked at each lane's total, and passed too: processes on one card had moved 6.2 MiB of 75 on the broken rail. It now looks at each peer |
+| MTU * | The ends agree on the smaller. A switch that passes less lets handshakes through and drops payload, and **the qualifying command passed**, since the other lanes did the work. A first remedy looked at each lane's total, and passed too: processes on one card had moved 6.2 MiB of 75 on the broken rail. A second looked at each peer, and [failed sound rails](bugs/sound-rdma-rails-did-not-qualify.md). Each lane is now tried alone |
 | `fork()` | Our buffers were safe, but before Linux 5.12 the driver's own queues are not. `ibv_fork_init` is now called there |
 | Errors * | An error of access read only "Work Request Flushed". A wrong guess was that the true status came later: Soft-RoCE never gives it. A later one is now preferred, and that message names its causes. And an idle origin does not read a link that has no unread bytes, so a failed one would have woken it without end |
 | RNR * | Credit bounds messages at 36, the receives posted. No change |

@@ -8,7 +8,6 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "bench/quantiles.hpp"
@@ -73,7 +72,6 @@ struct ProcessEntry {
   std::array<std::uint64_t, kTimelineSeconds> delivered_bytes;  ///< By second_of().
   std::array<std::uint64_t, kMaxLanes> rdma_bytes;  ///< Received on each lane that has RDMA.
   std::size_t rdma_lanes;
-  std::optional<std::size_t> idle_rdma_lane;
 
   void add_rdma_lane(std::uint64_t bytes) { rdma_bytes.at(rdma_lanes++) = bytes; }
 

@@ -11,6 +11,7 @@
 #include "bench/replay/inbox_receiver.hpp"
 #include "bench/replay/outbox_sender.hpp"
 #include "bench/replay/plain_sockets.hpp"
+#include "bench/replay/rail_check.hpp"
 #include "bench/replay/receiver.hpp"
 #include "bench/replay/sender.hpp"
 #include "bench/replay/start_line.hpp"
@@ -72,6 +73,7 @@ class NodeProcess {
   void prepare() {
     const bool restarted = station_.life().restarted;
     if (station_.placement.spans_machines() && !restarted) start_line_.emplace(station_);
+    if (station_.placement.fabric.rdma && !restarted) rail_check_.emplace(station_);
     publish_card(station_,
                  {station_.process, receiver_.inbox(), sender_.outbox(), receiver_.twin()});
     if (restarted) return station_.reach(Stage::ready);
@@ -87,6 +89,7 @@ class NodeProcess {
     sender_.use_first_rings(cards);
     receiver_.use_first_rings(cards);
 
+    if (rail_check_) rail_check_->run();
     if (start_line_) {
       start_line_->await_everyone(kSetUpPatience);
       station_.start_clock();
@@ -175,7 +178,6 @@ class NodeProcess {
   void account() {
     const Snapshot snapshot = station_.node.snapshot();
     check_rdma(snapshot);
-    station_.entry().idle_rdma_lane = idle_rdma_lane(snapshot);
     for (const PortSnapshot& port : snapshot.ports) {
       if (port.rdma) station_.entry().add_rdma_lane(port.rdma->received_bytes);
     }
@@ -192,6 +194,7 @@ class NodeProcess {
   SenderType sender_;
   ReceiverType receiver_;
   std::optional<StartLine> start_line_;
+  std::optional<RailCheck> rail_check_;
   Time set_up_cpu_{};
   Counters set_up_counters_;
 };

@@ -138,7 +138,6 @@ void add_processes(const Plan& plan, const Ledger& ledger, Report& report) {
       if (entry.stage == Stage::absent) continue;
       report.wrong += entry.wrong;
       report.counters += entry.counters;
-      if (entry.idle_rdma_lane) report.idle_rdma_lane = entry.idle_rdma_lane;
       report.rdma_bytes.resize(std::max(report.rdma_bytes.size(), entry.rdma_lanes));
       for (std::size_t at = 0; at < entry.rdma_lanes; ++at)
         report.rdma_bytes[at] += entry.rdma_bytes[at];
@@ -150,6 +149,16 @@ void add_processes(const Plan& plan, const Ledger& ledger, Report& report) {
     report.peak_node_rss_mib = std::max(report.peak_node_rss_mib, rss_mib);
   }
   report.call_us = call_ns.quantiles().scaled(1e-3);
+}
+
+// Over the whole run. One pair, or a short trace, may well leave a sound lane out.
+std::optional<std::size_t> idle_rdma_lane(const Report& report) {
+  constexpr std::uint64_t kMuchBytes = 32 << 20;
+  const std::uint64_t payload_bytes = report.counters.payload_bytes;
+  for (std::size_t at = 0; at < report.rdma_bytes.size() && payload_bytes >= kMuchBytes; ++at) {
+    if (report.rdma_bytes[at] < payload_bytes / 100) return at;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -169,11 +178,9 @@ Report summarise(const Plan& plan, const Ledger& ledger, const View& view) {
   }
   add_percentiles(report);
   report.timeline = timeline_of(plan, ledger, report.trains);
-  for (std::size_t at = 0; at < report.rdma_bytes.size() && !view.only_sender; ++at) {
-    if (report.rdma_bytes[at] < report.counters.payload_bytes / 100) report.idle_rdma_lane = at;
-  }
   if (plan.options.shared_counter) check_shared_counters(plan, ledger, doubtful_adds, report.wrong);
   add_processes(plan, ledger, report);
+  if (!view.only_sender) report.idle_rdma_lane = idle_rdma_lane(report);
 
   report.faults_applied = std::ranges::count(ledger.faults_applied, 1);
   const double seconds = to_seconds(last_outcome - plan.workload.trains.front().due);

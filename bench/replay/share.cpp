@@ -25,7 +25,6 @@ Json export_process(const ProcessEntry& entry) {
   while (!delivered.empty() && delivered.back() == 0) delivered.pop_back();
   json["delivered_bytes"] = delivered;
   json["rdma_bytes"] = std::span(entry.rdma_bytes).first(entry.rdma_lanes);
-  if (entry.idle_rdma_lane) json["idle_rdma_lane"] = *entry.idle_rdma_lane;
   return json;
 }
 
@@ -39,8 +38,6 @@ void import_process(const Json& json, ProcessEntry& entry) {
   std::size_t second = 0;
   for (const Json& bytes : json.at("delivered_bytes")) entry.delivered_bytes.at(second++) = bytes;
   for (const Json& bytes : json.at("rdma_bytes")) entry.add_rdma_lane(bytes);
-  if (json.contains("idle_rdma_lane"))
-    entry.idle_rdma_lane = json["idle_rdma_lane"].get<std::size_t>();
   for (const Json& bucket : json.at("call_ns")) entry.call_ns.add(bucket.at(0), bucket.at(1));
   for (const CounterField& field : kCounterFields) {
     entry.counters.*field.member = json.at("counters").at(std::string(field.name));

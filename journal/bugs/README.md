@@ -734,6 +734,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After one RDMA cable was pulled, a dead peer was reported after 30 s](dead-rdma-rail-hides-a-dead-peer.md)
 - [One peer that RoCE could not reach made sound peers' new endpoints fail](one-unreachable-peer-blocks-rdma-setups.md)
 - [`rdma link delete` hung for as long as a node ran](x20-rdma-link-delete-hangs.md)
+- [The command that qualifies RDMA cards failed sound ones](sound-rdma-rails-did-not-qualify.md)
 - [After an outage, a lane near `max_queue_pairs` stayed on TCP for good](x35-replacement-keeps-tcp.md)
 
 ### Inboxes and transfers

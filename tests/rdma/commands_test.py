@@ -16,6 +16,7 @@ import stile
 RAILS = range(3)
 REPLAY = "build/stile-bench replay tests/rdma/trace.csv --fabric rdma"
 HANDOFFS = 151
+FAULTS_HEADER = "at_us,action,node,peer,lane,duration_us\n"
 
 assert Path("/run/stile-guest").exists(), "these change the network: run them by ./dev rdma"
 
@@ -97,6 +98,27 @@ def test_a_replay_is_not_harmed_by_packets_that_outlast_their_slots(tmp_path: Pa
 def test_cards_do_not_qualify_if_a_rail_passes_only_small_packets() -> None:
     with dropping("ip daddr 198.18.1.0/24 ip length > 1500"):
         assert "lane 1 carried next to nothing by RDMA" in run(REPLAY, status=1)
+
+
+def test_cards_do_not_qualify_on_a_trace_too_short_to_meet_the_bad_rail(tmp_path: Path) -> None:
+    trace = tmp_path / "trace.csv"
+    trace.write_text("at_us,src,dst,blocks,block_bytes,piece_bytes\n0,1,0,1,512,512\n")
+    command = f"build/stile-bench replay {trace} --fabric rdma"
+    run(command)
+    with dropping("ip daddr 198.18.2.1 ip length > 1500"):
+        assert "lane 2 carried next to nothing by RDMA from node 1" in run(command, status=1)
+
+
+def test_cards_qualify_though_one_pair_leaves_a_sound_lane_out(tmp_path: Path) -> None:
+    (tmp_path / "faults").write_text(FAULTS_HEADER + "0,kill,1,0,0,60000000\n")
+    replay(tmp_path, f"--faults {tmp_path}/faults", lambda over: None)
+
+
+def test_cards_do_not_qualify_if_every_pair_leaves_a_lane_out(tmp_path: Path) -> None:
+    kills = "".join(f"0,kill,{node},*,2,60000000\n" for node in range(4))
+    (tmp_path / "faults").write_text(FAULTS_HEADER + kills)
+    output = run(f"{REPLAY} --faults {tmp_path}/faults", status=1)
+    assert "lane 2 carried next to nothing by RDMA" in output
 
 
 def test_a_pair_sends_in_the_traffic_class_that_it_is_given() -> None:
