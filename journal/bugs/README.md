@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
@@ -31,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
 - [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
@@ -38,6 +40,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
 - [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
+- [A preferred card whose address came late was a fallback for good](late-preferred-card-stays-a-fallback.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
 - [While the fabric passed only small packets, gets stood still for over 3 s, again and again](broken-mtu-stops-gets-over-3s.md)
@@ -72,7 +75,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
 - [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
-- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
@@ -256,6 +258,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
+- [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
+- [A node on a wildcard advertised the card of a spare default route](wildcard-advertises-a-spare-default-route.md)
 - [A card with no route took a peer's only lane from the card that had one](unrouted-card-takes-the-routed-lane.md)
 - [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)
 - [A card that was set down shifted the others onto the wrong rails](downed-card-shifts-the-other-rails.md)
@@ -291,6 +295,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Names, etcd and who answers
 
 - [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
+- [A claim that failed after its write erased etcd's record of the name](failed-claim-erases-the-record.md)
 - [A reset waited 1.8 s for a process whose restart its endpoint had already reported](reset-waits-again-for-a-reported-restart.md)
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
@@ -466,6 +471,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
 - [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
@@ -737,6 +743,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After one RDMA cable was pulled, a dead peer was reported after 30 s](dead-rdma-rail-hides-a-dead-peer.md)
 - [One peer that RoCE could not reach made sound peers' new endpoints fail](one-unreachable-peer-blocks-rdma-setups.md)
 - [`rdma link delete` hung for as long as a node ran](x20-rdma-link-delete-hangs.md)
+- [The command that qualifies RDMA cards failed sound ones](sound-rdma-rails-did-not-qualify.md)
 - [After an outage, a lane near `max_queue_pairs` stayed on TCP for good](x35-replacement-keeps-tcp.md)
 
 ### Inboxes and transfers
@@ -789,6 +796,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
+- [With Mooncake's connector, unequal tensor-parallel sizes gave wrong tokens](vllm-mooncake-unequal-ranks-give-wrong-tokens.md)
+- [With a handoff, vLLM's decode gave wrong logprobs for the prompt, or died](vllm-prompt-logprobs-with-a-handoff.md)
+- [An LMCache write that could not begin kept its peer's pages for good](lmcache-restarted-owner-loses-its-pages.md)
+- [A restarted LMCache prefill wrote each request into another's slots](lmcache-restarted-prefill-takes-predecessors-slots.md)
+- [An LMCache reader that was paused after its lookup served another prompt's cache](lmcache-paused-reader-outlives-read-lock.md)
+- [In LMCache's synchronous PD backend, an outage took a living prefill's slots for good](lmcache-sync-pd-outage-leaks-slots.md)
+- [With host buffers, a prompt that vLLM's prefill computed in several steps got wrong tokens](vllm-chunked-prefill-hands-off-stale-blocks.md)
+- [The LMCache guard cancelled a write that had just finished](lmcache-guard-cancels-a-finished-write.md)
+- [After a rolling restart, vLLM's decode never read from the new prefill again](vllm-rolling-restart-bars-the-new-prefill.md)
 - [A second thread's `quiesce()` made the first return early](second-quiesce-ends-the-first.md)
 - [A slots file of the wrong length was deleted with its blocks](short-slots-file-is-discarded-silently.md)
 - [A block that was sent after its inbox had opened got `not_found`](stale-not-found-fails-later-block.md)
@@ -801,3 +817,4 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
 - [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
 - [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)
+- [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)

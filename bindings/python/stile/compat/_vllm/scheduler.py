@@ -8,6 +8,7 @@ import array
 import copy
 import functools
 import hashlib
+import itertools
 import logging
 import math
 import uuid
@@ -20,9 +21,13 @@ from .._patching import around
 GUARDED = "_is_guarded_by_stile"
 # Marks a connector in which nothing but the request's id tells one handoff from another.
 BY_ID = "_finds_handoffs_by_id"
+# Marks one that takes decode's cache to be laid out as prefill's is, and never checks.
+ONE_LAYOUT = "_needs_equal_layouts"
+# A connector's method that puts handoffs where decode reads them, if that is not the cache itself.
+SAVE = "_save_handoffs"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
-_PROMPT = "stile_prompt"
+_PROMPT, _LAYOUT = "stile_prompt", "stile_layout"
 _log = logging.getLogger("vllm.stile")
 
 
@@ -49,6 +54,9 @@ class _Guard:
         if params.get("do_remote_prefill") and params.get(_PROMPT) not in (None, _digest(request)):
             # Prefill's reply to a list of prompts has the handoff of only the first.
             _log.warning("The handoff of %s is another prompt's. Computing it here.", name)
+            request.kv_transfer_params = None
+        elif params.get(_LAYOUT) and params[_LAYOUT] != _layout(self._scheduler.vllm_config):
+            _log.warning("Unlike this server, prefill has %s. Computing it here.", params[_LAYOUT])
             request.kv_transfer_params = None
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
             params["remote_request_id"] = name
@@ -93,7 +101,11 @@ class _Guard:
             request.priority = priority
         for name in self._filled.keys() & step.num_scheduled_tokens.keys():
             del self._filled[name]
-        self._filling.update(_to_fill(self._scheduler.connector, step.kv_connector_metadata))
+        for connector, its_step in _guarded(self._scheduler.connector, step.kv_connector_metadata):
+            reads = its_step.reqs_to_recv
+            self._filling.update(name for name in reads if reads[name].local_block_ids)
+            if hasattr(connector, SAVE):
+                getattr(connector, SAVE)(its_step, self._whole_handoffs(step))
         return step
 
     def update_from_kv_xfer_finished(self, update: _Call, output: Any) -> None:
@@ -132,6 +144,17 @@ class _Guard:
         self._just_finished.clear()
         return batches
 
+    def _whole_handoffs(self, step: Any) -> Iterator[tuple[str, list[int]]]:
+        """The prompts for decode that this step computes to their end, with their blocks."""
+        cached = step.scheduled_cached_reqs
+        resumed = set(itertools.compress(cached.req_ids, cached.resumed_from_preemption))
+        for name, count in step.num_scheduled_tokens.items():
+            request = self._scheduler.requests[name]
+            beyond = request.num_computed_tokens - request.num_prompt_tokens  # After this step.
+            is_last = beyond >= 0 and (beyond < count or name in resumed)
+            if is_last and (request.kv_transfer_params or {}).get("do_remote_decode"):
+                yield name, self._scheduler.kv_cache_manager.get_block_ids(name)[0]
+
     def _for_client(self, name: str) -> str:
         return self._clients[name] if name in self._clients else self._just_finished[name]
 
@@ -140,31 +163,46 @@ def _digest(request: Any) -> str:
     return hashlib.blake2b(array.array("q", request.prompt_token_ids), digest_size=16).hexdigest()
 
 
+def _layout(config: Any) -> str:
+    ranks, cache = config.parallel_config.tensor_parallel_size, config.cache_config
+    kind = config.model_config.dtype if cache.cache_dtype == "auto" else cache.cache_dtype
+    return f"{ranks} rank(s), and blocks of {cache.block_size} tokens in {kind}"
+
+
 def _has(connector: Any, mark: str) -> bool:
     inner = getattr(connector, "_connectors", ())  # A MultiConnector's.
     return hasattr(connector, mark) or any(_has(each, mark) for each in inner)
 
 
-def _to_fill(connector: Any, step: Any) -> Iterator[str]:
-    """The requests whose blocks a guarded connector begins to fill in this step."""
+def _guarded(connector: Any, step: Any) -> Iterator[tuple[Any, Any]]:
+    """Each guarded connector, with its own part of the step."""
     if hasattr(connector, GUARDED):
-        yield from (name for name, it in step.reqs_to_recv.items() if it.local_block_ids)
+        yield connector, step
     elif _has(connector, GUARDED):
         for inner, its_step in zip(connector._connectors, step.metadata, strict=True):
-            yield from _to_fill(inner, its_step)
+            yield from _guarded(inner, its_step)
 
 
 def guard_connector(owner: Any) -> None:
     setattr(owner, GUARDED, True)
 
     @around(owner)
+    def get_num_new_matched_tokens(self: Any, old: _Call, request: Any, computed: int) -> Any:
+        """No cache has a prompt's logprobs. The connector then only has prefill free its blocks."""
+        if getattr(request.sampling_params, "prompt_logprobs", None) is not None:
+            return 0, False
+        return old(request, computed)
+
+    @around(owner)
     def request_finished(self: Any, old: _Call, request: Any, blocks: list[int]) -> Any:
         """Decode takes the last blocks for the prompt's last, so none beyond it is offered."""
-        block_tokens = self.connector_scheduler.vllm_config.cache_config.block_size
-        count = math.ceil(request.num_prompt_tokens / block_tokens)
+        config = self.connector_scheduler.vllm_config
+        count = math.ceil(request.num_prompt_tokens / config.cache_config.block_size)
         keeps_blocks, reply = old(request, blocks[:count])
         if keeps_blocks:
             reply[_PROMPT] = _digest(request)
+            if hasattr(self, ONE_LAYOUT):
+                reply[_LAYOUT] = _layout(config)
         return keeps_blocks, reply
 
 
