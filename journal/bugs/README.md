@@ -77,6 +77,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
+- [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
@@ -472,7 +473,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 ### Python
 
 - [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
-- [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
 - [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)

@@ -1,6 +1,6 @@
 # After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`
 
-**Status:** fixed.
+**Status:** fixed in part: not always if Python code is running, or if the file grows back at once.
 
 **Found by** an independent model that checked what was left of bugs that had been called fixed.
 
@@ -16,5 +16,8 @@ A second one in the same access is passed on, so a handler that installs itself 
 
 **Cost.** `faulthandler` comes first, so it still prints its report, and then no longer handles that signal. It reads other threads' stacks without a lock, which can itself crash if they are running.
 If the memory is back by the end of the report, the fault cannot be told from a signal that was sent, and the process ends.
+
+**What is left.** An independent model that tried to break this fix showed both: 13 targets that ran Python code died of `SIGSEGV`, and 19 whose file grew back died of `SIGBUS`. No idle one died.
+To get in front of `faulthandler` after each `enable()` should cure both, and has not been tried. `ALaterHandlerKnownIssue` shows the second, with a stand-in for `faulthandler`.
 
 **Test.** `ALaterHandlerThatRaises` in tests/values/page_faults_test.cpp. In bindings/python/tests/page_faults_test.py, the cases named `late` and `test_a_write_is_survived_though_faulthandler_came_later`.

@@ -73,5 +73,22 @@ TEST(ALaterHandlerThatRaises, MakesNoLoopByInstallingItselfAgain) {
   EXPECT_EXIT(attempt_under(pass_on_and_stay, load), KilledBySignal(SIGBUS), "");
 }
 
+void* lost_page;
+
+void mend_and_pass_on(int signal) {
+  if (::mmap(lost_page, 1, PROT_READ, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != lost_page)
+    ::_exit(1);
+  pass_on_by_raising(signal);
+}
+
+// Passes only if it sees its bug: journal/bugs/late-faulthandler-lets-peer-kill.md.
+TEST(ALaterHandlerKnownIssue, AFaultThatDoesNotRecurEndsTheProcess) {
+  const auto note_and_load = [](Bytes memory) {
+    lost_page = const_cast<std::byte*>(memory.data());  // NOLINT(*-const-cast)
+    load(memory);
+  };
+  EXPECT_EXIT(attempt_under(mend_and_pass_on, note_and_load), KilledBySignal(SIGBUS), "");
+}
+
 }  // namespace
 }  // namespace stile::values
