@@ -42,7 +42,7 @@ void stay_until_the_deadline(int /*signal*/, siginfo_t* info, void* /*context*/)
 }
 
 TEST(TimelyKnownIssue, WithoutRseqAStoppedThreadFinishesItsCopyAfterTheDeadline) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new program reads the tunable.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");         // A new program reads the tunable.
   ::setenv("GLIBC_TUNABLES", "glibc.pthread.rseq=0", 1);  // NOLINT(concurrency-mt-unsafe)
   EXPECT_EXIT(stop_in_a_copy(), testing::ExitedWithCode(kLandedLate), "");
   ::unsetenv("GLIBC_TUNABLES");  // NOLINT(concurrency-mt-unsafe)
