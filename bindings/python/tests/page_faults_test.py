@@ -58,7 +58,8 @@ def test_the_programs_own_faults_still_end_it(handler, cause, number):
 
 
 @pytest.mark.parametrize(
-    "write, error", [("peer.put(bytes(8), at)", "Cancelled"), ("peer.fetch_add(at, 1)", "OutOfBounds")]
+    "write, error",
+    [("peer.put(bytes(8), at)", "Cancelled"), ("peer.fetch_add(at, 1)", "OutOfBounds")],
 )
 def test_a_write_is_survived_though_faulthandler_came_later(write, error):
     ended = run("late", "", write, error)
