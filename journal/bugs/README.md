@@ -23,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [In LMCache, the pages that a dead peer was writing stay taken](lmcache-dead-writers-pages-stay-taken.md)
+- [With LMCache's synchronous PD backend, a restarted decode loses slots to a living prefill](lmcache-sync-restarted-decode-loses-its-slots.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
@@ -796,6 +797,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
+- [With NIXL's connector, unequal cache types gave wrong tokens](vllm-nixl-unequal-types-give-wrong-tokens.md)
+- [An LMCache prompt that was retried in an outage kept its slots for good](lmcache-sync-retry-in-an-outage-leaks-slots.md)
+- [Word of a failed LMCache write could free a chunk that stayed listed](lmcache-sync-failure-frees-a-listed-chunk.md)
 - [With Mooncake's connector, unequal tensor-parallel sizes gave wrong tokens](vllm-mooncake-unequal-ranks-give-wrong-tokens.md)
 - [With a handoff, vLLM's decode gave wrong logprobs for the prompt, or died](vllm-prompt-logprobs-with-a-handoff.md)
 - [An LMCache write that could not begin kept its peer's pages for good](lmcache-restarted-owner-loses-its-pages.md)

@@ -8,6 +8,6 @@
 
 **Cause.** Only the guard for the asynchronous backend told decode of a write that had failed. LMCache itself never does.
 
-**Fix.** Both guards now share the code that numbers writes and tells of their ends. Decode drops the failed sender's reference, and frees a chunk that nobody has brought or is about to. If another sender has brought it, the last reference is left alone, since it may be a reader's. Such a chunk stays listed until it is next retrieved.
+**Fix.** Both guards now share the code that numbers writes and tells of their ends. Decode drops the failed sender's reference, and frees a chunk that nobody has brought or is about to. [A later fix](lmcache-sync-failure-frees-a-listed-chunk.md) covers one that another sender has brought.
 
 **Test.** `test_lmcaches_decode_frees_a_chunk_once_all_its_writes_have_failed` and the next two in bindings/python/tests/compat_test.py, on a stand-in. The first case was run again with LMCache 0.4.7.

@@ -16,7 +16,7 @@ from stile.compat import _lmcache, _lmcache_p2p, _lmcache_pd
 from stile.compat._vllm import mooncake as vllm_mooncake
 from stile.compat._vllm.scheduler import BY_ID, ONE_LAYOUT, report
 from stile.nixl import nixlRemoteDisconnectError
-from support import MIB, private_host
+from support import MIB, StillOpen, private_host
 
 
 def test_mooncakes_other_modules_are_found_and_get_stile(tmp_path):
@@ -189,6 +189,13 @@ def backend():
         def allocate(self):
             return self._freed.pop() if self._freed else None
 
+        def get_blocking(self, key):
+            return self.data.get(key)
+
+        def remove(self, key):
+            if (chunk := self.data.get(key)) and chunk.count == 1:
+                del self.data[key]
+
         def _allocate_and_put(self, request):
             answer = Record(already_sent_indexes=[], remote_indexes=[])
             for at, key in enumerate(request.keys):
@@ -258,6 +265,39 @@ def test_a_chunk_whose_write_fails_while_it_is_asked_for_again_is_sent_again(bac
     backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
     (chunk := backend.data.get("a")).ref_count_down()
     assert backend.allocate() is chunk
+
+
+@pytest.mark.parametrize("reads, moment", [(1, 1), (1, 2), (1, 3), (2, 4), (2, 5), (2, 6)])
+def test_a_failed_write_frees_a_chunk_only_after_its_readers(backend, reads, moment) -> None:
+    def read():
+        for _ in range(reads):
+            yield backend.get_blocking("a"), (chunk := backend.get_blocking("a"))
+            yield backend.remove("a")
+            assert backend.allocate() is None
+            yield chunk.ref_count_down()
+
+    for _ in range(2):
+        backend._allocate_and_put(Record(keys="a"))
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    for step, _ in enumerate(read(), 1):
+        if step == moment:
+            backend.fail([0])
+            backend.data.hear()
+    assert len(list(iter(backend.allocate, None))) == 1 and not backend.data
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=StillOpen,
+    reason="journal/bugs/lmcache-sync-restarted-decode-loses-its-slots.md",
+)
+def test_a_new_decode_keeps_no_slot_for_a_write_to_its_predecessor(backend) -> None:
+    channel = backend.transfer_channel
+    channel.remote_xfer_handlers_dict["decode"]._owner = "predecessor"
+    channel.nixl_agent.send_notif = lambda to, note: to == "decode" and backend.notes.append(note)
+    backend.fail(backend._allocate_and_put(Record(keys="a")).remote_indexes)
+    if backend.allocate() is None and backend.data:
+        raise StillOpen
 
 
 @pytest.mark.parametrize("fate", ["times out", "is repeated", "is cancelled"])

@@ -245,4 +245,5 @@ def test_no_handoff_is_written_in_another_layout(guarded, change, needs_one_layo
     request.kv_transfer_params = Prefill().request_finished(request, [1])[1]
     guarded.vllm_config = settings()
     guarded.add_request(request)
-    assert (request.kv_transfer_params is None) == (needs_one_layout and bool(change))
+    mismatches = change.keys() - (set() if needs_one_layout else {"ranks", "block"})
+    assert (request.kv_transfer_params is None) == bool(mismatches)

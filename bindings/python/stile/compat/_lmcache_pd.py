@@ -26,6 +26,9 @@ class _Held:
     chunk: Any
     allocator: Any
     writers: int = 1
+    # Each sender's request has a reference, which a reader drops only after `data_lock`.
+    requests: int = 1
+    readers: int = 0  # An engine retrieves for one request at a time, and ends with `remove()`.
     has_arrived: bool = False
 
 
@@ -35,7 +38,6 @@ class _Chunks(dict[Any, Any]):
     def __init__(self, agent: Any):
         super().__init__()
         self.allocating_thread: int | None = None
-        self.promised: set[Any] = set()  # Keys that this thread has found, for one more sender.
         self._listener = Listener(agent)
         self._held: dict[int, _Held] = {}  # By slot.
 
@@ -46,11 +48,19 @@ class _Chunks(dict[Any, Any]):
 
     def get(self, key: Any, default: Any = None) -> Any:
         self.hear()
-        if self._awaited(key):
-            if self.allocating_thread != threading.get_ident():
-                return default
-            self.promised.add(key)
+        if self.allocating_thread != threading.get_ident():
+            return default if self._awaited(key) else super().get(key, default)
+        if held := self._find(key):
+            held.requests += 1
         return super().get(key, default)
+
+    def begin_read(self, key: Any) -> None:
+        if self.get(key) and (held := self._find(key)):
+            held.readers = 1
+
+    def end_read(self, key: Any) -> None:
+        if self.get(key) and (held := self._find(key)):
+            held.readers, held.requests = 0, max(held.requests - 1, 0)
 
     def add_writer(self, key: Any) -> int | None:
         """The slot to write, or None if the chunk has arrived."""
@@ -64,8 +74,11 @@ class _Chunks(dict[Any, Any]):
             for slot in slots:
                 self._end_write(slot, arrived=arrived)
 
+    def _find(self, key: Any) -> _Held | None:
+        return self._held.get(self[key].meta.address) if key in self else None
+
     def _awaited(self, key: Any) -> _Held | None:
-        held = self._held.get(self[key].meta.address) if key in self else None
+        held = self._find(key)
         return None if held is None or held.has_arrived else held
 
     def _end_write(self, slot: int, *, arrived: bool) -> None:
@@ -73,22 +86,24 @@ class _Chunks(dict[Any, Any]):
             return
         held.has_arrived |= arrived
         held.writers -= 1
-        if not arrived and held.chunk.get_ref_count() > 1:  # The last may be a reader's.
-            held.chunk.ref_count_down()  # LMCache took one for this sender's request.
-        if held.writers or (not held.has_arrived and held.key in self.promised):
+        if not arrived and held.requests > held.readers:  # Or else a reader ends this request.
+            held.requests -= 1
+            if not held.requests and self._find(held.key) is held:
+                del self[held.key]
+            if held.chunk.get_ref_count() > held.requests:
+                held.chunk.ref_count_down()
+        if held.writers or (held.requests and not held.has_arrived):  # That one is about to write.
             return
         del self._held[slot]
-        if held.has_arrived:
-            held.chunk.ref_count_up()
-        else:
-            del self[held.key]
+        held.chunk.ref_count_up()
         held.chunk.parent_allocator = held.allocator
         held.chunk.ref_count_down()  # This frees it, if it has no user left.
 
 
 def guard(module: Any) -> None:
     owner = getattr(module, "PDBackend", None)
-    hooks = "_init_sender", "_init_receiver", "_allocate_and_put", "allocate"
+    hooks = ["_init_sender", "_init_receiver", "_allocate_and_put", "allocate"]
+    hooks += ["get_blocking", "remove"]
     if not all(hasattr(owner, name) for name in hooks):
         log = logging.getLogger("stile.compat")
         log.warning("In this LMCache, the PD backend may serve chunks whose write has failed.")
@@ -115,6 +130,20 @@ def guard(module: Any) -> None:
         return old(*arguments, **keywords)
 
     @around(owner)
+    def get_blocking(self: Any, old: _Call, key: Any) -> Any:
+        if isinstance(self.data, _Chunks):
+            with self.data_lock:
+                self.data.begin_read(key)
+        return old(key)
+
+    @around(owner)
+    def remove(self: Any, old: _Call, key: Any, *arguments: Any, **keywords: Any) -> Any:
+        if isinstance(self.data, _Chunks):
+            with self.data_lock:
+                self.data.end_read(key)
+        return old(key, *arguments, **keywords)
+
+    @around(owner)
     def _allocate_and_put(self: Any, old: _Call, request: Any) -> Any:
         if not isinstance(self.data, _Chunks):
             return old(request)
@@ -133,7 +162,6 @@ def guard(module: Any) -> None:
                     sent.append(at)
                 else:
                     slots.append(slot)
-            self.data.promised.clear()
         answer.already_sent_indexes, answer.remote_indexes = sent, slots
         return answer
 

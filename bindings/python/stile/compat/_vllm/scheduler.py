@@ -55,7 +55,7 @@ class _Guard:
             # Prefill's reply to a list of prompts has the handoff of only the first.
             _log.warning("The handoff of %s is another prompt's. Computing it here.", name)
             request.kv_transfer_params = None
-        elif params.get(_LAYOUT) and params[_LAYOUT] != _layout(self._scheduler.vllm_config):
+        elif params.get(_LAYOUT) and params[_LAYOUT] not in _layouts(self._scheduler.vllm_config):
             _log.warning("Unlike this server, prefill has %s. Computing it here.", params[_LAYOUT])
             request.kv_transfer_params = None
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
@@ -163,10 +163,12 @@ def _digest(request: Any) -> str:
     return hashlib.blake2b(array.array("q", request.prompt_token_ids), digest_size=16).hexdigest()
 
 
-def _layout(config: Any) -> str:
+def _layouts(config: Any) -> tuple[str, str]:
+    """What every connector needs to be equal at both ends, and what one of `ONE_LAYOUT` does."""
     ranks, cache = config.parallel_config.tensor_parallel_size, config.cache_config
-    kind = config.model_config.dtype if cache.cache_dtype == "auto" else cache.cache_dtype
-    return f"{ranks} rank(s), and blocks of {cache.block_size} tokens in {kind}"
+    aliases = {"auto": config.model_config.dtype, "fp8": "fp8_e4m3"}
+    kind = f"a cache of {aliases.get(cache.cache_dtype, cache.cache_dtype)}"
+    return kind, f"{kind}, {ranks} rank(s) and blocks of {cache.block_size} tokens"
 
 
 def _has(connector: Any, mark: str) -> bool:
@@ -201,8 +203,8 @@ def guard_connector(owner: Any) -> None:
         keeps_blocks, reply = old(request, blocks[:count])
         if keeps_blocks:
             reply[_PROMPT] = _digest(request)
-            if hasattr(self, ONE_LAYOUT):
-                reply[_LAYOUT] = _layout(config)
+            kind, whole = _layouts(config)
+            reply[_LAYOUT] = whole if hasattr(self, ONE_LAYOUT) else kind
         return keeps_blocks, reply
 
 
