@@ -8,6 +8,6 @@
 
 **Cause.** [The fix of late writes](../writes-that-cannot-be-late.md) made every atomic a loop of compare-and-swap, with a reading of the clock in each turn.
 
-**Fix.** Add, swap and compare-and-swap are each one instruction in a restartable sequence. The 3,000 adds then took at most 9 ms. Bitwise operations still loop, as in 0.3.0, but with nothing between the turns. Such a tight loop was tried first for adds too, and still took up to 0.9 s.
+**Fix.** Add, swap and compare-and-swap are each one instruction in a restartable sequence. The 3,000 adds then took at most 9 ms. A loop in C++ with no reading between its turns was tried first, and still took up to 0.9 s. Bitwise operations must loop, as in 0.3.0. They had that loop in C++ until another independent model found that it starved them too, and now loop in assembly. Only that model's script has timed them.
 
 **Test.** `TimelyTimed.AnAddDoesNotStarveBesideThreadsThatAdd` in tests/values, which failed six times in six with the old loop.

@@ -1,6 +1,7 @@
 #include "values/timely.hpp"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "values/boot_time.hpp"
@@ -25,6 +26,26 @@ namespace {
 
 /// No kernel knows that its virtual machine was paused, so the clock is read this often anyway.
 constexpr std::size_t kStepBytes = 64 << 10;
+
+/// Zero where there are no sequences to protect.
+std::uint64_t cycles() {
+#ifdef __x86_64__
+  return __builtin_ia32_rdtsc();
+#else
+  return 0;
+#endif
+}
+
+// With some clock sources a reading is a system call, and a stop in one may abort no sequence. So a
+// reading that took long is repeated.
+bool has_come(Duration deadline) {
+  constexpr std::uint64_t kMostCycles = 1 << 23;  // Far less than a lease allows for drift.
+  for (;;) {
+    const std::uint64_t before = cycles();
+    if (boot_time() >= deadline) return true;
+    if (cycles() - before < kMostCycles) return false;
+  }
+}
 
 template <typename Word>
 std::atomic_ref<Word> atomic_at(MutableBytes word) {
@@ -144,12 +165,33 @@ asm(R"(
   stile_abort \name, $0
   .endm
 
+  .macro stile_bitwise name, instruction, register
+  stile_begin \name
+  mov (%rsi), %rax
+  stile_start \name
+  mov %rcx, %r8
+  \instruction %rax, %r8
+  lock cmpxchg \register, (%rdi)
+.L\name\()_end:
+  jne .L\name\()_start
+  mov %rax, (%rsi)
+  mov $1, %eax
+  ret
+  stile_abort \name, $0
+  .endm
+
   stile_atomic stile_add4, xadd, %ecx, %rcx
   stile_atomic stile_add8, xadd, %rcx, %rcx
   stile_atomic stile_swap4, xchg, %ecx, %rcx
   stile_atomic stile_swap8, xchg, %rcx, %rcx
   stile_atomic stile_compare4, cmpxchg, %ecx, %rax
   stile_atomic stile_compare8, cmpxchg, %rcx, %rax
+  stile_bitwise stile_and4, and, %r8d
+  stile_bitwise stile_and8, and, %r8
+  stile_bitwise stile_or4, or, %r8d
+  stile_bitwise stile_or8, or, %r8
+  stile_bitwise stile_xor4, xor, %r8d
+  stile_bitwise stile_xor8, xor, %r8
 )");
 static_assert(RSEQ_SIG == 0x53053053);
 
@@ -163,10 +205,13 @@ using AtomicSequence = bool(std::byte* word, std::uint64_t* expected, Slot*, std
 
 extern "C" {
 CopySequence stile_copy, stile_stream;
-AtomicSequence stile_add4, stile_add8, stile_swap4, stile_swap8, stile_compare4, stile_compare8;
+AtomicSequence stile_add4, stile_add8, stile_swap4, stile_swap8, stile_compare4, stile_compare8,
+    stile_and4, stile_and8, stile_or4, stile_or8, stile_xor4, stile_xor8;
 extern const rseq_cs stile_copy_section, stile_stream_section;
 extern const rseq_cs stile_add4_section, stile_add8_section, stile_swap4_section,
-    stile_swap8_section, stile_compare4_section, stile_compare8_section;
+    stile_swap8_section, stile_compare4_section, stile_compare8_section, stile_and4_section,
+    stile_and8_section, stile_or4_section, stile_or8_section, stile_xor4_section,
+    stile_xor8_section;
 }
 
 namespace {
@@ -187,7 +232,7 @@ std::size_t copy_by(CopySequence& sequence, const rseq_cs& section, Duration dea
   std::size_t done = 0;
   while (done < from.size()) {
     const Armed armed(section);
-    if (boot_time() >= deadline) break;
+    if (has_come(deadline)) break;
     const std::size_t step = std::min(from.size() - done, kStepBytes);
     const auto copy = [&] {
       done += step - sequence(to + done, from.data() + done, armed.slot, step);
@@ -202,35 +247,22 @@ struct Instruction {
   const rseq_cs& section;
 };
 
-// A loop of compare-and-swap can starve beside threads that add, so only bitwise operations have
-// one: x86-64 has no other way to fetch with them.
-Instruction instruction_for(AtomicOp op, std::size_t size) {
-  if (op == AtomicOp::add && size == 4) return {stile_add4, stile_add4_section};
-  if (op == AtomicOp::add) return {stile_add8, stile_add8_section};
-  if (op == AtomicOp::swap && size == 4) return {stile_swap4, stile_swap4_section};
-  if (op == AtomicOp::swap) return {stile_swap8, stile_swap8_section};
-  if (size == 4) return {stile_compare4, stile_compare4_section};
-  return {stile_compare8, stile_compare8_section};
-}
-
-/// Nothing if it was aborted.
-template <typename Word>
-std::optional<std::uint64_t> update_by(AtomicSequence& sequence, Slot* slot, MutableBytes word,
-                                       const Update& change) {
-  const bool is_bitwise = change.op == AtomicOp::bit_and || change.op == AtomicOp::bit_or ||
-                          change.op == AtomicOp::bit_xor;
-  std::uint64_t found =
-      is_bitwise ? atomic_at<Word>(word).load() : static_cast<Word>(change.expected);
-  for (;;) {
-    const std::uint64_t expected = found;
-    std::uint64_t operand = change.operand;
-    if (change.op == AtomicOp::bit_and) operand &= expected;
-    if (change.op == AtomicOp::bit_or) operand |= expected;
-    if (change.op == AtomicOp::bit_xor) operand ^= expected;
-    if (!sequence(word.data(), &found, slot, operand)) return std::nullopt;
-    if (!is_bitwise || found == expected) return found;
-  }
-}
+// By AtomicOp, and then by width. A loop of compare-and-swap can starve beside threads that add, so
+// only bitwise operations have one: x86-64 has no other way to fetch with them.
+constexpr std::array<Instruction, 12> kInstructions{{
+    {stile_add4, stile_add4_section},
+    {stile_add8, stile_add8_section},
+    {stile_swap4, stile_swap4_section},
+    {stile_swap8, stile_swap8_section},
+    {stile_compare4, stile_compare4_section},
+    {stile_compare8, stile_compare8_section},
+    {stile_and4, stile_and4_section},
+    {stile_and8, stile_and8_section},
+    {stile_or4, stile_or4_section},
+    {stile_or8, stile_or8_section},
+    {stile_xor4, stile_xor4_section},
+    {stile_xor8, stile_xor8_section},
+}};
 
 #endif
 
@@ -257,13 +289,14 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
 
 std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
                                            const Update& change) noexcept {
-  const Instruction instruction = instruction_for(change.op, word.size());
-  const auto by = word.size() == 4 ? update_by<std::uint32_t> : update_by<std::uint64_t>;
-  std::optional<std::uint64_t> old;
-  while (!old) {
-    const Armed armed(instruction.section);
-    const auto write = [&] { old = by(instruction.sequence, armed.slot, word, change); };
-    if (boot_time() >= deadline || !try_abortable_write(word, write)) return std::nullopt;
+  const bool is_wide = word.size() == 8;
+  const Instruction& it =
+      kInstructions[2 * static_cast<std::size_t>(change.op) + (is_wide ? 1 : 0)];
+  std::uint64_t old = is_wide ? change.expected : static_cast<std::uint32_t>(change.expected);
+  for (bool done = false; !done;) {
+    const Armed armed(it.section);
+    const auto write = [&] { done = it.sequence(word.data(), &old, armed.slot, change.operand); };
+    if (has_come(deadline) || !try_abortable_write(word, write)) return std::nullopt;
   }
   return old;
 }
@@ -276,7 +309,7 @@ bool has_restartable_writes() noexcept {
 
 std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
   std::size_t done = 0;
-  while (done < from.size() && boot_time() < deadline) {
+  while (done < from.size() && !has_come(deadline)) {
     const std::size_t step = std::min(from.size() - done, kStepBytes);
     if (!try_access({to + done, step}, [&] { std::copy_n(&from[done], step, to + done); })) break;
     done += step;
@@ -291,7 +324,7 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
 std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
                                            const Update& change) noexcept {
   std::uint64_t old = 0;
-  if (boot_time() >= deadline || !try_access(word, [&] { old = update(word, change); }))
+  if (has_come(deadline) || !try_access(word, [&] { old = update(word, change); }))
     return std::nullopt;
   return old;
 }

@@ -11,9 +11,23 @@
 #include <csignal>
 #include <thread>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "values/boot_time.hpp"
+
+namespace {
+thread_local bool stops_in_next_reading = false;
+}
+
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
+extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
+  const int result = __real_clock_gettime(clock, time);
+  if (clock == CLOCK_BOOTTIME && std::exchange(stops_in_next_reading, false)) ::usleep(200'000);
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 
 namespace stile::values {
 namespace {
@@ -32,6 +46,18 @@ TEST(Timely, CopiesEveryLengthAndNoMore) {
     ASSERT_EQ(to.back(), std::byte{0});
   }
 }
+
+#ifdef __x86_64__
+TEST(Timely, AThreadThatStopsInASystemCallForTheTimeWritesNothingLate) {
+  std::uint64_t value = 0;
+  const MutableBytes word = std::as_writable_bytes(std::span(&value, 1));
+  stops_in_next_reading = true;
+  EXPECT_EQ(update_before(boot_time() + 100ms, word, {AtomicOp::add, 1}), std::nullopt);
+  stops_in_next_reading = true;
+  EXPECT_EQ(copy_before(boot_time() + 100ms, std::array{std::byte{1}}, word.data()), 0U);
+  EXPECT_EQ(value, 0U);
+}
+#endif
 
 // A loop of compare-and-swap would.
 TEST(TimelyTimed, AnAddDoesNotStarveBesideThreadsThatAdd) {
