@@ -8,6 +8,7 @@
 
 #include "node/lane_news.hpp"
 #include "node/outbound/aftermath.hpp"
+#include "protocol/wire.hpp"
 
 namespace stile::handoff {
 namespace {
@@ -354,9 +355,7 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
     job.landed_bytes += issued.batch.bytes;
   } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
     job.error = explain(status);
-    const bool is_rejected =
-        status == Errc::bad_key || status == Errc::out_of_bounds || status == Errc::access_denied;
-    if (const auto news = shared_.news.lock(); news && is_rejected)
+    if (const auto news = shared_.news.lock(); news && protocol::wire::is_rejection(status))
       news->count_endpoint_error(status);
   } else if (!job.tickets->handle_refusal(now)) {
     job.error = explain(status, ": for 30 s it has been copying another writer's bytes there");
@@ -566,6 +565,8 @@ void Feeder::finish(Job& job) noexcept {
     stalled_bytes_ = 0;
   }
   const bool may_land = job.in_doubt && (job.is_barrier || (job.is_push() && !job.has_landed()));
+  if (may_land && job.abandoned && job.error && protocol::wire::is_rejection(job.error->code()))
+    job.error = explain(Errc::cancelled);  // A rejection would say that no more of it lands.
   if (!may_land || !shared_.failures_are_final || job.abandoned) return report(job);
   job.is_expiring = true;
   expiring_.push_back(job);

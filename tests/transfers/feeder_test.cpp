@@ -91,6 +91,13 @@ TEST_F(AFeeder, GivesARefusalThatMetAnOutageOnceThePeerIsBack) {
   EXPECT_EQ(code_of(transfer.wait(0s)), Errc::out_of_bounds);
 }
 
+TEST_F(AFeeder, DoesNotCallSuchATransferRefusedIfItIsAbandoned) {
+  const auto job = run_refused_push_into_an_outage(1h);
+  ASSERT_NE(job->feeder, nullptr);
+  feeder.abandon(*job, now);
+  EXPECT_EQ(code_of(Transfer(job).wait(0s)), Errc::cancelled);
+}
+
 TEST_F(AFeeder, LeavesSuchATransferInDoubtAtItsDeadline) {
   const Transfer transfer(run_refused_push_into_an_outage(5s));
   const Instant failed_at = now;
