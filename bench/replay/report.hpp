@@ -53,7 +53,7 @@ struct Report {
   Counters counters;
   std::vector<Second> timeline;
   std::vector<std::uint64_t> rdma_bytes;  ///< Received on each fabric lane, if those have RDMA.
-  /// One that had next to none of the payload, in all or from some peer. It is probably broken.
+  /// One that had next to none of the payload. It is probably broken.
   std::optional<std::size_t> idle_rdma_lane;
 
   [[nodiscard]] bool passed() const { return wrong.total() == 0 && handoffs.unfinished == 0; }

@@ -30,6 +30,9 @@ class InboxServer {
     Hold(const Hold&) = delete;
     Hold& operator=(const Hold&) = delete;
     ~Hold();
+
+   private:
+    Birth birth_;
   };
 
   /// The slots' file has the socket's path and ".slots". It fails if the blocks that wait there do

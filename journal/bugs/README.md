@@ -116,6 +116,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Operations, errors and memory
 
+- [A target that was stopped in a system call for the time wrote after the reset](stop-in-clock-call-lets-write-land-late.md)
 - [A busy endpoint left its living peer for the machine that had been given the peer's first address](busy-endpoint-deserts-living-peer.md)
 - [A loop of connect, put and close grew its process by 700 MB a second](closed-endpoints-pile-up.md)
 - [With bundles far smaller than a piece, a target said so much that its origin hung up](crumbs-are-each-acknowledged.md)
@@ -749,6 +750,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inboxes and transfers
 
+- [A child that was forked during an `InboxServer::Hold` never received a block](forked-child-inherits-inbox-hold.md)
+- [A push that was refused and then abandoned said `bad_key`, and went on landing](abandoned-refusal-still-lands.md)
 - [With final failures, `quiesce()` ended a push whose bytes then landed](quiesce-ends-push-that-still-lands.md)
 - [A check or an empty put froze `Grant::advanced_at()`](check-freezes-advanced-at.md)
 - [Abandoning one transfer gives another `peer_failed` from a healthy peer](abandon-fails-a-cancelled-sibling.md)

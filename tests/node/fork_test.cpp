@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <future>
 
+#include "node/calls/services.hpp"
 #include "stile/control.hpp"
+#include "stile/inbox_server.hpp"
 #include "stile/shared_region.hpp"
 #include "support/forked_child.hpp"
 #include "support/pair.hpp"
@@ -140,6 +142,23 @@ TEST_F(Fork, AChildCanStartANodeOfItsOwn) {
   EXPECT_TRUE(ForkedChild::at_rest(start_afresh).succeeds());
   EXPECT_EQ(must(all_->shared.counter(kCounter)), 6U);
   expect_parent_unharmed();
+}
+
+TEST_F(Fork, AChildsInboxesAreNotHeldByItsParentsHold) {
+  const auto call_an_inbox = [] {
+    node::Services services;
+    node::Services::DueRing ring;
+    return services.handle(Service::inbox, {Address()}, {}, ring).status;
+  };
+  std::optional<InboxServer::Hold> hold(std::in_place);
+  const auto in_child = [&] {
+    EXPECT_EQ(call_an_inbox(), Errc::not_found);
+    const InboxServer::Hold own;
+    hold.reset();
+    EXPECT_EQ(call_an_inbox(), Errc::try_again);
+  };
+  EXPECT_TRUE(ForkedChild::at_rest(in_child).succeeds());
+  EXPECT_EQ(call_an_inbox(), Errc::try_again);
 }
 
 TEST_F(Fork, AChildMayGoOnUsingASharedRegion) {

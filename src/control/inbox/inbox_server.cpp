@@ -161,11 +161,11 @@ class BlockLender {
 }  // namespace control
 
 InboxServer::Hold::Hold() {
-  ++node::Services::inbox_holds;
+  node::Services::count_inbox_holds(1);
 }
 
 InboxServer::Hold::~Hold() {
-  --node::Services::inbox_holds;
+  if (!birth_.inherited()) node::Services::count_inbox_holds(-1);
 }
 
 Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,

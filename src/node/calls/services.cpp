@@ -1,5 +1,8 @@
 #include "node/calls/services.hpp"
 
+#include <unistd.h>
+
+#include <atomic>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -9,6 +12,28 @@
 
 namespace stile {
 namespace node {
+namespace {
+
+struct alignas(8) InboxHolds {
+  pid_t process;
+  int count;
+};
+std::atomic<InboxHolds> inbox_holds{};
+
+bool are_inboxes_held() {
+  const InboxHolds holds = inbox_holds;
+  return holds.count > 0 && holds.process == ::getpid();
+}
+
+}  // namespace
+
+void Services::count_inbox_holds(int change) noexcept {
+  const pid_t self = ::getpid();
+  InboxHolds old = inbox_holds;
+  while (!inbox_holds.compare_exchange_weak(old,
+                                            {self, (old.process == self ? old.count : 0) + change}))
+    continue;
+}
 
 bool Services::add(Service service, CallHandler& handler) {
   const std::lock_guard lock(mutex_);
@@ -33,7 +58,7 @@ void Services::remove(Service& service) {
 CallResult Services::handle(Service service, const Caller& caller, Bytes request,
                             DueRing& ring) noexcept {
   std::unique_lock lock(mutex_);
-  if (service == Service::inbox && inbox_holds > 0) return {.status = Errc::try_again};
+  if (service == Service::inbox && are_inboxes_held()) return {.status = Errc::try_again};
   const auto found = entries_.find(service);
   if (found == entries_.end() || found->second.stopping) return {.status = Errc::not_found};
   Entry& entry = found->second;

@@ -19,9 +19,9 @@ class Services {
   };
 
  public:
-  /// How many InboxServer::Hold there are. It is the process's, since a node answers from its
-  /// start.
-  static inline std::atomic<int> inbox_holds{0};
+  /// An InboxServer::Hold has come or gone. The count is the process's, since a node answers from
+  /// its start. A forked child begins with none.
+  static void count_inbox_holds(int change) noexcept;
 
   /// A handler's doorbell, which rings when this lets go of it. Until then its call is running.
   using DueRing = std::unique_ptr<Doorbell, Ring>;
