@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)

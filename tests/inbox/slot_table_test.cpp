@@ -62,6 +62,15 @@ TEST_F(Slots, AreNotAllClaimedByOneSenderThatThenSticks) {
   EXPECT_FALSE(open(2, 1).keys.empty());
 }
 
+// It passes only if it sees its bug: journal/bugs/dead-senders-keep-their-shares.md.
+TEST_F(Slots, KnownIssueDeadSendersKeepTheirShares) {
+  for (std::uint64_t dead = 0; dead < 3; ++dead) open(dead, 1);
+  now += 1min;
+  Sender alone = open(3, 1000);
+  for (int claim = 0; claim < 10; ++claim) ask(alone, Kind::claim);
+  EXPECT_LT(alone.keys.size(), kSlots / 2);
+}
+
 struct TricklingSenders : Slots {
   /// As many as there are slots have asked, and then made no call for two seconds. Some have just
   /// landed a byte.
