@@ -51,10 +51,13 @@ TEST(Timely, CopiesEveryLengthAndNoMore) {
 TEST(Timely, AThreadThatStopsInASystemCallForTheTimeWritesNothingLate) {
   std::uint64_t value = 0;
   const MutableBytes word = std::as_writable_bytes(std::span(&value, 1));
-  stops_in_next_reading = true;
-  EXPECT_EQ(update_before(boot_time() + 100ms, word, {AtomicOp::add, 1}), std::nullopt);
-  stops_in_next_reading = true;
-  EXPECT_EQ(copy_before(boot_time() + 100ms, std::array{std::byte{1}}, word.data()), 0U);
+  const auto in_the_stop = [] {
+    const Duration deadline = boot_time() + 100ms;
+    stops_in_next_reading = true;
+    return deadline;
+  };
+  EXPECT_EQ(update_before(in_the_stop(), word, {AtomicOp::add, 1}), std::nullopt);
+  EXPECT_EQ(copy_before(in_the_stop(), std::array{std::byte{1}}, word.data()), 0U);
   EXPECT_EQ(value, 0U);
 }
 #endif
