@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
@@ -23,6 +24,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [In LMCache, the pages that a dead peer was writing stay taken](lmcache-dead-writers-pages-stay-taken.md)
+- [With LMCache's synchronous PD backend, a restarted decode loses slots to a living prefill](lmcache-sync-restarted-decode-loses-its-slots.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
@@ -115,6 +117,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Operations, errors and memory
 
+- [A target that was stopped in a system call for the time wrote after the reset](stop-in-clock-call-lets-write-land-late.md)
 - [A busy endpoint left its living peer for the machine that had been given the peer's first address](busy-endpoint-deserts-living-peer.md)
 - [A loop of connect, put and close grew its process by 700 MB a second](closed-endpoints-pile-up.md)
 - [With bundles far smaller than a piece, a target said so much that its origin hung up](crumbs-are-each-acknowledged.md)
@@ -295,8 +298,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Names, etcd and who answers
 
-- [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
 - [A claim that failed after its write erased etcd's record of the name](failed-claim-erases-the-record.md)
+- [After a restore of etcd, a name led to a living node that had released it](restore-leads-name-to-node-that-released-it.md)
 - [A reset waited 1.8 s for a process whose restart its endpoint had already reported](reset-waits-again-for-a-reported-restart.md)
 - [After a moment of refusals, a standby got a live peer's notifications](stale-absence-hands-live-peer-to-standby.md)
 - [A peer that restarted during a Mooncake lookup could never be reached again](restart-during-lookup-locks-peer-out-for-good.md)
@@ -748,6 +751,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Inboxes and transfers
 
+- [A child that was forked during an `InboxServer::Hold` never received a block](forked-child-inherits-inbox-hold.md)
+- [A push that was refused and then abandoned said `bad_key`, and went on landing](abandoned-refusal-still-lands.md)
 - [With final failures, `quiesce()` ended a push whose bytes then landed](quiesce-ends-push-that-still-lands.md)
 - [A check or an empty put froze `Grant::advanced_at()`](check-freezes-advanced-at.md)
 - [Abandoning one transfer gives another `peer_failed` from a healthy peer](abandon-fails-a-cancelled-sibling.md)
@@ -796,6 +801,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A NIXL view of two overlapping pools was revoked with one of them](nixl-view-of-overlapping-pools-is-revoked.md)
 - [With a fixed engine id, vLLM's decode never met a restarted prefill](vllm-fixed-engine-id-never-meets-restarted-prefill.md)
 - [vLLM's decode died when a prefill restarted after a failed handshake](vllm-decode-dies-after-a-failed-handshake.md)
+- [With NIXL's connector, unequal cache types gave wrong tokens](vllm-nixl-unequal-types-give-wrong-tokens.md)
+- [An LMCache prompt that was retried in an outage kept its slots for good](lmcache-sync-retry-in-an-outage-leaks-slots.md)
+- [Word of a failed LMCache write could free a chunk that stayed listed](lmcache-sync-failure-frees-a-listed-chunk.md)
 - [With Mooncake's connector, unequal tensor-parallel sizes gave wrong tokens](vllm-mooncake-unequal-ranks-give-wrong-tokens.md)
 - [With a handoff, vLLM's decode gave wrong logprobs for the prompt, or died](vllm-prompt-logprobs-with-a-handoff.md)
 - [An LMCache write that could not begin kept its peer's pages for good](lmcache-restarted-owner-loses-its-pages.md)
