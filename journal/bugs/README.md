@@ -40,6 +40,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 - [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
 - [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
+- [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
 - [A preferred card whose address came late was a fallback for good](late-preferred-card-stays-a-fallback.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
 - [A new endpoint fails with sound lanes, if its first is a relay that is down](dead-first-relay-bars-direct-lanes.md)
@@ -243,7 +244,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Cards and addresses
 
-- [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
 - [A node on a wildcard advertised the card of a spare default route](wildcard-advertises-a-spare-default-route.md)
 - [A card with no route took a peer's only lane from the card that had one](unrouted-card-takes-the-routed-lane.md)
 - [With `cards`, a routed fallback was dialled from a rail, or not at all](preferred-cards-lose-the-routed-fallback.md)

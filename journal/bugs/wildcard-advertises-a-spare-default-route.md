@@ -8,6 +8,6 @@
 
 **Cause.** Routes' metrics were not read, so the card whose name sorts first won.
 
-**Fix.** Of cards that are otherwise equal, the lowest metric wins.
+**Fix.** Of cards that are otherwise equal, the lowest metric wins. At first that compared IPv6 routes of other tables too, as an independent model that tried to break the fix found.
 
 **Test.** `test_a_wildcard_advertises_the_default_route_that_has_the_lowest_metric` in bindings/python/tests/host_names_test.py.

@@ -199,7 +199,23 @@ TEST(EveryLayout, PairsTheManagementNetwork) {
 }
 
 TEST(EveryLayout, PairsTheRailsThatSubnetsOrRoutesShow) {
-  expect_of_all([](const Layout& it) { return !it.shows_rails() || uses_every_rail(it); });
+  expect_of_all([](const Layout& it) {
+    const bool is_left_to_our_fallback = it.own_rails == 1 && it.managed == Managed::only_we &&
+                                         std::popcount(it.peer_rails) == 2 && it.peer_choice > 0;
+    return !it.shows_rails() || is_left_to_our_fallback || uses_every_rail(it);
+  });
+}
+
+// That is right if routers join the networks, and an open bug if not:
+// journal/bugs/lone-rail-is-unused-beside-a-routed-fallback.md
+TEST(PairingKnownIssue, ALoneRailLeavesThePeersOnlyFallbackToOurs) {
+  const Layout layout{.rails = Rails::route_each,
+                      .management = Management::by_default,
+                      .managed = Managed::only_we,
+                      .own_rails = 1,
+                      .peer_rails = 0b11,
+                      .peer_choice = 1};
+  EXPECT_EQ(sources(layout)[0], kManagement);
 }
 
 TEST(EveryLayout, PairsOtherRailsIfBothEndsListThemAlike) {

@@ -193,6 +193,9 @@ def test_a_wildcard_advertises_the_default_route_that_has_the_lowest_metric(isol
         ip(f"addr add fd0{network}::2/64 dev {card} nodad")
         for family in (4, 6):
             ip(f"-{family} route add default dev {card} metric {metric}")
+    ip("-6 rule add from fd08::2 table 101")
+    ip("-6 route add default dev spare table 101 metric 101")
+    ip("-6 route add default dev usual table 101 metric 110")
     for card in ("spare", "usual"):
         eventually(lambda card=card: b"state UP" in subprocess.check_output(["ip", "link", "show", card]))
     for wildcard, host in (("0.0.0.0", "10.9.0.2"), ("::", "[fd09::2]")):

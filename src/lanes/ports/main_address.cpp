@@ -18,13 +18,19 @@ std::string first_label(std::string_view name) {
   return label;
 }
 
+/// For IPv6 the kernel lists every table's routes together.
+bool is_of_main_table(const Host& host, const Route& route) {
+  return route.to.member.is_ipv4() || !host.other_routes ||
+         std::ranges::count(host.routes, route) > std::ranges::count(*host.other_routes, route);
+}
+
 /// The lowest, if the interface has a default route.
 std::optional<std::uint32_t> metric_of_default(const Host& host, const Interface& interface,
                                                bool is_ipv4) {
   std::optional<std::uint32_t> lowest;
   for (const Route& route : host.routes) {
     if (route.to.bits == 0 && route.interface == interface.name &&
-        route.to.member.is_ipv4() == is_ipv4)
+        route.to.member.is_ipv4() == is_ipv4 && is_of_main_table(host, route))
       lowest = std::min(lowest.value_or(route.metric), route.metric);
   }
   return lowest;

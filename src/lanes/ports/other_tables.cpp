@@ -96,8 +96,9 @@ std::optional<std::vector<Route>> read_other_routes(const std::vector<Interface>
     const auto index = first_of<unsigned>(attribute(attributes, RTA_OIF));
     const auto by = std::ranges::find(interfaces, index, &Interface::index);
     if (index != 0 && by == interfaces.end()) return;
-    routes.push_back(
-        {destination(route, attribute(attributes, RTA_DST)), index != 0 ? by->name : ""});
+    routes.push_back({destination(route, attribute(attributes, RTA_DST)),
+                      index != 0 ? by->name : "",
+                      first_of<std::uint32_t>(attribute(attributes, RTA_PRIORITY))});
   };
   if (has_rules && !list<rtmsg>(RTM_GETROUTE, note_route)) return std::nullopt;
   return routes;

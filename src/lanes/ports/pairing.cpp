@@ -124,7 +124,11 @@ class Pairing {
     const auto is_on_its_rail = [&](Index port, Index lane) {
       return !ours_[port].fallback && is_placed(port, lane);
     };
-    if (has_paired_fabric() || !are_kinds_crossed())
+    // A lone rail must leave a lane to our fallback, or all would fail together.
+    const bool has_enough = std::ranges::count(ours_, false, &Port::fallback) > 1 ||
+                            std::ranges::count_if(theirs_, &LaneAddress::fallback) >
+                                std::ranges::count_if(ours_, &Port::fallback);
+    if (has_paired_fabric() || (has_enough && !are_kinds_crossed()))
       pair_all(
           [&](Index port, Index lane) { return is_on_its_rail(port, lane) && uses_[port] == 0; });
     if (std::ranges::any_of(ours_, &Port::either_kind)) reserve_for(routed_fallbacks);
