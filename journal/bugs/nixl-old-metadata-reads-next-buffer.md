@@ -12,4 +12,19 @@
 
 **Test.** `test_stale_metadata_opens_nothing_and_does_not_replace_newer` in bindings/python/tests/nixl_faults_test.py.
 
+**Why the rest cannot be fixed.** Take two programs. In both, the owner registers an address, deregisters it and registers it again, and the reader adds the newer metadata, prepares `(address, size, device)` and reads.
+One means the abandoned buffer, and must fail. The other means the new one, and must succeed. Stile gets the same calls with the same values at both ends, so it must give both the same answer.
+
+**Attempts to refute it.** An independent model tried these. Only the first was run.
+
+| Attempt | Why it fails |
+|---|---|
+| Stamp serialized descriptors with their registration's key | It refutes the argument in part: where the owner serializes a list for each request, Stile makes the bytes, and could make them differ. But a program may send a list once, register its pool again, and send only new metadata. With two processes of 0.3.0, both lists were equal to the byte, and the first read the new pool. A stamp would break that program, and would not reach tuples |
+| Refuse an address whose key has changed, until the peer is removed and added | It refuses the new request too. After the removal both are accepted again |
+| Keep the old key for the first list that is prepared after the change | If the old request is never served, the new one fails. If it is served second, each gets the other's key |
+| Give each registration an address of its own, or keep the old memory from being freed | Descriptors come from the program's own pointers, and a pool reuses its pages without freeing them |
+| Delay the second registration | Nothing limits how long a reader keeps a tuple |
+
+A program can tell Stile which it means: a list that is prepared when its request arrives keeps that metadata's keys.
+
 What is left is an expected failure in bindings/python/tests/known_issues_test.py.

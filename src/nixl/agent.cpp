@@ -46,8 +46,9 @@ Status Agent::register_one(ByteRange range) {
   }
   // The entry is made first, so that no region is left open if there is no memory for it.
   decltype(local_) entry{{place, {}}};
+  std::vector<FileWindow> windows = backend_->windows_in(range);
   return backend_->register_memory(range.offset, range.size_bytes).map([&](Registration made) {
-    entry.begin()->second = {made, 1, ++edition_};
+    entry.begin()->second = {made, 1, ++edition_, 0, std::nullopt, std::move(windows)};
     local_.merge(entry);
     coverage_.reset();
   });
@@ -127,6 +128,14 @@ std::vector<Registration> Agent::registrations() const {
   return all;
 }
 
+std::vector<FileWindow> Agent::windows() const {
+  std::vector<FileWindow> all;
+  for (const auto& [place, local] : local_) {
+    if (local.times > 0) all.insert(all.end(), local.windows.begin(), local.windows.end());
+  }
+  return all;
+}
+
 bool Agent::is_registered(const Registration& registration) const {
   const auto found = local_.find({registration.address, registration.size_bytes});
   return found != local_.end() && found->second.registration.key == registration.key;
@@ -135,7 +144,7 @@ bool Agent::is_registered(const Registration& registration) const {
 // Whoever gives keys out calls this first.
 const std::shared_ptr<const Coverage>& Agent::publish() {
   if (coverage_) return coverage_;
-  coverage_ = std::make_shared<const Coverage>(registrations());
+  coverage_ = std::make_shared<const Coverage>(registrations(), windows());
   for (auto& [place, local] : local_) {
     if (local.published_at != 0) continue;
     local.published_at = edition_;
@@ -151,6 +160,7 @@ Result<std::string> Agent::metadata() {
     std::ignore = publish();
     metadata.edition = edition_;
     metadata.registrations = registrations();
+    metadata.windows = windows();
     return metadata.encode();
   });
 }
@@ -159,7 +169,8 @@ Result<std::string> Agent::add_peer(std::string_view metadata) {
   Result<Metadata> decoded = Metadata::decode(metadata);
   if (!decoded) return tl::unexpected(decoded.error());
   const Remote fresh{decoded->edition,
-                     std::make_shared<const Coverage>(std::move(decoded->registrations))};
+                     std::make_shared<const Coverage>(std::move(decoded->registrations),
+                                                      std::move(decoded->windows))};
   const std::lock_guard lock(mutex_);
   return backend_->add_peer(*decoded).and_then([&](const auto& peer) -> Result<std::string> {
     Remote& known = remote_[peer->name];
@@ -213,7 +224,7 @@ Result<std::shared_ptr<const Plan>> Agent::plan(Operation operation, const Selec
         planner.add(local.list.at(here, local_hint), remote.list.at(there, remote_hint));
     if (!added) return tl::unexpected(added.error());
   }
-  return planner.finish();
+  return planner.finish((operation == Operation::read ? local : remote).list.windows());
 }
 
 }  // namespace stile::nixl

@@ -47,6 +47,7 @@ class Agent {
     std::uint64_t published_at = 0;   ///< The first edition in which its key was given out, or 0.
     /// One around it, whose key has been given out whenever its own has.
     std::optional<Registration> pool{};
+    std::vector<FileWindow> windows{};
   };
   struct Remote {
     std::uint64_t edition = 0;
@@ -57,6 +58,7 @@ class Agent {
   [[nodiscard]] Status deregister_one(ByteRange range);
   void pass_on_views(const Registration& pool);
   [[nodiscard]] std::vector<Registration> registrations() const;
+  [[nodiscard]] std::vector<FileWindow> windows() const;
   [[nodiscard]] const std::shared_ptr<const Coverage>& publish();
   [[nodiscard]] bool is_registered(const Registration& registration) const;
 

@@ -1,8 +1,10 @@
 #include "nixl/backend.hpp"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 
@@ -115,6 +117,17 @@ Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64
     watches_.emplace(key, DeviceWatch(*device));
   regions_.emplace(key, std::move(*region));
   return Registration{address, size_bytes, key};
+}
+
+std::vector<FileWindow> Backend::windows_in(ByteRange memory) const {
+  std::vector<FileWindow> windows;
+  const std::lock_guard lock(mutex_);
+  if (!memory_map_) return windows;
+  for (const auto& each : memory_map_->shared_files(memory_at(memory.offset, memory.size_bytes))) {
+    const std::array file{host_ != 0 ? host_ : self_->address_space, each.device, each.inode};
+    windows.push_back({each.start, each.end, XXH3_64bits(&file, sizeof file) | 1U, each.offset});
+  }
+  return windows;
 }
 
 Status Backend::deregister_memory(RegionKey key) {
@@ -319,6 +332,7 @@ Status Backend::close() {
       if (const Status revoked = region.revoke(); !revoked) status = revoked;
     }
     regions_.clear();
+    memory_map_.reset();
   }
   messenger_.flush(TransferOptions::kLeastDeadline);
   // Closing would end a write that can still land, on whatever its receiver puts there next.

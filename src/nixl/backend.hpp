@@ -19,6 +19,7 @@
 #include "stile/device.hpp"
 #include "stile/node.hpp"
 #include "stile/transfers.hpp"
+#include "values/memory_map.hpp"
 
 namespace stile::nixl {
 
@@ -53,6 +54,7 @@ class Backend {
 
   [[nodiscard]] Result<Registration> register_memory(std::uint64_t address,
                                                      std::uint64_t size_bytes);
+  [[nodiscard]] std::vector<FileWindow> windows_in(ByteRange memory) const;
   /// Cancels the transfers that use the memory, and waits for them. On return neither they nor any
   /// peer touches it, unless it gives device_failed.
   [[nodiscard]] Status deregister_memory(RegionKey key);
@@ -114,6 +116,7 @@ class Backend {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
   std::unordered_map<RegionKey, Region> regions_;
+  std::optional<values::MemoryMap> memory_map_{std::in_place};  // Until it is closed.
   std::unordered_map<RegionKey, DeviceWatch> watches_;  // Until that memory is known to be free.
   std::vector<Running> running_;                        // And some that are done.
   std::size_t prune_at_ = 0;

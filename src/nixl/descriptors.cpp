@@ -19,7 +19,8 @@ std::pair<std::uint64_t, std::uint64_t> place_of(const Registration& registratio
 
 }  // namespace
 
-Coverage::Coverage(std::vector<Registration> registrations) {
+Coverage::Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows)
+    : windows_(std::move(windows)) {
   std::ranges::sort(registrations, {}, place_of);
   for (const Registration& each : registrations) {
     (sorted_.empty() || each.end() > sorted_.back().end() ? sorted_ : nested_).push_back(each);

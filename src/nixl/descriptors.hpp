@@ -13,7 +13,9 @@ namespace stile::nixl {
 /// One agent's registrations, which may overlap, at one moment.
 class Coverage {
  public:
-  explicit Coverage(std::vector<Registration> registrations);
+  explicit Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows = {});
+
+  [[nodiscard]] std::span<const FileWindow> windows() const { return windows_; }
 
   /// Whether some bytes of a registration that only `older` has are in one that only this has.
   [[nodiscard]] bool has_replaced_any_of(const Coverage& older) const;
@@ -29,6 +31,7 @@ class Coverage {
  private:
   std::vector<Registration> sorted_;  // None is inside another, so their ends are sorted too.
   std::vector<Registration> nested_;  // The rest, in the same order.
+  std::vector<FileWindow> windows_;
 };
 
 /// `count` descriptors of one size, one every `stride_bytes`.
@@ -51,6 +54,7 @@ class PreparedList {
 
   [[nodiscard]] const std::shared_ptr<const Peer>& owner() const { return owner_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::span<const FileWindow> windows() const { return coverage_->windows(); }
 
   /// `index` must be below size(). `hint` starts at 0, and makes the next index nearby quick.
   [[nodiscard]] Piece at(std::uint64_t index, std::size_t& hint) const;

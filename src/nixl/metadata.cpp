@@ -32,6 +32,10 @@ tl::unexpected<Error> refuse(std::string_view why) {
   return fail(Errc::invalid_argument, fmt::format("an agent's metadata {}", why));
 }
 
+/// Each word of a window goes as the key of one byte at this address, which no memory has. To
+/// release 0.3 those are registrations that no descriptor names.
+constexpr std::uint64_t kWindowAddress = UINT64_MAX - 1;
+
 std::optional<Metadata> parse(std::string_view bytes) {
   Header header;
   if (!take(bytes, kMagic.size() + sizeof kVersion) || !unpack(bytes, header)) return std::nullopt;
@@ -44,11 +48,18 @@ std::optional<Metadata> parse(std::string_view bytes) {
 
   Metadata metadata{std::string(*name), *address, header.host, header.edition & kEditionMask};
   metadata.process = static_cast<std::uint32_t>(header.edition >> kEditionBits);
+  std::string words;
   for (Registration each; unpack(bytes, each);) {
     if (each.end() < each.address) return std::nullopt;
-    metadata.registrations.push_back(each);
+    if (each.address == kWindowAddress && each.size_bytes == 1) {
+      pack(words, each.key);
+    } else {
+      metadata.registrations.push_back(each);
+    }
   }
-  if (!bytes.empty()) return std::nullopt;
+  std::string_view windows = words;
+  for (FileWindow each; unpack(windows, each);) metadata.windows.push_back(each);
+  if (!bytes.empty() || !windows.empty()) return std::nullopt;
   return metadata;
 }
 
@@ -62,6 +73,10 @@ std::string Metadata::encode() const {
        Header{host, edition | std::uint64_t{process} << kEditionBits,
               static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
   bytes.append(name).append(lanes);
+  for (const FileWindow& each : windows) {
+    for (const std::uint64_t word : {each.begin, each.end, each.file, each.offset})
+      pack(bytes, Registration{kWindowAddress, 1, RegionKey{word}});
+  }
   for (const Registration& each : registrations) pack(bytes, each);
   return with_checksum(std::move(bytes));
 }

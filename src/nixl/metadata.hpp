@@ -27,6 +27,14 @@ struct Registration {
   friend bool operator==(const Registration&, const Registration&) = default;
 };
 
+/// Registered addresses that are a shared mapping of a file, from `offset` on.
+struct FileWindow {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  std::uint64_t file = 0;  ///< A hash of its host, device and inode, and not 0.
+  std::uint64_t offset = 0;
+};
+
 /// It may be a device's, so nothing in this layer reads or writes it.
 inline std::span<std::byte> memory_at(std::uint64_t address, std::uint64_t size_bytes) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): NIXL's callers give pointers as integers.
@@ -40,6 +48,7 @@ struct Metadata {
   std::uint64_t edition = 0;  ///< It grows whenever the agent's registrations change.
   std::vector<Registration> registrations{};
   std::uint32_t process = 0;  ///< As this_process(), or 0 if the agent does not say.
+  std::vector<FileWindow> windows{};
 
   /// The same for agents whose addresses mean the same bytes. Rarely, for others on their host too.
   [[nodiscard]] std::uint64_t address_space() const {

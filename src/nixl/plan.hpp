@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "nixl/file_ranges.hpp"
 #include "nixl/footprint.hpp"
 #include "nixl/peer.hpp"
 #include "stile/pages.hpp"
@@ -19,6 +20,7 @@ struct Plan {
   Pages remote;
   std::vector<RegionKey> local_keys;  ///< Sorted.
   mutable Footprint destination;      ///< Under the sequencer's lock.
+  FileRanges files{};                 ///< Of the destination.
 };
 
 }  // namespace stile::nixl

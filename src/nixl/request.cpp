@@ -29,10 +29,12 @@ Status Planner::add(const Piece& local, const Piece& remote) {
   return {};
 }
 
-std::shared_ptr<const Plan> Planner::finish() {
+std::shared_ptr<const Plan> Planner::finish(std::span<const FileWindow> windows) {
   PageList& destination = operation_ == Operation::read ? local_ : remote_;
+  Footprint footprint = destination.take_footprint();
+  FileRanges files(windows, footprint.bounds());
   return std::make_shared<const Plan>(Plan{operation_, peer_, local_.pages(), remote_.pages(),
-                                           local_.keys(), destination.take_footprint()});
+                                           local_.keys(), std::move(footprint), std::move(files)});
 }
 
 Status Request::post(Backend& backend, std::optional<std::string_view> message) {

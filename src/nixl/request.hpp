@@ -24,7 +24,8 @@ class Planner {
   Planner(Operation operation, std::shared_ptr<const Peer> peer);
 
   [[nodiscard]] Status add(const Piece& local, const Piece& remote);
-  [[nodiscard]] std::shared_ptr<const Plan> finish();
+  /// `windows` are those of the destination's owner.
+  [[nodiscard]] std::shared_ptr<const Plan> finish(std::span<const FileWindow> windows = {});
 
  private:
   Operation operation_;

@@ -75,6 +75,9 @@ const Sequencer::Entry* Sequencer::find_blocker(const Plan& plan, std::size_t en
         (earlier.plan.get() == &plan || earlier.plan->destination.overlaps(plan.destination))) {
       return &earlier;
     }
+    if (!plan.files.empty() && plan.files.meet(earlier.plan->files, earlier.owner == owner) &&
+        earlier.may_write())
+      return &earlier;
   }
   return nullptr;
 }

@@ -1,6 +1,7 @@
 #include "values/memory_map.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <fstream>
@@ -25,6 +26,31 @@ class MemoryMaps : public testing::Test {
 
   ScratchDirectory directory_;
 };
+
+TEST_F(MemoryMaps, OnlyASharedMappingNamesItsFileWhetherQueriedOrRead) {
+  const Mapping memory(3);
+  const std::size_t page = Mapping::page_bytes();
+  const values::File file(::memfd_create("a pool", 0));
+  struct stat status {};
+  ASSERT_EQ(::fstat(file.get(), &status), 0);
+  for (const int at : {1, 2}) {
+    ASSERT_NE(::mmap(memory.pages(at, 1).data(), page, PROT_READ,
+                     MAP_FIXED | (at == 1 ? MAP_SHARED : MAP_PRIVATE), file.get(),
+                     static_cast<off_t>(26 * page)),
+              MAP_FAILED);
+  }
+  const auto check = [&](const MemoryMap& map) {
+    EXPECT_EQ(map.shared_files(memory.all()).size(), 1U);
+    const auto files = map.shared_files(memory.pages(1, 2).subspan(5));
+    ASSERT_EQ(files.size(), 1U);
+    EXPECT_EQ(files[0].end - files[0].start, page - 5);
+    EXPECT_EQ(files[0].offset, 26 * page + 5);
+    EXPECT_EQ(files[0].device, status.st_dev);
+    EXPECT_EQ(files[0].inode, status.st_ino);
+  };
+  check(MemoryMap());
+  check(as_text());
+}
 
 TEST_F(MemoryMaps, ARangeIsAsWeakAsItsWeakestPageWhetherQueriedOrRead) {
   using enum Protection;

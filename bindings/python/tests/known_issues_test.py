@@ -1,8 +1,6 @@
 """Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
 
 import contextlib
-import mmap
-import os
 import subprocess
 
 import numpy as np
@@ -11,7 +9,7 @@ import stile
 from engines import PAGE, SIZE, Worker
 from stile import nixl
 from stile.mooncake import TransferEngine, _names
-from support import MIB, PATIENCE_S, StillOpen, eventually, ip, private_host
+from support import MIB, PATIENCE_S, StillOpen, ip, private_host
 
 
 def known_issue(journal_file, raises=StillOpen):
@@ -84,30 +82,6 @@ def test_an_abandoned_requests_descriptors_do_not_read_the_next_buffer(ranks) ->
         reader.there = reader.agent.prep_xfer_dlist(name, abandoned, "DRAM")
         reader.move("READ", [0], [0])
     if reader.pool.any():
-        raise StillOpen
-
-
-@known_issue("two-agents-one-pool-lose-order")
-def test_writes_keep_their_order_through_two_mappings_of_one_file(rank) -> None:
-    sender, receivers, writes, pages = rank("sender"), [rank("first"), rank("second")], [], []
-    sender.pool[0], sender.pool[1], size = 1, 2, sender.pool[0].nbytes
-    with open(os.memfd_create("pool"), "r+b") as file:
-        file.truncate(size)
-        for source, receiver in enumerate(receivers):
-            pages.append(np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8))
-            receiver.pool, receiver.pages = pages[-1], [(pages[-1].ctypes.data, size, 0)]
-            receiver.agent.register_memory(receiver.pages, "DRAM")
-            sender.meet(receiver)
-            writes.append(sender.prepare("WRITE", [source], [0]))
-    sender.agent.node.inject(stile.Fault.STALL, peer=receivers[0].agent.node.address)
-    for write in writes:
-        sender.agent.transfer(write)
-    with contextlib.suppress(nixl.nixlRemoteDisconnectError):  # The first fails, if the next waits.
-        eventually(lambda: pages[0].any() or sender.agent.check_xfer_state(writes[0]) == "DONE")
-        sender.agent.node.clear_faults()
-        for write in writes:
-            sender.finish(write)
-    if (pages[0] == 1).any():
         raise StillOpen
 
 
