@@ -24,7 +24,7 @@
 | Files sent as registrations of no bytes | Built. 0.3.0 refused the metadata as malformed |
 | **Files sent as registrations at an address that no memory has** | Chosen. READs work both ways with a build of 0.3.0 |
 
-**Cost.** An agent keeps one more descriptor. A registration looks at the process's mappings once more, which before Linux 6.11 means reading their list. Metadata grows by 96 bytes for each shared mapping under a registration, and is unchanged for private memory.
+**Cost.** An agent keeps one more descriptor. A registration looks at the process's mappings once more, which before Linux 6.11 means reading their list. Metadata grows by 96 bytes for each shared mapping under a registration, and is unchanged for private memory. Planning a transfer looks at each such mapping of its destination. None of this was timed.
 
 **Test.** bindings/python/tests/nixl_mappings_test.py, whose first two fail without the fix.
 
