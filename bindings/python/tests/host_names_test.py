@@ -197,7 +197,8 @@ def test_a_wildcard_advertises_the_default_route_that_has_the_lowest_metric(isol
     ip("-6 route add default dev spare table 101 metric 101")
     ip("-6 route add default dev usual table 101 metric 110")
     for card in ("spare", "usual"):
-        eventually(lambda card=card: b"state UP" in subprocess.check_output(["ip", "link", "show", card]))
+        show = ["ip", "link", "show", card]
+        eventually(lambda show=show: b"state UP" in subprocess.check_output(show))
     for wildcard, host in (("0.0.0.0", "10.9.0.2"), ("::", "[fd09::2]")):
         with stile.Node(stile.Config.on_host(wildcard, key=stile.ClusterKey.generate())) as node:
             assert hosts_of(node) == {host}
