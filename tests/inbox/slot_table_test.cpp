@@ -196,6 +196,20 @@ TEST_F(AFullTable, ForgetsTheLongSilentBeforeASenderInAnOutage) {
   EXPECT_EQ(ask_as(kLive, 0, Kind::resume), Errc::ok);
 }
 
+TEST_F(AFullTable, DoesNotForgetItsLatestSenderForHavingOneStreamMore) {
+  fill_around(2, 1min);
+  now += 2s;
+  EXPECT_EQ(ask_as(kNewcomer, 0), Errc::ok);
+  EXPECT_EQ(ask_as(kLive, 0, Kind::resume), Errc::ok);
+}
+
+TEST_F(AFullTable, KnownIssueOneProcessPushesOutASenderInALongOutage) {
+  fill_around(kStreams - 1, 11min);
+  now += kIdlenessAllowed;
+  EXPECT_EQ(ask_as(kLive, kStreams), Errc::ok);
+  EXPECT_EQ(ask_as(kStreams - 1, 0, Kind::resume), Errc::peer_restarted);
+}
+
 TEST_F(AFullTable, LetsNoProcessPushAnotherOut) {
   fill_around(kStreams - 1, 1min);
   EXPECT_EQ(ask_as(kLive, kStreams), Errc::try_again);

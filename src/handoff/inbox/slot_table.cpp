@@ -112,7 +112,7 @@ bool SlotTable::forget_one(Instant now) {
     });
     auto& most = largest->second.by_age;
     if (is_quiet(most.front(), now)) {
-      loser = &most.front();
+      if (stalest == nullptr || most.size() > most_streams_ / 8) loser = &most.front();
     } else {
       make_youngest(most.front());
       if (stalest == nullptr || most.size() > most_streams_ / 2) return false;
