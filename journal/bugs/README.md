@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 75 fixed in part and 637 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 26 are open, 78 fixed in part and 659 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -34,6 +34,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)
 - [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
 
@@ -825,4 +826,3 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
 - [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
 - [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)
-- [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)

@@ -6,6 +6,7 @@ These were seen on older code, or inferred from the design. None has a test.
 - Late in an outage, a fabric lane that passes only handshakes [may hide a sound one with a much longer RTT](../when-a-split-heals.md#a-false-leader). A live peer [has also failed](../breaking-names-nixl-and-rdma.md) when data returned 110 ms before the deadline.
 - Behind a relay that still took connections, on busy cores, [an outcome took 2.43 s](../checking-every-promise.md#what-was-found).
 - A live peer was reported as failed [once under TSan](../bugs-found.md#not-explained-a-cold-endpoint-failed-under-tsan), and [once on a saturated thread that shared its core](../tests-that-failed-by-chance.md#running-them-crowded).
+- While its only lane was being damaged and its cores were shared with a compiler, a block of 2 MiB once stood still for 1,050 ms, where the history allows 1,000. On cores of their own, the longest of 50 such episodes was 743 ms.
 - Over Soft-RoCE, [some steps broke the rules on time](../rdma-lanes.md), which may be the emulator's doing. Its kernel can also panic.
 - Memory [grew by 8%](../08-the-history-check.md) in one soak test, and an idle peer [took 30.6 KiB](../measuring-release-0.3.md) among 512 nodes, where the bound is 14.
 - Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md). Two tests of slow lanes have failed by chance: [one in 24 runs under TSan](../one-rule-for-a-late-lane.md#what-is-left), and [the other once](../a-gate-that-can-be-trusted.md).
@@ -16,5 +17,8 @@ These were seen on older code, or inferred from the design. None has a test.
 - In six of 168 random scenes, work failed though a lane had been sound for 0.3 to 1.1 s. Three had a fabric that passed only SYNs.
 - With a denied key, one lane that drops SYNs and 30 endpoints, resets once failed only after 3.4 s.
 - A crowd on a busy thread might get `peer_failed` from a peer that restarted after more than 2 s. Four runs with 2,000 endpoints did not show it.
+- vLLM's `MultiConnector` does not pass on the calls that copy to a host buffer, so on a TPU or XPU prefill might copy nothing. The guard does not compare pipeline-parallel sizes. A sliding window might hand off null blocks, and an abort might hit a retry that has the same id.
+- A member whose handshake lists an invalid address might get a block confirmed that the agent's file then calls damaged.
+- NIXL's exit might give up on a long notification after 2 s, though it is making progress.
 - Under `ulimit -v`, Mooncake's freed buffers once filled the limit after 16,384 holes.
 - While libfabric waited for relays, 16 peers once took two cores.
