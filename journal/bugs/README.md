@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 26 are open, 78 fixed in part and 659 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 26 are open, 79 fixed in part and 658 fixed.
 [Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -34,6 +34,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)
 - [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
@@ -476,7 +477,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ### Python
 
-- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 - [An exit cancelled a block that waited behind 30 s of the process's own moving work](exit-ignores-work-that-is-never-held.md)
 - [The mapping under a tensor can be closed while the tensor is in use](python-tensor-does-not-keep-its-mapping.md)
 - [Under Python, the process ended if memory ran out just as a thread started, or first threw](new-thread-without-memory-ends-python.md)

@@ -1,6 +1,6 @@
 # A NumPy array could be resized under its region
 
-**Status:** fixed.
+**Status:** fixed in part: `ctypes.resize` is not refused for memory that Stile was given through a pointer or a PyTorch tensor.
 
 **Found by** an independent model that tested the Python package.
 
