@@ -357,7 +357,8 @@ Outbound::Access::~Access() {
   if (outbound_.closing_ && !origin.has_channels()) outbound_.wake(&signals);
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
-  const bool completed = std::exchange(outbound_.completed_, false);
+  const bool completed = outbound_.completed_;
+  outbound_.completed_ = false;
   if (completed) outbound_.announcing_.fetch_add(1, std::memory_order_relaxed);
   outbound_.mutex_.unlock();
 

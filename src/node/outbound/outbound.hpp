@@ -216,14 +216,14 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   alignas(64) [[no_unique_address]] mutable Mutex mutex_;
   bool attending_ : 1 = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool held_back_ : 1 = false;  // The origin was full, and nobody is woken for submissions either.
+  bool completed_ : 1 = false;  // Since the lock was taken.
   bool failure_published_ = false;
-  bool completed_ = false;  // Since the lock was taken.
+  bool flooded_ = false;  // Its buffers have grown large since they were last freed.
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
   PeerLanes lanes_;
   [[no_unique_address]] PeerIdentity identity_{lanes_.named()};
-  bool flooded_ = false;  // Its buffers have grown large since they were last freed.
   protocol::Seeker::Part part_;
   std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;

@@ -134,11 +134,11 @@ class PeerIdentity {
   std::vector<Finding> bystanders_;  // One for a lane at most.
   Instant newcomer_at_{};            // When a process that is not among the findings last answered.
   std::uint16_t held_lanes_ = 0;     // A bit for each that has led to the pinned process.
-  bool is_typed_;
-  bool has_met_ = false;
-  bool is_presumed_ = false;
-  bool fell_silent_ = false;  // The pinned process has, for two seconds.
-  bool was_nowhere_ = false;  // Since it last spoke, every lane has refused or led elsewhere.
+  bool is_typed_ : 1;
+  bool has_met_ : 1 = false;
+  bool is_presumed_ : 1 = false;
+  bool fell_silent_ : 1 = false;  // The pinned process has, for two seconds.
+  bool was_nowhere_ : 1 = false;  // Since it last spoke, every lane has refused or led elsewhere.
 };
 
 }  // namespace stile::node
