@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <tuple>
 
 #include "values/boot_time.hpp"
 #include "values/page_faults.hpp"
@@ -54,6 +55,8 @@ std::atomic_ref<Word> atomic_at(MutableBytes word) {
 
 template <typename Word>
 Word update_word(std::atomic_ref<Word> word, const Update& change) {
+  // ThreadSanitizer survives a fault in this, but not in a write, for which it takes a lock.
+  std::ignore = word.load(std::memory_order_relaxed);
   const auto operand = static_cast<Word>(change.operand);
   switch (change.op) {
     case AtomicOp::add:
