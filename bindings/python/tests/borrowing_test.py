@@ -12,7 +12,7 @@ import types
 import numpy as np
 import pytest
 import stile
-from support import noise
+from support import StillOpen, noise
 
 
 @pytest.mark.parametrize(
@@ -63,6 +63,21 @@ def test_nor_can_a_buffer_of_ctypes(pair, view) -> None:
             resize(values, 1 << 20)
         regions.pop().revoke()
     resize(values, 1 << 20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="journal/bugs/array-is-resized-under-a-region.md"
+)
+def test_nor_one_that_was_given_through_a_pointer(pair) -> None:
+    values = (ctypes.c_uint8 * 4096)()
+    region = pair.target.register(ctypes.pointer(values).contents)
+    try:
+        ctypes.resize(values, 1 << 20)
+    except BufferError:
+        return
+    finally:
+        region.revoke()
+    raise StillOpen
 
 
 def test_each_pair_of_a_generator_is_taken_before_its_next_step(pair):
