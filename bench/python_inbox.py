@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 SLOTS, PIECES, PIECE_WORDS = 128, 32, 8192
 BLOCK_BYTES = 8 * PIECES * PIECE_WORDS
 COUNTER = SLOTS * BLOCK_BYTES
-PATIENCE_S = 60
+TIMEOUT_S = 60
 Words = NDArray[np.uint64]
 
 
@@ -77,14 +77,14 @@ class Receiver:
         kept: collections.deque[stile.Block] = collections.deque(maxlen=SLOTS)
         counts: collections.Counter[stile.Address] = collections.Counter()
         for _ in range(len(self.pipes) * self.blocks):
-            kept.append(block := self.inbox.receive(PATIENCE_S))
+            kept.append(block := self.inbox.receive(TIMEOUT_S))
             check(np.frombuffer(block.data, np.uint64), first + counts[block.sender])
             counts[block.sender] += 1
 
     def watch_counters(self, first: int, counted: int) -> None:
         for number in range(self.blocks):
             for pipe, ring, region in zip(self.pipes, self.rings, self.regions):
-                region.wait_until(COUNTER, counted + number + 1, PATIENCE_S)
+                region.wait_until(COUNTER, counted + number + 1, TIMEOUT_S)
                 check(ring[:-1].reshape(SLOTS, -1)[number % SLOTS], first + number)
                 if (number + 1) % (SLOTS // 4) == 0 and number + 1 + SLOTS * 3 // 4 < self.blocks:
                     pipe.send(True)

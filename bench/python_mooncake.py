@@ -19,7 +19,7 @@ import stile
 from numpy.typing import NDArray
 from stile.mooncake import TransferEngine
 
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 
 def start(pool: NDArray[np.uint64]) -> TransferEngine:
@@ -49,11 +49,11 @@ def send(
         local = (pool.ctypes.data + order * size).tolist()
         remote = (peer[1] + (order * options.senders + rank) * size).tolist()
         sizes = [size] * options.slices
-        barrier.wait(PATIENCE_S)
+        barrier.wait(TIMEOUT_S)
         began = time.perf_counter()
         assert engine.batch_transfer_sync_write(peer[0], local, remote, sizes) == 0
         times.put(time.perf_counter() - began)
-        barrier.wait(PATIENCE_S)
+        barrier.wait(TIMEOUT_S)
 
 
 def main() -> None:
@@ -77,9 +77,9 @@ def main() -> None:
             context.Process(target=send, args=(options, rank, peer, barrier, times)).start()
         calls_s = []
         for call in range(options.calls + 1):
-            barrier.wait(PATIENCE_S)
-            calls_s.append(max(times.get(timeout=PATIENCE_S) for _ in range(options.senders)))
-            barrier.wait(PATIENCE_S)
+            barrier.wait(TIMEOUT_S)
+            calls_s.append(max(times.get(timeout=TIMEOUT_S) for _ in range(options.senders)))
+            barrier.wait(TIMEOUT_S)
             for rank in range(options.senders):
                 assert np.array_equal(pool[:, rank].ravel(), contents(options, rank, call))
 

@@ -6,7 +6,7 @@
 #include <string.h>
 
 enum { PIECES = 32, PIECE_BYTES = 65536, BLOCK_BYTES = PIECES * PIECE_BYTES };
-static const int64_t patience_ns = 10000000000;
+static const int64_t timeout_ns = 10000000000;
 
 static char block[BLOCK_BYTES];
 static struct {
@@ -62,7 +62,7 @@ int main(void) {
   send_block(stile_node_address(node));
 
   // Once the counter has moved, every piece is there.
-  must(stile_region_wait_until(region, BLOCK_BYTES, 1, patience_ns));
+  must(stile_region_wait_until(region, BLOCK_BYTES, 1, timeout_ns));
   const bool whole = memcmp(inbox.block, block, BLOCK_BYTES) == 0;
   puts(whole ? "received the whole block" : "something went wrong");
   stile_region_free(region);

@@ -11,7 +11,7 @@ target_link_libraries(fuzz_entry PUBLIC stile_protocol stile_lanes)
 
 add_custom_target(fuzzers)
 foreach(name address config frames handle handshake inbox key_file nixl origin signet target
-    unsealer)
+    record_reader)
   add_executable(fuzz_${name} ${name}.cpp)
   set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(fuzz_${name} PRIVATE fuzz_entry)

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "input.hpp"
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::fuzz {
 namespace {

@@ -81,7 +81,7 @@ class FaultyEndpoint final : public InboxEndpoint {
   }
   [[nodiscard]] std::uint64_t peer_incarnation() const override { return kReceiver; }
   [[nodiscard]] std::optional<Error> error() const override { return Error(stuck); }
-  [[nodiscard]] node::Aftermath aftermath() const override { return {}; }
+  [[nodiscard]] node::FailureReport failure_report() const override { return {}; }
   void start_afresh() override {}
 
   /// One step at the target: a put, or else its call.
@@ -135,17 +135,17 @@ class FaultyEndpoint final : public InboxEndpoint {
 struct Sender {
   struct Record {
     std::array<std::byte, kBlockBytes + 1> bytes{};
-    std::shared_ptr<Parcel> parcel = std::make_shared<Parcel>();
+    std::shared_ptr<OutgoingBlock> outgoing = std::make_shared<OutgoingBlock>();
     bool has_arrived = false;
   };
 
-  explicit Sender(Duration deadline) : sender(endpoint, parcels, address_of(kReceiver), deadline) {}
+  explicit Sender(Duration deadline) : sender(endpoint, blocks, address_of(kReceiver), deadline) {}
 
   std::deque<Record> records;
   std::uint64_t least_next_id = 0;
   node::Tally::Work tally;
   FaultyEndpoint endpoint;
-  Parcels parcels{tally, nullptr};
+  OutgoingBlocks blocks{tally, nullptr};
   BlockSender sender;
 };
 
@@ -176,7 +176,7 @@ class World {
     } else if (action == 58) {
       one.endpoint.shut_out();
     } else if (action == 59 && !one.records.empty()) {
-      one.parcels.cancel(*one.records[input.below(one.records.size())].parcel);
+      one.blocks.cancel(*one.records[input.below(one.records.size())].outgoing);
     } else if (action == 60 && input.one_in(4)) {
       receiver_ = std::make_unique<Receiver>(slots_);
     } else if (action == 61) {
@@ -188,7 +188,7 @@ class World {
   }
 
   void settle() {
-    const auto is_busy = [](const Sender& each) { return !each.parcels.empty(); };
+    const auto is_busy = [](const Sender& each) { return !each.blocks.empty(); };
     for (int round = 0; std::ranges::any_of(senders_, is_busy); ++round) {
       STILE_CHECK(round < 50'000);
       now_ += 10ms;
@@ -212,22 +212,22 @@ class World {
 
  private:
   static void check_outcome(const Sender::Record& record) {
-    STILE_CHECK(record.parcel->done);
-    const std::optional<Error>& error = record.parcel->error;
+    STILE_CHECK(record.outgoing->done);
+    const std::optional<Error>& error = record.outgoing->error;
     const Errc code = error ? error->code() : Errc::ok;
     if (code == Errc::peer_failed || code == Errc::peer_restarted) return;
     STILE_CHECK(record.has_arrived == (code == Errc::ok));
-    STILE_CHECK(code != Errc::cancelled || record.parcel->is_cancelled);
-    STILE_CHECK(code != Errc::invalid_argument || record.parcel->bytes.size() > kBlockBytes);
+    STILE_CHECK(code != Errc::cancelled || record.outgoing->is_cancelled);
+    STILE_CHECK(code != Errc::invalid_argument || record.outgoing->bytes.size() > kBlockBytes);
   }
 
   void send(std::size_t number, std::size_t size_bytes) {
     Sender& one = senders_[number];
     Sender::Record& record = one.records.emplace_back();
     record.bytes.fill(static_cast<std::byte>(++blocks_));
-    record.parcel->bytes = Bytes(record.bytes).first(size_bytes);
-    record.parcel->id = one.records.size() - 1;
-    one.parcels.add(record.parcel);
+    record.outgoing->bytes = Bytes(record.bytes).first(size_bytes);
+    record.outgoing->id = one.records.size() - 1;
+    one.blocks.add(record.outgoing);
     feed(number);
   }
 
@@ -237,7 +237,7 @@ class World {
     // No block is done while the endpoint has its memory.
     for (const FaultyEndpoint::Operation& each : one.endpoint.queue) {
       if (!each.put) continue;
-      STILE_CHECK(!one.records.at(Input(each.request).any<InboxRequest>().id).parcel->done);
+      STILE_CHECK(!one.records.at(Input(each.request).any<InboxRequest>().id).outgoing->done);
     }
   }
 
@@ -269,7 +269,7 @@ class World {
 
   void check_bytes(const Arrival& arrival) const {
     if (arrival.sender->incarnation >= kDeceived) return;
-    const Bytes sent = senders_[arrival.sender->incarnation].records.at(arrival.id).parcel->bytes;
+    const Bytes sent = senders_[arrival.sender->incarnation].records.at(arrival.id).outgoing->bytes;
     const Bytes there = Bytes(receiver_->memory).subspan(arrival.offset, arrival.size_bytes);
     STILE_CHECK(std::ranges::equal(sent, there));
   }

@@ -4,13 +4,13 @@
 #include <algorithm>
 #include <cctype>
 
+#include "config/cluster_key.hpp"
 #include "input.hpp"
-#include "values/cluster_key.hpp"
 
 namespace stile::fuzz {
 
 void run(Input input) {
-  const auto keys = values::parse_keys(input.text());
+  const auto keys = config::parse_keys(input.text());
   if (!keys) {
     STILE_CHECK(keys.error().code() == Errc::invalid_argument);
     return;

@@ -5,15 +5,15 @@
 #include <vector>
 
 #include "input.hpp"
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::fuzz {
 namespace {
 
-using lanes::Seal;
+using lanes::RecordHeader;
 using Record = std::vector<std::byte>;
 
-void meddle(Input& input, Seal& seal, Record& chunk, std::uint64_t& number) {
+void meddle(Input& input, RecordHeader& seal, Record& chunk, std::uint64_t& number) {
   const MutableBytes fields = std::as_writable_bytes(std::span(&seal, 1));
   if (input.one_in(4)) fields[input.below(fields.size())] ^= input.any<std::byte>();
   if (input.one_in(4)) chunk[input.below(chunk.size())] ^= input.any<std::byte>();
@@ -29,13 +29,14 @@ void run(Input input) {
   lanes::Signet sender;
   lanes::Signet receiver;
   for (lanes::Signet* signet : {&sender, &receiver}) signet->set_key({1}, cipher);
-  for (std::uint64_t number = input.near(lanes::kSealsPerKey); !input.empty(); ++number) {
+  for (std::uint64_t number = input.near(lanes::kRecordsPerKey); !input.empty(); ++number) {
     const std::size_t size = 1 + input.below(input.one_in(8) ? lanes::kMaxChunkBytes : 256);
     const Record plain(size, input.any<std::byte>());
     Record sent = plain;
-    const Seal seal = sender.encrypts() ? sender.encrypt(plain, sent.data(), number)
-                                        : sender.seal(plain, number, input.any<std::uint8_t>());
-    Seal arrived = seal;
+    const RecordHeader seal = sender.encrypts()
+                                  ? sender.encrypt(plain, sent.data(), number)
+                                  : sender.seal(plain, number, input.any<std::uint8_t>());
+    RecordHeader arrived = seal;
     Record chunk = sent;
     std::uint64_t place = number;
     meddle(input, arrived, chunk, place);

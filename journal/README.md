@@ -2,7 +2,8 @@
 
 Each entry is one decision: the problem, the options with their numbers, and what failed. It tells of
 the code as it was then; [docs/](../docs) tells of the code as it is. [bugs/](bugs/README.md) has an entry for each bug that independent testing found, open or fixed.
-Entries use the code's own terms, which [Architecture](../docs/internals/architecture.md#words) defines.
+Older entries use the words of their time: patience (timeout), reissue (retransmit), twin (duplicate), rival (replacement connection), scout (parallel dial),
+crowd and rest (incast and pacing delay), seal (record header), parcel (block), ration (a share of scarce descriptors) and glance (a brief dial within it).
 
 | | |
 |---|---|

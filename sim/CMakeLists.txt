@@ -5,7 +5,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(stile_sim OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/node/grants/range_set.cpp)
 target_include_directories(stile_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(stile_sim PUBLIC STILE_SIMULATED)
-target_link_libraries(stile_sim PUBLIC stile_values Boost::headers CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+target_link_libraries(stile_sim PUBLIC stile_config Boost::headers CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
 file(GLOB_RECURSE protocol CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.cpp)
 add_executable(stile-sim ${protocol})
@@ -31,7 +31,7 @@ add_test(NAME sim.SoDidAQuestionThatWasGivenUpInMidWrite COMMAND stile-sim --wea
 add_test(NAME sim.AndOneThatWasLostWithItsConnection COMMAND stile-sim --weather rationed --first 714867 --seeds 1)
 add_test(NAME sim.AndOneThatAnotherOvertook COMMAND stile-sim --weather rationed --first 907007 --seeds 1)
 add_test(NAME sim.OurOwnStopsAreNoRoundTrip COMMAND stile-sim --weather rationed --first 993473 --seeds 1)
-add_test(NAME sim.NorAreTheyARivals COMMAND stile-sim --weather devices --first 111292 --seeds 1)
+add_test(NAME sim.NorAreTheyAReplacements COMMAND stile-sim --weather devices --first 111292 --seeds 1)
 add_test(NAME sim.AStopIsExcusedOnlyOnce COMMAND stile-sim --weather devices --first 370324 --seeds 1)
 add_test(NAME sim.AReportThatComesWithItsWelcomeIsAnAnswer COMMAND stile-sim --first 543412 --seeds 1)
 add_test(NAME sim.OnARationAnyAnswerBeginsARoundOfGlances COMMAND stile-sim --weather rationed --first 800025 --seeds 1)
@@ -44,7 +44,7 @@ add_test(NAME sim.ALaneThatNoLongerNeedsMemoryIsNotBlamed COMMAND stile-sim --fi
 add_test(NAME sim.APutThatWasNeverReadForWantOfMemoryHasNotBegun COMMAND stile-sim --weather rationed --first 7615 --seeds 1)
 add_test(NAME sim.NorHasAnother COMMAND stile-sim --weather rationed --first 2070941 --seeds 1)
 add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 --port-failure ${nodes})
-# No operation fails, and some are reissued: the failure has met work.
+# No operation fails, and some are retransmitted: the failure has met work.
 set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES
                      PASS_REGULAR_EXPRESSION "stormy[ 0-9]+ 0 +[1-9][0-9]*\n" FAIL_REGULAR_EXPRESSION FAILED)
 add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c

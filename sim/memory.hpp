@@ -40,7 +40,7 @@ class Keys {
 
 class Device;
 
-class Memory final : public protocol::Regions, protocol::Gate {
+class Memory final : public protocol::Regions, protocol::AccessCheck {
  public:
   Memory(World& world, const Keys& keys, std::uint64_t its_owner, Device& device);
 

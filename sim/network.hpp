@@ -154,9 +154,9 @@ class Network {
 /// A system call that moves a list of slices, a stretch at a time, so that its
 /// thread can be stopped in the middle of it.
 template <typename Slice>
-class Transfer {
+class SystemCall {
  public:
-  explicit Transfer(std::span<const Slice> slices) : slices_(slices), left_(total_size(slices)) {}
+  explicit SystemCall(std::span<const Slice> slices) : slices_(slices), left_(total_size(slices)) {}
 
   /// Calls `copy(part, index of its slice)` for some of what the socket allows.
   /// False once the call has returned.

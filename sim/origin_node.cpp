@@ -100,7 +100,7 @@ class OriginNode::Outbound final : public Task {
         must_read = !channel_.is_up() || channel_.is_suspect();
         node_.follow_up();
         if (!composed) break;
-        Transfer write(slices);
+        SystemCall write(slices);
         if (!slices.empty()) {
           writing_since_ = called_at;
           do {
@@ -125,7 +125,7 @@ class OriginNode::Outbound final : public Task {
           node_.follow_up();
           break;
         }
-        Transfer<MutableBytes> read({&into, 1});
+        SystemCall<MutableBytes> read({&into, 1});
         do {
           co_await preemption();
         } while (copy_in(read));
@@ -134,7 +134,7 @@ class OriginNode::Outbound final : public Task {
         end_read(read.moved_bytes(), returned_at);
         while (!channel_.copies.empty() && !ran_out_) {
           for (const protocol::Copy& copy : channel_.copies) {
-            Transfer<Bytes> landing({&copy.from, 1});
+            SystemCall<Bytes> landing({&copy.from, 1});
             while (!landing.complete()) {
               co_await preemption();
               land(landing, copy);
@@ -226,7 +226,7 @@ class OriginNode::Outbound final : public Task {
     return true;
   }
 
-  bool copy_out(Transfer<Bytes>& write) {
+  bool copy_out(SystemCall<Bytes>& write) {
     return write.advance(world_.random, socket_->room_bytes(),
                          [&](Bytes part, std::size_t /*slice*/) {
                            node_.ledger.sending(part);
@@ -246,7 +246,7 @@ class OriginNode::Outbound final : public Task {
     node_.follow_up();
   }
 
-  bool copy_in(Transfer<MutableBytes>& read) {
+  bool copy_in(SystemCall<MutableBytes>& read) {
     return read.advance(world_.random, socket_->unread_bytes(),
                         [&](MutableBytes part, std::size_t /*slice*/) { socket_->read(part); });
   }
@@ -264,7 +264,7 @@ class OriginNode::Outbound final : public Task {
     if (at - burst_at_ >= kBurst) earlier_burst_at_ = std::exchange(burst_at_, at);
   }
 
-  void land(Transfer<Bytes>& landing, const protocol::Copy& copy) {
+  void land(SystemCall<Bytes>& landing, const protocol::Copy& copy) {
     node_.ledger.landing(copy.get);
     landing.advance(world_.random, SIZE_MAX, [&](Bytes part, std::size_t /*slice*/) {
       std::copy(part.begin(), part.end(), copy.to + (part.data() - copy.from.data()));

@@ -86,7 +86,7 @@ void draw_tuning(Scenario& scenario, Random& random) {
   if (random.one_in(2)) tuning.park_for = random.spread(10us, 10ms);
   if (random.one_in(2)) {
     tuning.probe_after = random.spread(200us, 10ms);
-    tuning.reissue_after = random.spread(100us, 100ms);
+    tuning.retransmit_after = random.spread(100us, 100ms);
   }
 }
 
@@ -394,7 +394,7 @@ std::string Scenario::to_string() const {
              "{}; {} origins on {} machines, {} requests each; fallbacks [{}], latencies [{}], "
              "sockets of {}\n"
              "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
-             "held {}, budget {}, unsent replies {}; probe after {}, reissue after {}\n"
+             "held {}, budget {}, unsent replies {}; probe after {}, retransmit after {}\n"
              "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
              "given {}; {} spare threads, rounds of {}; one lane: {}, {} connections while "
              "unheard{}",
@@ -402,7 +402,7 @@ std::string Scenario::to_string() const {
              fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
              fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
              tuning.bundle_bytes, tuning.window_bytes, tuning.window_operations, tuning.held_bytes,
-             budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.reissue_after,
+             budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.retransmit_after,
              tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
              given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
              tuning.round_bytes, ration.one_lane, ration.while_unheard,

@@ -179,7 +179,8 @@ struct Scenario {
            weather == Weather::lockstep;
   }
   [[nodiscard]] bool has_slow_threads() const {
-    return has_faults() || (short_delay_odds != 0 && tuning.reissue_after < 2 * kLongestShortDelay);
+    return has_faults() ||
+           (short_delay_odds != 0 && tuning.retransmit_after < 2 * kLongestShortDelay);
   }
   /// On the slowest lane, generously.
   [[nodiscard]] Duration round_trips(std::size_t count) const;

@@ -65,11 +65,11 @@ class Simulation {
 
   // A lane that is much slower than its siblings is meant to lose its work. So is one
   // whose thread is away for as long as it takes to dial another.
-  [[nodiscard]] bool should_not_reissue() const {
+  [[nodiscard]] bool should_not_retransmit() const {
     const Scenario& scenario = world_.scenario;
     const auto [fastest, slowest] = std::ranges::minmax(scenario.latencies);
     return !scenario.is_stormy() && !scenario.links && scenario.roomy &&
-           3 * slowest - 2 * fastest < scenario.tuning.reissue_after &&
+           3 * slowest - 2 * fastest < scenario.tuning.retransmit_after &&
            (scenario.weather == Weather::calm || counters().lanes_replaced == 0);
   }
 
@@ -153,12 +153,12 @@ class Simulation {
     }
   }
 
-  // Where a thread can be away for longer than the origin's patience, the Summary judges.
+  // Where a thread can be away for longer than the origin's timeout, the Summary judges.
   void check_thrift() {
-    if (world_.scenario.has_slow_threads() || !should_not_reissue()) return;
+    if (world_.scenario.has_slow_threads() || !should_not_retransmit()) return;
     const std::uint64_t reissued = counters().reissued_operations;
-    world_.require(reissued == 0, Checker::thrift, "{} operations were reissued without a fault",
-                   reissued);
+    world_.require(reissued == 0, Checker::thrift,
+                   "{} operations were retransmitted without a fault", reissued);
   }
 
   World& world_;
@@ -176,7 +176,7 @@ Outcome run(const Scenario& scenario, const Random& random, bool trace) {
           .steps = simulation.steps(),
           .simulated = world.now() - Clock::kStart,
           .counters = simulation.counters(),
-          .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_reissue(),
+          .slow_but_sound = scenario.has_slow_threads() && simulation.should_not_retransmit(),
           .train_times = simulation.train_times()};
 }
 

@@ -25,7 +25,7 @@ struct Outcome {
   std::uint64_t steps = 0;
   Duration simulated{};
   Counters counters;  ///< Of the origins.
-  /// Nothing but its threads could have caused a reissue.
+  /// Nothing but its threads could have caused a retransmission.
   bool slow_but_sound = false;
   std::vector<Duration> train_times;  ///< Of one origin after another.
   Score score{};

@@ -8,9 +8,10 @@ namespace {
 constexpr std::uint64_t kSeedsForStatistics = 50'000;
 /// Of the runs with slow threads and a sound network. Some are unavoidable: a thread
 /// that stops just before it answers looks like a lane that has lost the answer.
-constexpr std::uint64_t kNeedlessReissuePercent = 1;
+constexpr std::uint64_t kNeedlessRetransmissionPercent = 1;
 
-/// A few seeds have most of the reissues, so fewer than this say more of luck than of the protocol.
+/// A few seeds have most of the retransmissions, so fewer than this say more of luck than of the
+/// protocol.
 constexpr std::uint64_t kCongestedSeedsForStatistics = 1000;
 constexpr std::uint64_t kUnevenSeedsForStatistics = 30;
 // Congestion is no fault, so these are all that it may cost.
@@ -43,7 +44,7 @@ void Summary::add(std::uint64_t seed, const Outcome& outcome) {
 
   if (outcome.slow_but_sound) {
     ++slow_but_sound_;
-    if (outcome.counters.reissued_operations > 0) reissued_needlessly_.add(seed, {});
+    if (outcome.counters.reissued_operations > 0) retransmitted_needlessly_.add(seed, {});
   }
   if (const auto& violation = outcome.violation) {
     checkers_.at(protocol::raw(violation->checker)).add(seed, violation->what);
@@ -81,10 +82,10 @@ std::vector<std::string> Summary::shortcomings() const {
   std::vector<std::string> found = scoreboard_.shortcomings();
   judge_links(found);
   if (seeds() < kSeedsForStatistics) return found;
-  if (100 * reissued_needlessly_.seeds > kNeedlessReissuePercent * slow_but_sound_) {
-    found.push_back(
-        fmt::format("thrift in {} of {} seeds: slow threads caused a reissue, as in seed {}",
-                    reissued_needlessly_.seeds, slow_but_sound_, reissued_needlessly_.lowest_seed));
+  if (100 * retransmitted_needlessly_.seeds > kNeedlessRetransmissionPercent * slow_but_sound_) {
+    found.push_back(fmt::format(
+        "thrift in {} of {} seeds: slow threads caused a retransmission, as in seed {}",
+        retransmitted_needlessly_.seeds, slow_but_sound_, retransmitted_needlessly_.lowest_seed));
   }
   // No one weather reaches every branch.
   if (std::ranges::any_of(weathers_, [&](const Totals& each) { return each.seeds == seeds(); })) {
@@ -101,9 +102,9 @@ void Summary::judge_links(std::vector<std::string>& found) const {
       congested.seeds >= kCongestedSeedsForStatistics) {
     const Counters& counters = congested.counters;
     if (1000 * counters.reissued_bytes > kReissuedBytesPerThousand * counters.payload_bytes) {
-      found.push_back(fmt::format("thrift in {} congested seeds: {:.1f}% of bytes were reissued",
-                                  congested.seeds,
-                                  percent(counters.reissued_bytes, counters.payload_bytes)));
+      found.push_back(
+          fmt::format("thrift in {} congested seeds: {:.1f}% of bytes were retransmitted",
+                      congested.seeds, percent(counters.reissued_bytes, counters.payload_bytes)));
     }
     const std::uint64_t blocks = counters.payload_bytes / kBlockBytes;
     if (kBlocksPerReplacedLane * counters.lanes_replaced > blocks) {
@@ -123,7 +124,7 @@ void Summary::judge_links(std::vector<std::string>& found) const {
 
 void Summary::print_links() const {
   fmt::print("\n");
-  fmt::print(kRow, "over links", "handoffs", "train p50 ms", "train p99 ms", "reissued %",
+  fmt::print(kRow, "over links", "handoffs", "train p50 ms", "train p99 ms", "retransmitted %",
              "replaced", "failures");
   for (std::size_t at = 0; at < weathers_.size(); ++at) {
     std::vector<Duration> times = weathers_[at].train_times;
@@ -145,7 +146,8 @@ void Summary::print(double wall_seconds, std::string_view replay_flags) const {
   for (const auto& [name, count] : rare_branches()) fmt::print("{:<56}{:>10}\n", name, count);
 
   fmt::print("\n");
-  fmt::print(kRow, "weather", "seeds", "steps", "simulated s", "operations", "errors", "reissued");
+  fmt::print(kRow, "weather", "seeds", "steps", "simulated s", "operations", "errors",
+             "retransmitted");
   for (std::size_t at = 0; at < weathers_.size(); ++at) {
     const auto& [count, steps, simulated_seconds, counters, train_times] = weathers_[at];
     fmt::print(kRow, kWeatherNames.at(at), count, steps, std::llround(simulated_seconds),
@@ -154,8 +156,8 @@ void Summary::print(double wall_seconds, std::string_view replay_flags) const {
   print_links();
   scoreboard_.print();
 
-  fmt::print("\nSlow threads alone caused a reissue in {} of {} seeds.\n",
-             reissued_needlessly_.seeds, slow_but_sound_);
+  fmt::print("\nSlow threads alone caused a retransmission in {} of {} seeds.\n",
+             retransmitted_needlessly_.seeds, slow_but_sound_);
   fmt::print("{} of {} seeds failed; {:.1f} s.\n", failures(), seeds(), wall_seconds);
   for (std::size_t at = 0; at < checkers_.size(); ++at) {
     const auto& [count, lowest_seed, what] = checkers_[at];

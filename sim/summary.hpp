@@ -51,7 +51,7 @@ class Summary {
   std::array<Failures, kCheckerNames.size()> checkers_;
   Scoreboard scoreboard_;
   std::uint64_t slow_but_sound_ = 0;
-  Failures reissued_needlessly_;
+  Failures retransmitted_needlessly_;
   // Summed over the runs with uneven lanes.
   Duration time_with_lane_poor_{};
   Duration time_with_lane_dead_{};

@@ -44,7 +44,7 @@ class TargetNode::Inbound final : public Task, Witness {
       reading_ = !slices.empty();
       if (reading_) {
         co_await delay(ambush());
-        Transfer read(slices);
+        SystemCall read(slices);
         do {
           co_await preemption();
         } while (copy_in(read));
@@ -81,7 +81,7 @@ class TargetNode::Inbound final : public Task, Witness {
       if (owed_report && !channel_->report_due) socket.note_answer();
       pass_on_wakeups();
       if (channel_->is_closed()) break;
-      Transfer<Bytes> write({&output, 1});
+      SystemCall<Bytes> write({&output, 1});
       if (!output.empty()) {
         do {
           co_await preemption();
@@ -187,7 +187,7 @@ class TargetNode::Inbound final : public Task, Witness {
     return any ? world_.random.spread(50us, 2ms) : 0ns;
   }
 
-  bool copy_in(Transfer<MutableBytes>& read) {
+  bool copy_in(SystemCall<MutableBytes>& read) {
     return read.advance(world_.random, socket.unread_bytes(),
                         [&](MutableBytes part, std::size_t slice) {
                           socket.read(part);
@@ -221,7 +221,7 @@ class TargetNode::Inbound final : public Task, Witness {
     pass_on_wakeups();
   }
 
-  bool copy_out(Transfer<Bytes>& write) {
+  bool copy_out(SystemCall<Bytes>& write) {
     return write.advance(world_.random, socket.room_bytes(),
                          [&](Bytes part, std::size_t /*slice*/) { socket.write(part); });
   }
@@ -441,11 +441,11 @@ std::size_t TargetNode::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes();
 }
 
-protocol::Crowd* TargetNode::crowd(const protocol::TargetChannel& channel) {
+protocol::Incast* TargetNode::incast(const protocol::TargetChannel& channel) {
   const std::size_t lane = static_cast<const Inbound*>(channel.driver)->socket.lane();
   const auto& routes = world_.scenario.routes;
-  if (routes.at(lane) == 0) return &crowds_.at(lane);
-  return &crowds_.at(std::ranges::find(routes, routes.at(lane)) - routes.begin());
+  if (routes.at(lane) == 0) return &incasts_.at(lane);
+  return &incasts_.at(std::ranges::find(routes, routes.at(lane)) - routes.begin());
 }
 
 }  // namespace stile::sim

@@ -53,7 +53,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
-  protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
+  protocol::Incast* incast(const protocol::TargetChannel& channel) override;
   Duration boot_time() override { return clock_.now().time_since_epoch(); }
   void landed(std::size_t origin, protocol::Landing& landing, Errc outcome) override;
   Memory& its_memory() override { return memory; }
@@ -69,7 +69,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   const LocalClock clock_;
   const protocol::Incarnation incarnation_;
   Shortage shortage_;
-  std::array<protocol::Crowd, kMaxLanes> crowds_;
+  std::array<protocol::Incast, kMaxLanes> incasts_;
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};

@@ -24,10 +24,11 @@ function(stile_layer name)
   target_link_libraries(stile_shared PRIVATE stile_${name})
 endfunction()
 
-stile_layer(values fmt::fmt nlohmann_json::nlohmann_json tl::expected tomlplusplus::tomlplusplus
-  PkgConfig::sodium)
-stile_layer(protocol stile_values)
-stile_layer(lanes stile_values PkgConfig::nettle PkgConfig::xxhash Threads::Threads ${CMAKE_DL_LIBS})
+stile_layer(values fmt::fmt nlohmann_json::nlohmann_json tl::expected)
+stile_layer(os stile_values PkgConfig::sodium Threads::Threads)
+stile_layer(config stile_os tomlplusplus::tomlplusplus PkgConfig::sodium)
+stile_layer(protocol stile_os)
+stile_layer(lanes stile_config PkgConfig::nettle PkgConfig::xxhash Threads::Threads ${CMAKE_DL_LIBS})
 target_include_directories(stile_lanes SYSTEM PUBLIC ${STILE_VERBS_INCLUDE})
 if(STILE_IPSEC_MB_LIBRARY AND STILE_IPSEC_MB_INCLUDE)
   set_source_files_properties(lanes/aes_gcm.cpp PROPERTIES COMPILE_DEFINITIONS STILE_HAS_IPSEC_MB)
@@ -36,18 +37,18 @@ if(STILE_IPSEC_MB_LIBRARY AND STILE_IPSEC_MB_INCLUDE)
 elseif(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   message(WARNING "Without libipsec-mb-dev, signing and encryption are slower")
 endif()
-stile_layer(memory stile_values Threads::Threads ${CMAKE_DL_LIBS})
+stile_layer(memory stile_os Threads::Threads ${CMAKE_DL_LIBS})
 stile_layer(node stile_protocol stile_lanes stile_memory Boost::headers Threads::Threads)
 stile_layer(handoff stile_node)
 stile_layer(control stile_handoff)
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
-# What stile.nixl and the NIXL plugin share. It uses the public API and handoff/gate.hpp.
+# What stile.nixl and the NIXL plugin share. It uses the public API and handoff/gated_transfers.hpp.
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
 add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(stile_nixl PUBLIC stile_library PRIVATE stile_values PkgConfig::xxhash)
+target_link_libraries(stile_nixl PUBLIC stile_library PRIVATE stile_os PkgConfig::xxhash)
 
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)

@@ -26,7 +26,7 @@ namespace stile::bench::pair {
 using Clock = std::chrono::steady_clock;
 
 /// About the longest that a driver waits before it returns with nothing.
-inline constexpr std::chrono::milliseconds kPatience{20};
+inline constexpr std::chrono::milliseconds kTimeout{20};
 
 /// What one end is made from. All of it outlives the end.
 struct Side {
@@ -67,7 +67,7 @@ class Receiver {
  public:
   virtual ~Receiver() = default;
 
-  /// Sleeps or spins until the ring's counter differs from `seen`, or for kPatience.
+  /// Sleeps or spins until the ring's counter differs from `seen`, or for kTimeout.
   virtual void await_change(std::uint64_t seen) = 0;
 
   /// For a transport that chooses where its blocks land. `end` is what the counter shows.
@@ -104,7 +104,7 @@ Driver driver_of() {
 /// For handoffs by a library that has no threads: each of the workload's runs an instance of it.
 [[nodiscard]] Driver side_by_side(const Driver& one);
 
-/// Calls `step` until it says true, or for kPatience. For spinning: it rarely reads the clock.
+/// Calls `step` until it says true, or for kTimeout. For spinning: it rarely reads the clock.
 template <typename Step>
 void spin_until(Step step) {
   constexpr unsigned kStepsPerReading = 256;
@@ -113,7 +113,7 @@ void spin_until(Step step) {
       if (step()) return;
     }
     const Clock::time_point now = Clock::now();
-    if (deadline == Clock::time_point{}) deadline = now + kPatience;
+    if (deadline == Clock::time_point{}) deadline = now + kTimeout;
     if (now >= deadline) return;
   }
 }

@@ -22,7 +22,7 @@ class Level {
     raised_.notify_all();
   }
 
-  /// False after kPatience.
+  /// False after kTimeout.
   bool await_above(std::uint64_t value) {
     const auto above = [&] { return get() > value; };
     if (spin_) {
@@ -30,7 +30,7 @@ class Level {
       return above();
     }
     std::unique_lock lock(mutex_);
-    return raised_.wait_for(lock, kPatience, above);
+    return raised_.wait_for(lock, kTimeout, above);
   }
 
  private:

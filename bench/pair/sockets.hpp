@@ -37,7 +37,7 @@ class Inbox {
   Inbox(const Socket& socket, const Workload& workload)
       : socket_(socket), spin_(workload.busy_poll), records_(workload.depth) {}
 
-  /// Valid until the next call. With `wait`, it is empty only after kPatience.
+  /// Valid until the next call. With `wait`, it is empty only after kTimeout.
   [[nodiscard]] std::span<const Record> take(bool wait) {
     const auto buffer = std::as_writable_bytes(std::span(records_));
     const std::size_t partial_bytes = held_bytes_ % sizeof(Record);
@@ -50,7 +50,7 @@ class Inbox {
     };
     if (wait && spin_) {
       spin_until(read);
-    } else if (!wait || socket_.await_readable(kPatience)) {
+    } else if (!wait || socket_.await_readable(kTimeout)) {
       read();
     }
     return std::span(records_).first(held_bytes_ / sizeof(Record));

@@ -26,7 +26,7 @@ class OutboxSender final : public Sender {
   }
 
   std::size_t collect(std::span<std::uint64_t> /*fetched*/, bool wait) override {
-    if (wait) std::ignore = deliveries_.front().wait(kPatience);
+    if (wait) std::ignore = deliveries_.front().wait(kTimeout);
     std::size_t count = 0;
     for (; !deliveries_.empty() && deliveries_.front().done(); ++count) {
       or_throw(deliveries_.front().wait());
@@ -53,14 +53,15 @@ class InboxReceiver final : public Receiver {
   explicit InboxReceiver(const Side& side)
       : ring_(side.ring),
         memory_(2 * ring_.slots() * kBlockBytes),
-        twin_(side.workload.on_device ? std::make_unique<DeviceTwin>(memory_.bytes()) : nullptr),
+        mirror_(side.workload.on_device ? std::make_unique<DeviceMirror>(memory_.bytes())
+                                        : nullptr),
         node_(or_throw(Node::start(config_for(side.workload, End::receiver)))),
         inbox_(or_throw(Inbox::open(node_, {2 * ring_.slots(), kBlockBytes, slots()}))) {
     side.other.send_string(node_.address().to_string());
   }
 
   void await_change(std::uint64_t seen) override {
-    for (auto timeout = kPatience; ring_.counter() - seen < ring_.slots(); timeout = {}) {
+    for (auto timeout = kTimeout; ring_.counter() - seen < ring_.slots(); timeout = {}) {
       Result<Block> block = inbox_.receive(timeout);
       if (!block && block.error().code() == Errc::try_again) return;
       kept_.push_back(or_throw(std::move(block)));
@@ -80,22 +81,22 @@ class InboxReceiver final : public Receiver {
 
  private:
   [[nodiscard]] std::span<std::byte> slots() const {
-    return twin_ ? twin_->of(memory_.bytes()) : memory_.bytes();
+    return mirror_ ? mirror_->of(memory_.bytes()) : memory_.bytes();
   }
 
   [[nodiscard]] std::span<const std::byte> on_host(const Block& block) const {
     const auto data = or_throw(block.data());
-    if (!twin_) return data;
+    if (!mirror_) return data;
     const auto copy = memory_.bytes().subspan(
         static_cast<std::size_t>(data.data() - slots().data()), data.size());
-    twin_->download(copy);
-    twin_->finish();
+    mirror_->download(copy);
+    mirror_->finish();
     return copy;
   }
 
   const Ring& ring_;
   Buffer memory_;
-  std::unique_ptr<DeviceTwin> twin_;
+  std::unique_ptr<DeviceMirror> mirror_;
   Node node_;
   Inbox inbox_;
   std::deque<Block> kept_;

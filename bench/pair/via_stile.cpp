@@ -77,7 +77,7 @@ class StileSender final : public Sender {
       fetched[i] = completion.value;
     }
     if (workload_.pull && count > 0) {
-      // Unordered, it lets a slot be refilled while a get's twin is read. That reply is dropped,
+      // Unordered, it lets a slot be refilled while a get's mirror is read. That reply is dropped,
       // so only a run that checks everything waits to rule the race out.
       const Atomic add{
           .at = counter(), .operand = count, .release = workload_.check == Check::full};
@@ -146,7 +146,7 @@ class StileSender final : public Sender {
   std::size_t poll_queue(bool wait) {
     const CompletionQueue& queue = node_.completions();
     if (!wait) return queue.poll(completions_);
-    if (!workload_.busy_poll) return queue.wait(completions_, kPatience);
+    if (!workload_.busy_poll) return queue.wait(completions_, kTimeout);
     std::size_t count = 0;
     spin_until([&] { return (count = queue.poll(completions_)) > 0; });
     return count;
@@ -183,8 +183,8 @@ class StileReceiver final : public Receiver {
 
   void await_change(std::uint64_t seen) override {
     // A fetch-add hands over no block, so the application has nothing to wait for.
-    if (workload_.op == Op::fetch_add) return std::this_thread::sleep_for(kPatience);
-    if (!workload_.busy_poll) return (void)doorbell_.wait_until(counter_, seen + 1, kPatience);
+    if (workload_.op == Op::fetch_add) return std::this_thread::sleep_for(kTimeout);
+    if (!workload_.busy_poll) return (void)doorbell_.wait_until(counter_, seen + 1, kTimeout);
     spin_until([&] {
       for (const auto next_look = Clock::now() + kLookInterval; Clock::now() < next_look;) {
       }

@@ -33,7 +33,7 @@ class TransferSender final : public Sender {
   }
 
   std::size_t collect(std::span<std::uint64_t> /*fetched*/, bool wait) override {
-    if (wait) std::ignore = running_.front().wait(kPatience);
+    if (wait) std::ignore = running_.front().wait(kTimeout);
     std::size_t count = 0;
     for (; !running_.empty() && running_.front().done(); ++count) {
       or_throw(running_.front().wait());
@@ -45,7 +45,7 @@ class TransferSender final : public Sender {
 
   void finish() override {
     or_throw(peer_.flush(Tag{}));
-    while (!node_.completions().wait(kPatience)) continue;
+    while (!node_.completions().wait(kTimeout)) continue;
   }
 
   unsigned threads() const override { return node_.snapshot().io_threads_started; }

@@ -32,29 +32,29 @@ Ring::Ring(const Workload& workload, End end)
       page_bytes_(workload.page_bytes),
       pages_(workload, end),
       buffer_(counter_offset(kMostRails) + kWordBytes) {
-  if (workload.on_device) twin_.emplace(blocks());
+  if (workload.on_device) mirror_.emplace(blocks());
 }
 
 void Ring::upload(std::span<std::byte> part) const {
-  if (!twin_) return;
-  twin_->upload(part);
-  twin_->finish();
+  if (!mirror_) return;
+  mirror_->upload(part);
+  mirror_->finish();
 }
 
 void Ring::download(std::span<std::byte> part) const {
-  if (!twin_) return;
-  twin_->download(part);
-  twin_->finish();
+  if (!mirror_) return;
+  mirror_->download(part);
+  mirror_->finish();
 }
 
 template <typename Copy>
 void Ring::mirror(std::uint64_t block, Copy copy) const {
-  if (!twin_) return;
-  const DeviceTwin& twin = *twin_;
-  if (page_bytes_ == 0) (twin.*copy)(slot_of(block));
+  if (!mirror_) return;
+  const DeviceMirror& mirror = *mirror_;
+  if (page_bytes_ == 0) (mirror.*copy)(slot_of(block));
   for (const std::size_t offset : pages_[block])
-    (twin.*copy)(memory().subspan(offset, page_bytes_));
-  twin.finish();
+    (mirror.*copy)(memory().subspan(offset, page_bytes_));
+  mirror.finish();
 }
 
 void Ring::fill(std::uint64_t first, std::uint64_t end) const {
@@ -69,7 +69,7 @@ void Ring::fill(std::uint64_t first, std::uint64_t end) const {
     } else {
       pattern_.fill(slot_of(block), word);
     }
-    mirror(block, &DeviceTwin::upload);
+    mirror(block, &DeviceMirror::upload);
   }
 }
 
@@ -79,7 +79,7 @@ std::uint64_t Ring::count_wrong(std::uint64_t first, std::uint64_t end) const {
   std::uint64_t wrong = 0;
   for (std::uint64_t block = end; block-- > first;) {
     if (is_skipped(block)) continue;
-    mirror(block, &DeviceTwin::download);
+    mirror(block, &DeviceMirror::download);
     const std::uint64_t word = word_of(block);
     if (page_bytes_ > 0) {
       wrong += !pages_match(block);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "bench/buffer.hpp"
-#include "bench/device_twin.hpp"
+#include "bench/device_mirror.hpp"
 #include "bench/fabric.hpp"
 #include "bench/pattern.hpp"
 #include "stile/config.hpp"
@@ -98,7 +98,7 @@ class Ring {
   [[nodiscard]] std::span<std::byte> blocks() const { return memory().first(counter_offset()); }
   /// What a transport is to use for that part of blocks().
   [[nodiscard]] std::span<std::byte> lend(std::span<std::byte> part) const {
-    return twin_ ? twin_->of(part) : part;
+    return mirror_ ? mirror_->of(part) : part;
   }
   /// After that part of blocks() has been written directly, or before it is read so.
   void upload(std::span<std::byte> part) const;
@@ -129,7 +129,7 @@ class Ring {
   }
   /// Whether it is neither filled nor checked.
   [[nodiscard]] bool is_skipped(std::uint64_t block) const {
-    return twin_ && pattern_.check != Check::full && block % Workload::kSampled != 0;
+    return mirror_ && pattern_.check != Check::full && block % Workload::kSampled != 0;
   }
 
  private:
@@ -149,7 +149,7 @@ class Ring {
   std::size_t page_bytes_;
   PageTable pages_;
   Buffer buffer_;
-  std::optional<DeviceTwin> twin_;
+  std::optional<DeviceMirror> mirror_;
 };
 
 }  // namespace stile::bench::pair

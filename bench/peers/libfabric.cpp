@@ -152,7 +152,7 @@ class Port {
   void progress(bool sleep = false) const {
     std::array<fi_cq_entry, 64> entries;
     const ssize_t count = sleep ? fi_cq_sread(queue_.object, entries.data(), entries.size(),
-                                              nullptr, kPatience.count())
+                                              nullptr, kTimeout.count())
                                 : fi_cq_read(queue_.object, entries.data(), entries.size());
     if (count == -FI_EAGAIN) return;
     if (count == -FI_EAVAIL) {
@@ -166,7 +166,7 @@ class Port {
     }
   }
 
-  /// Moves bytes until `done`, or until nothing has happened for kPatience.
+  /// Moves bytes until `done`, or until nothing has happened for kTimeout.
   template <typename Done>
   void progress_until(Done done) const {
     const auto step = [&] {
@@ -175,11 +175,11 @@ class Port {
     };
     if (wait_ == FI_WAIT_NONE) return spin_until(step);
     if (wait_ == FI_WAIT_UNSPEC) return progress(/*sleep=*/true);
-    for (const auto deadline = Clock::now() + kPatience; !step() && Clock::now() < deadline;) {
+    for (const auto deadline = Clock::now() + kTimeout; !step() && Clock::now() < deadline;) {
       fid* queue = &queue_.object->fid;
       if (fi_trywait(fabric_.object, &queue, 1) != FI_SUCCESS || done()) continue;
       pollfd wanted{.fd = descriptor_, .events = POLLIN};
-      poll(&wanted, 1, kPatience.count());
+      poll(&wanted, 1, kTimeout.count());
     }
   }
 

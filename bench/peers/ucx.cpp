@@ -72,7 +72,7 @@ class Worker {
     return copy;
   }
 
-  /// Moves bytes until `done`, or until nothing has happened for kPatience.
+  /// Moves bytes until `done`, or until nothing has happened for kTimeout.
   template <typename Done>
   void progress_until(Done done) const {
     if (spin_) {
@@ -81,7 +81,7 @@ class Worker {
     while (!done()) {
       if (ucp_worker_progress(handle()) != 0 || ucp_worker_arm(handle()) == UCS_ERR_BUSY) continue;
       pollfd wanted{.fd = descriptor_, .events = POLLIN};
-      if (done() || poll(&wanted, 1, kPatience.count()) == 0) return;
+      if (done() || poll(&wanted, 1, kTimeout.count()) == 0) return;
     }
   }
 

@@ -20,7 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr Time kPatience = 10s;
+constexpr Time kTimeout = 10s;
 // Endpoints and connections give their buffers back a second after their last use.
 constexpr Time kTimeToSettle = 2500ms;
 
@@ -97,7 +97,7 @@ class Cluster {
   }
 
   void await_traffic(Clock::time_point start) {
-    while (!traffic_is_over() && Clock::now() < start + job_.duration + kPatience) {
+    while (!traffic_is_over() && Clock::now() < start + job_.duration + kTimeout) {
       outcome_.peak_tcp_mib = std::max(outcome_.peak_tcp_mib, tcp_memory_mib());
       std::this_thread::sleep_for(20ms);
     }

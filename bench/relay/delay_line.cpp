@@ -37,35 +37,35 @@ void DelayLine::read_stream() {
         filling_ = take_chunk();
         room = {filling_.get(), kChunkBytes};
       }
-      Parcel parcel{.bytes = room.first(from_.receive_some(room))};
-      if (parcel.bytes.empty()) return post({.kind = Parcel::Kind::end});
-      room = room.subspan(parcel.bytes.size());
-      if (room.size() < kSmallestReadBytes) parcel.spent = std::move(filling_);
-      post(std::move(parcel));
+      Segment segment{.bytes = room.first(from_.receive_some(room))};
+      if (segment.bytes.empty()) return post({.kind = Segment::Kind::end});
+      room = room.subspan(segment.bytes.size());
+      if (room.size() < kSmallestReadBytes) segment.spent = std::move(filling_);
+      post(std::move(segment));
     }
   } catch (const std::system_error&) {
-    post({.kind = Parcel::Kind::reset});
+    post({.kind = Segment::Kind::reset});
   }
 }
 
 void DelayLine::write_stream() {
   for (;;) {
-    Parcel parcel = next_parcel();
-    std::this_thread::sleep_until(parcel.due);
-    if (!broken_) deliver(parcel);
-    if (parcel.kind != Parcel::Kind::bytes) return;
-    if (parcel.spent) give_back(std::move(parcel.spent));
+    Segment segment = next_segment();
+    std::this_thread::sleep_until(segment.due);
+    if (!broken_) deliver(segment);
+    if (segment.kind != Segment::Kind::bytes) return;
+    if (segment.spent) give_back(std::move(segment.spent));
   }
 }
 
-void DelayLine::deliver(const Parcel& parcel) {
-  if (parcel.kind == Parcel::Kind::end) return to_.finish_sending();
-  if (parcel.kind == Parcel::Kind::reset) return to_.reset();
+void DelayLine::deliver(const Segment& segment) {
+  if (segment.kind == Segment::Kind::end) return to_.finish_sending();
+  if (segment.kind == Segment::Kind::reset) return to_.reset();
   try {
-    to_.send(parcel.bytes);
+    to_.send(segment.bytes);
   } catch (const std::system_error&) {
     // The sender hears of it late too, behind whatever is on its way back. The
-    // reset also ends our reader, whose remaining parcels are thrown away.
+    // reset also ends our reader, whose remaining segments are thrown away.
     broken_ = true;
     std::this_thread::sleep_for(delay_);
     from_.reset();
@@ -90,19 +90,19 @@ void DelayLine::give_back(Chunk chunk) {
   changed_.notify_one();
 }
 
-void DelayLine::post(Parcel parcel) {
-  parcel.due = std::chrono::steady_clock::now() + delay_;
+void DelayLine::post(Segment segment) {
+  segment.due = std::chrono::steady_clock::now() + delay_;
   const std::lock_guard lock(mutex_);
-  parcels_.push_back(std::move(parcel));
+  segments_.push_back(std::move(segment));
   changed_.notify_one();
 }
 
-DelayLine::Parcel DelayLine::next_parcel() {
+DelayLine::Segment DelayLine::next_segment() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return !parcels_.empty(); });
-  Parcel parcel = std::move(parcels_.front());
-  parcels_.pop_front();
-  return parcel;
+  changed_.wait(lock, [&] { return !segments_.empty(); });
+  Segment segment = std::move(segments_.front());
+  segments_.pop_front();
+  return segment;
 }
 
 }  // namespace stile::bench::relay

@@ -29,7 +29,7 @@ class DelayLine {
   using Chunk = std::unique_ptr<std::byte[]>;
 
   /// What one read gave.
-  struct Parcel {
+  struct Segment {
     enum class Kind { bytes, end, reset };
 
     Kind kind = Kind::bytes;
@@ -40,12 +40,12 @@ class DelayLine {
 
   void read_stream();
   void write_stream();
-  void deliver(const Parcel& parcel);
+  void deliver(const Segment& segment);
 
   [[nodiscard]] Chunk take_chunk();
   void give_back(Chunk chunk);
-  void post(Parcel parcel);
-  [[nodiscard]] Parcel next_parcel();
+  void post(Segment segment);
+  [[nodiscard]] Segment next_segment();
 
   const Socket& from_;
   const Socket& to_;
@@ -55,7 +55,7 @@ class DelayLine {
 
   std::mutex mutex_;
   std::condition_variable changed_;  // The line is never both empty and full: one waiter at most.
-  std::deque<Parcel> parcels_;
+  std::deque<Segment> segments_;
   std::vector<Chunk> spare_chunks_;  // Newest last, as the likeliest to be in a cache.
   std::size_t unmade_chunks_;
 

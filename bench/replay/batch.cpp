@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "bench/replay/twins.hpp"
+#include "bench/replay/mirrors.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -34,17 +34,17 @@ std::size_t Batch::parts() const {
 void Batch::fill(std::uint64_t block, std::size_t part, std::byte* memory) const {
   const std::span bytes(memory + part * part_bytes_, bytes_of(part));
   pattern_.fill(bytes, seed_of(block, part));
-  if (const DeviceTwin* const twin = twin_of(memory)) {
-    twin->upload(bytes);
-    twin->finish();
+  if (const DeviceMirror* const mirror = mirror_of(memory)) {
+    mirror->upload(bytes);
+    mirror->finish();
   }
 }
 
 bool Batch::matches(std::uint64_t block, std::size_t part, const std::byte* memory) const {
   const std::span bytes(memory + part * part_bytes_, bytes_of(part));
-  if (const DeviceTwin* const twin = twin_of(memory)) {
-    twin->download({const_cast<std::byte*>(bytes.data()), bytes.size()});
-    twin->finish();
+  if (const DeviceMirror* const mirror = mirror_of(memory)) {
+    mirror->download({const_cast<std::byte*>(bytes.data()), bytes.size()});
+    mirror->finish();
   }
   return pattern_.matches(bytes, seed_of(block, part));
 }

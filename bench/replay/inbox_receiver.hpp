@@ -20,7 +20,7 @@ class InboxReceiver {
 
   /// Senders need no key, but a card must not be blank.
   [[nodiscard]] static RegionKey inbox() { return RegionKey{1}; }
-  [[nodiscard]] static RegionKey twin() { return {}; }
+  [[nodiscard]] static RegionKey mirror() { return {}; }
   void use_first_rings(std::span<const Card> /*cards*/) {}
 
   /// Returns after stop(), once all that has arrived is checked.

@@ -18,9 +18,9 @@ Result<Card> parse_card(const Plan& plan, NodeId node, const std::string& text) 
   ProcessId process = 0;
   std::uint64_t inbox = 0;
   std::uint64_t outbox = 0;
-  std::uint64_t twin = 0;
+  std::uint64_t mirror = 0;
   std::istringstream in(text);
-  if (!(in >> digest >> process >> inbox >> outbox >> twin) || digest != plan.digest) {
+  if (!(in >> digest >> process >> inbox >> outbox >> mirror) || digest != plan.digest) {
     return fail(Errc::invalid_argument,
                 fmt::format("node {} was given another trace, other faults or other flags", node));
   }
@@ -28,7 +28,7 @@ Result<Card> parse_card(const Plan& plan, NodeId node, const std::string& text) 
     return fail(Errc::invalid_argument,
                 fmt::format("the address of node {} belongs to another node", node));
   }
-  return Card{process, RegionKey{inbox}, RegionKey{outbox}, RegionKey{twin}};
+  return Card{process, RegionKey{inbox}, RegionKey{outbox}, RegionKey{mirror}};
 }
 
 }  // namespace
@@ -38,11 +38,11 @@ void publish_card(const Station& station, const Card& card) {
       kCardName,
       fmt::format("{} {} {} {} {}", station.plan.digest, card.process,
                   static_cast<std::uint64_t>(card.inbox), static_cast<std::uint64_t>(card.outbox),
-                  static_cast<std::uint64_t>(card.twin))));
+                  static_cast<std::uint64_t>(card.mirror))));
 }
 
-Result<Card> find_card(const Station& station, NodeId node, Time patience) {
-  const auto give_up = std::chrono::steady_clock::now() + patience;
+Result<Card> find_card(const Station& station, NodeId node, Time timeout) {
+  const auto give_up = std::chrono::steady_clock::now() + timeout;
   for (;;) {
     const auto text = station.node.lookup(station.placement.addresses[node], kCardName);
     if (text) return parse_card(station.plan, node, *text);

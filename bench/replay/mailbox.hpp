@@ -34,7 +34,7 @@ struct Grant {
   std::uint64_t credit;
   /// Set by a process that has taken a crashed one's place.
   std::uint64_t greeting;
-  std::uint64_t twin_key;  ///< If the ring's slots are on a GPU.
+  std::uint64_t mirror_key;  ///< If the ring's slots are on a GPU.
 };
 
 inline constexpr unsigned kReturnedBits = 40;
@@ -55,12 +55,12 @@ struct Card {
   ProcessId process = 0;
   RegionKey inbox{};
   RegionKey outbox{};  ///< Random, so it also seeds the data that the process sends.
-  RegionKey twin{};    ///< The inbox's, if the slots are on a GPU.
+  RegionKey mirror{};  ///< The inbox's, if the slots are on a GPU.
 };
 
 void publish_card(const Station& station, const Card& card);
 
-/// Keeps asking until `patience` has run out.
-[[nodiscard]] Result<Card> find_card(const Station& station, NodeId node, Time patience);
+/// Keeps asking until `timeout` has run out.
+[[nodiscard]] Result<Card> find_card(const Station& station, NodeId node, Time timeout);
 
 }  // namespace stile::bench::replay

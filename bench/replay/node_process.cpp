@@ -22,12 +22,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Time kRestartPatience = 10s;
+constexpr Time kRestartTimeout = 10s;
 constexpr Time kAccountInterval = 500ms;
 
 // A killed process keeps its ports until the kernel has taken it apart.
 Node start_node(const Config& config, bool restarted) {
-  const auto give_up = std::chrono::steady_clock::now() + (restarted ? kRestartPatience : 0s);
+  const auto give_up = std::chrono::steady_clock::now() + (restarted ? kRestartTimeout : 0s);
   for (;;) {
     Result<Node> node = Node::start(config);
     if (node || std::chrono::steady_clock::now() >= give_up) return or_throw(std::move(node));
@@ -75,13 +75,13 @@ class NodeProcess {
     if (station_.placement.spans_machines() && !restarted) start_line_.emplace(station_);
     if (station_.placement.fabric.rdma && !restarted) rail_check_.emplace(station_);
     publish_card(station_,
-                 {station_.process, receiver_.inbox(), sender_.outbox(), receiver_.twin()});
+                 {station_.process, receiver_.inbox(), sender_.outbox(), receiver_.mirror()});
     if (restarted) return station_.reach(Stage::ready);
 
     std::vector<Card> cards(station_.plan.nodes.size());
     const auto meet = [&](NodeId peer) {
       if (cards[peer].inbox == RegionKey{}) {
-        cards[peer] = or_throw(find_card(station_, peer, kSetUpPatience));
+        cards[peer] = or_throw(find_card(station_, peer, kSetUpTimeout));
       }
     };
     for (const std::size_t i : station_.node_plan().outbound) meet(station_.plan.pairs[i].dst);
@@ -91,7 +91,7 @@ class NodeProcess {
 
     if (rail_check_) rail_check_->run();
     if (start_line_) {
-      start_line_->await_everyone(kSetUpPatience);
+      start_line_->await_everyone(kSetUpTimeout);
       station_.start_clock();
     }
     station_.reach(Stage::ready);
@@ -118,7 +118,7 @@ class NodeProcess {
     Endpoint endpoint = station_.node.connect(station_.placement.addresses[sender], completions);
     const RemoteAddress greeting{card->outbox,
                                  grant_offset(station_.process) + offsetof(Grant, greeting)};
-    if (endpoint.add(greeting, 1, Tag{})) std::ignore = completions.wait(kRestartPatience);
+    if (endpoint.add(greeting, 1, Tag{})) std::ignore = completions.wait(kRestartTimeout);
   }
 
   // Injects this node's lane faults, and keeps its account fresh, until the run settles.

@@ -42,7 +42,7 @@ void OutboxSender::run() {
           fill_ahead(route, now);
         } while (send_next(route));
         const Time due = station_.plan.pairs[route.index].due(route.next_fill);
-        idle_until[at] = route.parcels.empty() ? due : now;
+        idle_until[at] = route.outgoing.empty() ? due : now;
         if (due > now) alarm = std::min(alarm, due);
       } else {
         alarm = std::min(alarm, idle_until[at]);
@@ -57,36 +57,36 @@ void OutboxSender::run() {
 void OutboxSender::collect(Route& route) {
   for (; !route.deliveries.empty() && route.deliveries.front().done();
        route.deliveries.pop_front()) {
-    const Parcel& parcel = route.parcels.front();
-    Sent& sent = station_.ledger.sent[parcel.batch.row().row];
+    const OutgoingBlock& entry = route.outgoing.front();
+    Sent& sent = station_.ledger.sent[entry.batch.row().row];
     sent.ended = station_.now();
     if (route.deliveries.front().wait()) {
       ++sent.done;
       ++station_.entry().handoffs_done;
-      station_.entry().count_delivered(sent.ended, parcel.batch.block_bytes());
+      station_.entry().count_delivered(sent.ended, entry.batch.block_bytes());
     } else {
       ++sent.failed;
     }
-    if (++route.next_outcome < parcel.batch.end()) continue;
-    sources_.give_back(parcel.buffer);
-    route.parcels.pop_front();
-    --route.parcels_sent;
+    if (++route.next_outcome < entry.batch.end()) continue;
+    sources_.give_back(entry.buffer);
+    route.outgoing.pop_front();
+    --route.blocks_sent;
   }
 }
 
 void OutboxSender::fill_ahead(Route& route, Time now) {
   const Pair& pair = station_.plan.pairs[route.index];
   const std::uint64_t due_end = std::min(pair.blocks_due_by(now), route.end_block);
-  const std::size_t most = route.parcels_sent + std::min(kBatchesAhead, pair.slots);
-  while (route.next_fill < due_end && route.parcels.size() < most) {
-    Parcel& parcel = route.parcels.emplace_back(Batch(
+  const std::size_t most = route.blocks_sent + std::min(kBatchesAhead, pair.slots);
+  while (route.next_fill < due_end && route.outgoing.size() < most) {
+    OutgoingBlock& entry = route.outgoing.emplace_back(Batch(
         pair, route.next_fill, due_end, station_.plan.options.check, station_.node.incarnation()));
-    const Batch& batch = parcel.batch;
+    const Batch& batch = entry.batch;
     route.next_fill = batch.end();
-    parcel.buffer = sources_.take(batch.bytes());
-    crew_.run(parcel.filling, batch.bytes(), batch.parts(), [&](std::size_t part) {
+    entry.buffer = sources_.take(batch.bytes());
+    crew_.run(entry.filling, batch.bytes(), batch.parts(), [&](std::size_t part) {
       for (std::uint64_t block = batch.first(); block < batch.end(); ++block) {
-        batch.fill(block, part, parcel.memory_of(block).data());
+        batch.fill(block, part, entry.memory_of(block).data());
       }
     });
   }
@@ -94,19 +94,19 @@ void OutboxSender::fill_ahead(Route& route, Time now) {
 
 // An outbox would take the whole train. It is given a ring's worth, so that sources are reused.
 bool OutboxSender::send_next(Route& route) {
-  if (route.parcels_sent == route.parcels.size()) return false;
-  const Parcel& parcel = route.parcels[route.parcels_sent];
+  if (route.blocks_sent == route.outgoing.size()) return false;
+  const OutgoingBlock& entry = route.outgoing[route.blocks_sent];
   const bool has_room = route.deliveries.size() < station_.plan.pairs[route.index].slots;
-  if (!has_room || !parcel.filling.finished()) return false;
+  if (!has_room || !entry.filling.finished()) return false;
   Outbox& outbox = outbox_of(route);
-  for (std::uint64_t block = parcel.batch.first(); block < parcel.batch.end(); ++block) {
-    ++station_.ledger.sent[parcel.batch.row().row].issued;
+  for (std::uint64_t block = entry.batch.first(); block < entry.batch.end(); ++block) {
+    ++station_.ledger.sent[entry.batch.row().row].issued;
     const Time start = station_.now();
     route.deliveries.push_back(
-        or_throw(outbox.send(parcel.memory_of(block), route.index << kBlockNumberBits | block)));
+        or_throw(outbox.send(entry.memory_of(block), route.index << kBlockNumberBits | block)));
     station_.entry().call_ns.add((station_.now() - start).count());
   }
-  ++route.parcels_sent;
+  ++route.blocks_sent;
   return true;
 }
 

@@ -27,8 +27,8 @@ class OutboxSender {
   void run();
 
  private:
-  struct Parcel {
-    explicit Parcel(const Batch& of) : batch(of) {}
+  struct OutgoingBlock {
+    explicit OutgoingBlock(const Batch& of) : batch(of) {}
     [[nodiscard]] std::span<std::byte> memory_of(std::uint64_t block) const {
       return buffer.subspan((block - batch.first()) * batch.block_bytes(), batch.block_bytes());
     }
@@ -43,8 +43,8 @@ class OutboxSender {
     std::uint64_t next_outcome = 0;
     std::uint64_t next_fill = 0;
     std::uint64_t end_block = 0;
-    std::deque<Parcel> parcels{};  ///< They cover [next_outcome, next_fill).
-    std::size_t parcels_sent = 0;
+    std::deque<OutgoingBlock> outgoing{};  ///< They cover [next_outcome, next_fill).
+    std::size_t blocks_sent = 0;
     std::deque<Delivery> deliveries{};
     std::size_t restarts_heeded = 0;
     std::optional<Outbox> outbox{};

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/or_throw.hpp"
-#include "bench/replay/twins.hpp"
+#include "bench/replay/mirrors.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -106,9 +106,9 @@ void PairReceiver::grant_fresh_ring() {
       memory.buffer.bytes(), Rights::write | Rights::atomic, &side_.doorbell));
   lease_.ring = memory.region->handle().key;
   if (side_.station.plan.options.on_device) {
-    memory.twin = or_throw(
-        side_.station.node.register_region(add_twin(memory.buffer.bytes()), Rights::write));
-    lease_.twin = memory.twin->handle().key;
+    memory.mirror = or_throw(
+        side_.station.node.register_region(add_mirror(memory.buffer.bytes()), Rights::write));
+    lease_.mirror = memory.mirror->handle().key;
   }
   add_ring(memory.buffer.data());
   preparing_ = false;
@@ -143,8 +143,8 @@ bool PairReceiver::restate_grant(std::uint64_t returned) {
     return status.has_value();
   };
   return returns_.reset() &&
-         (lease_.twin == RegionKey{} ||
-          write(offsetof(Grant, twin_key), static_cast<std::uint64_t>(lease_.twin))) &&
+         (lease_.mirror == RegionKey{} ||
+          write(offsetof(Grant, mirror_key), static_cast<std::uint64_t>(lease_.mirror))) &&
          write(offsetof(Grant, ring_key), static_cast<std::uint64_t>(lease_.ring)) &&
          write(offsetof(Grant, credit), lease_.serial << kReturnedBits | returned);
 }

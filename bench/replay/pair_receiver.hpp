@@ -48,14 +48,14 @@ class PairReceiver {
     std::uint64_t first_block = 0;
     RegionKey outbox{};
     RegionKey ring{};
-    RegionKey twin{};
+    RegionKey mirror{};
   };
 
   struct FreshMemory {
     Buffer buffer;
     Job preparing;
     std::optional<Region> region;
-    std::optional<Region> twin;
+    std::optional<Region> mirror;
   };
 
   void add_ring(std::byte* memory);

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "bench/or_throw.hpp"
-#include "bench/replay/twins.hpp"
+#include "bench/replay/mirrors.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -21,7 +21,7 @@ constexpr std::size_t kBytesPerCall = 64 << 20;
 
 constexpr Time kFullQueuePause = 200us;
 constexpr Time kNudgeInterval = 50ms;
-constexpr Time kLookupPatience = 1500ms;  // So that one lookup that times out is the last.
+constexpr Time kLookupTimeout = 1500ms;  // So that one lookup that times out is the last.
 
 }  // namespace
 
@@ -39,7 +39,7 @@ PairSender::PairSender(const SendingSide& side, const Pair& pair, std::size_t in
 void PairSender::use_first_ring(const Card& receiver) {
   receiver_ = receiver;
   ring_ = {receiver.inbox, first_rings_offset(side_.station.plan) + pair_.first_ring_offset};
-  twin_ = receiver.twin;
+  mirror_ = receiver.mirror;
   state_ = State::sending;
 }
 
@@ -84,12 +84,12 @@ Time PairSender::send(Time now) {
 
   const std::uint64_t has_slot_below = ring_first_block_ + pair_.slots + slots_returned().value();
   for (unsigned calls = 0; calls < kCallsPerStep; ++calls) {
-    if (parcels_issued_ == parcels_.size()) return calls > 0 ? now : alarm;
+    if (blocks_issued_ == outgoing_.size()) return calls > 0 ? now : alarm;
     if (next_issue_ >= has_slot_below) return calls > 0 ? now : std::min(alarm, nudge(now));
-    const Parcel& parcel = parcels_[parcels_issued_];
-    if (!parcel.filling.finished()) return calls > 0 ? now : alarm;
+    const OutgoingBlock& entry = outgoing_[blocks_issued_];
+    if (!entry.filling.finished()) return calls > 0 ? now : alarm;
     waiting_since_.reset();
-    if (!issue_next_call(parcel)) return now + kFullQueuePause;
+    if (!issue_next_call(entry)) return now + kFullQueuePause;
   }
   return now;
 }
@@ -97,16 +97,16 @@ Time PairSender::send(Time now) {
 void PairSender::fill_ahead(Time now) {
   const std::uint64_t due_end = std::min(pair_.blocks_due_by(now), end_block_);
   const std::size_t most_ahead = std::min(kBatchesAhead, pair_.slots);
-  while (next_fill_ < due_end && parcels_.size() - parcels_issued_ < most_ahead) {
-    Parcel& parcel =
-        parcels_.emplace_back(Batch(pair_, next_fill_, due_end, side_.station.plan.options.check,
-                                    static_cast<std::uint64_t>(side_.outbox)));
-    const Batch& batch = parcel.batch;
+  while (next_fill_ < due_end && outgoing_.size() - blocks_issued_ < most_ahead) {
+    OutgoingBlock& entry =
+        outgoing_.emplace_back(Batch(pair_, next_fill_, due_end, side_.station.plan.options.check,
+                                     static_cast<std::uint64_t>(side_.outbox)));
+    const Batch& batch = entry.batch;
     next_fill_ = batch.end();
-    parcel.buffer = side_.sources.take(batch.bytes());
-    side_.crew.run(parcel.filling, batch.bytes(), batch.parts(), [&parcel](std::size_t part) {
-      for (std::uint64_t block = parcel.batch.first(); block < parcel.batch.end(); ++block) {
-        parcel.batch.fill(block, part, parcel.memory_of(block));
+    entry.buffer = side_.sources.take(batch.bytes());
+    side_.crew.run(entry.filling, batch.bytes(), batch.parts(), [&entry](std::size_t part) {
+      for (std::uint64_t block = entry.batch.first(); block < entry.batch.end(); ++block) {
+        entry.batch.fill(block, part, entry.memory_of(block));
       }
     });
   }
@@ -124,15 +124,15 @@ auto PairSender::timed(Call call) {
 
 // The handoff itself: puts, a fence, and an add. The endpoint may refuse any
 // call while its queue is full, so `progress_` keeps the place.
-bool PairSender::issue_next_call(const Parcel& parcel) {
+bool PairSender::issue_next_call(const OutgoingBlock& entry) {
   const Options& options = side_.station.plan.options;
-  if (progress_.put_bytes < parcel.batch.block_bytes()) return put_pieces(parcel);
+  if (progress_.put_bytes < entry.batch.block_bytes()) return put_pieces(entry);
 
   if (!progress_.fenced) {
     if (options.fence && !options.release) timed([&] { endpoint_.fence(); });
     if (options.blocking_flush) timed(std::ref(side_.block_until_all_flushed));
     progress_.fenced = true;
-    ++side_.station.ledger.sent[parcel.batch.row().row].issued;
+    ++side_.station.ledger.sent[entry.batch.row().row].issued;
   }
   if (!progress_.counted) {
     if (!fetch_add(*ring_, Purpose::pair_counter)) return false;
@@ -144,17 +144,17 @@ bool PairSender::issue_next_call(const Parcel& parcel) {
   }
 
   progress_ = {};
-  if (++next_issue_ == parcel.batch.end()) ++parcels_issued_;
+  if (++next_issue_ == entry.batch.end()) ++blocks_issued_;
   return true;
 }
 
-bool PairSender::put_pieces(const Parcel& parcel) {
-  const Train& train = parcel.batch.row().train;
-  const std::byte* block = parcel.memory_of(next_issue_);
+bool PairSender::put_pieces(const OutgoingBlock& entry) {
+  const Train& train = entry.batch.row().train;
+  const std::byte* block = entry.memory_of(next_issue_);
   RemoteAddress slot = *ring_ + pair_.slot_offset((next_issue_ - ring_first_block_) % pair_.slots);
-  if (const DeviceTwin* const source = twin_of(block)) {
+  if (const DeviceMirror* const source = mirror_of(block)) {
     block = source->of({block, train.block_bytes}).data();
-    slot.key = twin_;
+    slot.key = mirror_;
   }
 
   std::array<Put, kPutsPerCall> puts;
@@ -213,7 +213,7 @@ void PairSender::handle(const Completion& completion, Time now) {
       if (!station.plan.options.shared_counter) succeed(now);
       break;
     case Purpose::shared_counter: {
-      const PairRow& row = parcels_.front().batch.row();
+      const PairRow& row = outgoing_.front().batch.row();
       if (completion.value >> kSharedCountBits ==
           shared_counter_base(receiver_.process) >> kSharedCountBits) {
         station.ledger.shared_fetches[row.first_handoff + next_outcome_ - row.first_block] =
@@ -230,16 +230,16 @@ void PairSender::handle(const Completion& completion, Time now) {
 }
 
 void PairSender::succeed(Time now) {
-  const Parcel& parcel = parcels_.front();
-  Sent& sent = side_.station.ledger.sent[parcel.batch.row().row];
+  const OutgoingBlock& entry = outgoing_.front();
+  Sent& sent = side_.station.ledger.sent[entry.batch.row().row];
   sent.ended = now;
   ++sent.done;
   ++side_.station.entry().handoffs_done;
-  side_.station.entry().count_delivered(now, parcel.batch.block_bytes());
-  if (++next_outcome_ < parcel.batch.end()) return;
-  side_.sources.give_back(parcel.buffer);
-  parcels_.pop_front();
-  --parcels_issued_;
+  side_.station.entry().count_delivered(now, entry.batch.block_bytes());
+  if (++next_outcome_ < entry.batch.end()) return;
+  side_.sources.give_back(entry.buffer);
+  outgoing_.pop_front();
+  --blocks_issued_;
 }
 
 void PairSender::begin_draining() {
@@ -252,8 +252,8 @@ void PairSender::begin_draining() {
 // A receiver that was merely replaced costs the handoffs that had begun. One
 // that cannot be reached costs all that have been waiting for it.
 Time PairSender::drain(Time now) {
-  const auto filled = [](const Parcel& parcel) { return parcel.filling.finished(); };
-  if (completions_owed_ > 0 || !std::ranges::all_of(parcels_, filled)) return kNever;
+  const auto filled = [](const OutgoingBlock& entry) { return entry.filling.finished(); };
+  if (completions_owed_ > 0 || !std::ranges::all_of(outgoing_, filled)) return kNever;
 
   const std::optional<Error> error = endpoint_.error();
   const bool unreachable = !ring_ || (error && error->code() == Errc::peer_failed);
@@ -271,9 +271,9 @@ void PairSender::fail_up_to(std::uint64_t end_block, Time now) {
     sent.failed += blocks;
     next_outcome_ += blocks;
   }
-  for (const Parcel& parcel : parcels_) side_.sources.give_back(parcel.buffer);
-  parcels_.clear();
-  parcels_issued_ = 0;
+  for (const OutgoingBlock& entry : outgoing_) side_.sources.give_back(entry.buffer);
+  outgoing_.clear();
+  blocks_issued_ = 0;
   progress_ = {};
   next_issue_ = next_fill_ = next_outcome_;
   state_ = State::ringless;
@@ -289,7 +289,7 @@ Time PairSender::look_up(Time now) {
   std::promise<Result<Card>> card;
   found_card_ = card.get_future();
   std::thread([this, card = std::move(card)]() mutable {
-    card.set_value(find_card(side_.station, pair_.dst, kLookupPatience));
+    card.set_value(find_card(side_.station, pair_.dst, kLookupTimeout));
     side_.doorbell.ring();
   }).detach();
   state_ = State::looking_up;
@@ -324,7 +324,7 @@ Time PairSender::request_ring(Time now) {
 Time PairSender::await_ring(Time now) {
   if (!slots_returned()) return nudge(now);
   ring_ = RemoteAddress{RegionKey{read_counter(side_.grants[receiver_.process].ring_key)}, 0};
-  twin_ = RegionKey{read_counter(side_.grants[receiver_.process].twin_key)};
+  mirror_ = RegionKey{read_counter(side_.grants[receiver_.process].mirror_key)};
   state_ = State::sending;
   return kNever;
 }

@@ -58,8 +58,8 @@ class PairSender {
   };
   enum class Purpose : std::uint8_t { pair_counter, shared_counter, other };
 
-  struct Parcel {
-    explicit Parcel(const Batch& of) : batch(of) {}
+  struct OutgoingBlock {
+    explicit OutgoingBlock(const Batch& of) : batch(of) {}
     [[nodiscard]] std::byte* memory_of(std::uint64_t block) const {
       return buffer.data() + (block - batch.first()) * batch.block_bytes();
     }
@@ -84,8 +84,8 @@ class PairSender {
   Time drain(Time now);
 
   void fill_ahead(Time now);
-  [[nodiscard]] bool issue_next_call(const Parcel& parcel);
-  [[nodiscard]] bool put_pieces(const Parcel& parcel);
+  [[nodiscard]] bool issue_next_call(const OutgoingBlock& entry);
+  [[nodiscard]] bool put_pieces(const OutgoingBlock& entry);
   [[nodiscard]] bool fetch_add(RemoteAddress counter, Purpose purpose);
   template <typename Call>
   auto timed(Call call);
@@ -112,15 +112,15 @@ class PairSender {
   std::uint64_t next_fill_;
   const std::uint64_t end_block_;
 
-  std::deque<Parcel> parcels_;      ///< Cover [next_outcome_, next_fill_).
-  std::size_t parcels_issued_ = 0;  ///< How many of them have left whole.
+  std::deque<OutgoingBlock> outgoing_;  ///< Cover [next_outcome_, next_fill_).
+  std::size_t blocks_issued_ = 0;       ///< How many of them have left whole.
   Progress progress_;
   std::uint64_t completions_owed_ = 0;
   std::optional<Time> waiting_since_;
 
   Card receiver_;
   std::optional<RemoteAddress> ring_;
-  RegionKey twin_{};  ///< That of its slots, if they are on a GPU.
+  RegionKey mirror_{};  ///< That of its slots, if they are on a GPU.
   std::uint64_t ring_serial_ = 0;
   std::uint64_t ring_first_block_ = 0;
 

@@ -39,21 +39,21 @@ PlainSender::PlainSender(const Role& role, const Pair& pair, Stripes stripes,
 void PlainSender::fill() {
   const std::uint64_t most_ahead = pair_.slots + std::min(kBatchesAhead, pair_.slots);
   for (std::uint64_t first = 0; first < pair_.blocks();) {
-    Parcel parcel{batch_from(role_, pair_, stripes_, first), {}};
-    const Batch& batch = parcel.batch;
+    OutgoingBlock entry{batch_from(role_, pair_, stripes_, first), {}};
+    const Batch& batch = entry.batch;
     std::this_thread::sleep_until(role_.ledger.signals->start + batch.row().train.due);
     {
       std::unique_lock lock(mutex_);
       received_.wait(lock, [&] { return first - received_end_ < most_ahead; });
       const std::scoped_lock pool_lock(sources_.mutex);
-      parcel.buffer = sources_.pool.take(batch.bytes());
+      entry.buffer = sources_.pool.take(batch.bytes());
     }
-    for (std::byte* block = parcel.buffer.data(); first < batch.end(); ++first) {
+    for (std::byte* block = entry.buffer.data(); first < batch.end(); ++first) {
       for (std::size_t part = 0; part < batch.parts(); ++part) batch.fill(first, part, block);
       block += batch.block_bytes();
     }
     const std::scoped_lock lock(mutex_);
-    parcels_.push_back(parcel);
+    outgoing_.push_back(entry);
     filled_end_ = first;
     filled_.notify_all();
   }
@@ -62,7 +62,7 @@ void PlainSender::fill() {
 void PlainSender::send(std::size_t stripe) {
   const std::vector<double> rates = role_.placement.fabric_link_rates();
   for (std::uint64_t block = 0; block < pair_.blocks();) {
-    const auto [batch, buffer] = await_parcel(block);
+    const auto [batch, buffer] = await_block(block);
     for (const std::size_t bytes = batch.block_bytes(); block < batch.end(); ++block) {
       const auto whole = buffer.subspan((block - batch.first()) * bytes, bytes);
       stripes_.sockets[stripe].send(stripe_of(whole, rates, stripe));
@@ -73,10 +73,11 @@ void PlainSender::send(std::size_t stripe) {
   }
 }
 
-PlainSender::Parcel PlainSender::await_parcel(std::uint64_t block) {
+PlainSender::OutgoingBlock PlainSender::await_block(std::uint64_t block) {
   std::unique_lock lock(mutex_);
   filled_.wait(lock, [&] { return block < filled_end_; });
-  return *std::ranges::find_if(parcels_, [&](const Parcel& p) { return block < p.batch.end(); });
+  return *std::ranges::find_if(outgoing_,
+                               [&](const OutgoingBlock& p) { return block < p.batch.end(); });
 }
 
 void PlainSender::await_receipts() {
@@ -87,8 +88,8 @@ void PlainSender::await_receipts() {
     // A receipt does not wait for a stripe that is empty, as those of a tiny block may be.
     sent_.wait(lock, [&] { return std::ranges::min(sent_end_) > received_end_; });
     const std::scoped_lock pool_lock(sources_.mutex);
-    const auto [batch, buffer] = parcels_.front();
-    parcels_.pop_front();
+    const auto [batch, buffer] = outgoing_.front();
+    outgoing_.pop_front();
     sources_.pool.give_back(buffer);
     received_end_ = batch.end();
     received_.notify_one();

@@ -40,12 +40,12 @@ class PlainSender {
   void await_receipts();
 
  private:
-  struct Parcel {
+  struct OutgoingBlock {
     Batch batch;
     std::span<std::byte> buffer;
   };
 
-  [[nodiscard]] Parcel await_parcel(std::uint64_t block);
+  [[nodiscard]] OutgoingBlock await_block(std::uint64_t block);
 
   const Role& role_;
   const Pair& pair_;
@@ -57,7 +57,7 @@ class PlainSender {
   std::condition_variable filled_;
   std::condition_variable sent_;
   std::condition_variable received_;
-  std::deque<Parcel> parcels_;  ///< Cover [received_end_, filled_end_).
+  std::deque<OutgoingBlock> outgoing_;  ///< Cover [received_end_, filled_end_).
   std::uint64_t received_end_ = 0;
   std::vector<std::uint64_t> sent_end_;
   std::uint64_t filled_end_ = 0;

@@ -27,7 +27,7 @@ struct Hello {
 };
 
 Socket dial(const LaneAddress& peer, const Hello& hello) {
-  for (const auto give_up = Clock::now() + kSetUpPatience;; std::this_thread::sleep_for(20ms)) {
+  for (const auto give_up = Clock::now() + kSetUpTimeout;; std::this_thread::sleep_for(20ms)) {
     try {
       Socket socket = Socket::connect(peer.socket);
       socket.prefer_cubic();
@@ -103,7 +103,7 @@ class PlainProcess {
     for (const Socket& listener : listeners) {
       const std::size_t callers = own_.inbound.size() + (calls_roll ? plan.nodes.size() - 1 : 0);
       for (std::size_t count = 0; count < callers; ++count) {
-        if (!listener.await_readable(kSetUpPatience)) throw std::runtime_error("a node is missing");
+        if (!listener.await_readable(kSetUpTimeout)) throw std::runtime_error("a node is missing");
         Socket socket = listener.accept();
         const auto hello = socket.receive_value<Hello>();
         if (hello.digest != plan.digest) {

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view kName = "sample";
 constexpr std::size_t kSampleBytes = 64 << 10;  // Several whole messages.
-constexpr std::chrono::seconds kPatience{15};
+constexpr std::chrono::seconds kTimeout{15};
 constexpr std::chrono::milliseconds kRetryPause{100};
 
 // Faults in the station's own node would also cut off the peers that are checking other lanes.
@@ -32,7 +32,7 @@ Node start_confined(const Station& station, unsigned lane) {
 // If it fails, `into` may be written to for as long as the node lives.
 bool fetch(Node& node, const Address& peer, RemoteAddress from, std::span<std::byte> into) {
   using Clock = std::chrono::steady_clock;
-  const auto give_up = Clock::now() + kPatience;
+  const auto give_up = Clock::now() + kTimeout;
   for (auto now = Clock::now(); now < give_up; now = Clock::now()) {
     const CompletionQueue completions;
     Endpoint endpoint = node.connect(peer, completions);

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "bench/or_throw.hpp"
-#include "bench/replay/twins.hpp"
+#include "bench/replay/mirrors.hpp"
 
 namespace stile::bench::replay {
 
@@ -16,7 +16,8 @@ Receiver::Receiver(const Station& station)
       crew_(doorbell_),
       side_{station, doorbell_, inbox_memory_.bytes(), crew_} {
   if (station.plan.options.on_device)
-    twin_ = or_throw(station.node.register_region(add_twin(inbox_memory_.bytes()), Rights::write));
+    mirror_ =
+        or_throw(station.node.register_region(add_mirror(inbox_memory_.bytes()), Rights::write));
   shared_counter() = shared_counter_base(station.process);
   for (const std::size_t pair : station.node_plan().inbound) {
     pairs_.emplace_back(side_, station.plan.pairs[pair]);

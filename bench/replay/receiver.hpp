@@ -15,7 +15,7 @@ class Receiver {
   explicit Receiver(const Station& station);
 
   [[nodiscard]] RegionKey inbox() const { return inbox_.handle().key; }
-  [[nodiscard]] RegionKey twin() const { return twin_ ? twin_->handle().key : RegionKey{}; }
+  [[nodiscard]] RegionKey mirror() const { return mirror_ ? mirror_->handle().key : RegionKey{}; }
 
   /// `cards` is indexed by node, and holds those of this one's senders.
   void use_first_rings(std::span<const Card> cards);
@@ -33,7 +33,7 @@ class Receiver {
   Doorbell doorbell_;
   Buffer inbox_memory_;
   Region inbox_;
-  std::optional<Region> twin_;
+  std::optional<Region> mirror_;
   Crew crew_;
   ReceivingSide side_;
   std::deque<PairReceiver> pairs_;

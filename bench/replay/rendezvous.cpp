@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Names = std::map<std::string, Address>;
 
-constexpr auto kPatience = 5min;
+constexpr auto kTimeout = 5min;
 
 std::string name_of(std::string_view stage, NodeId node) {
   return fmt::format("{}/{}", stage, node);
@@ -63,7 +63,7 @@ template <typename Judge>
 void watch(const Registry& registry, NodeId nodes, Judge judge) {
   // However many nodes there are, etcd lists them a hundred times a second at most.
   const auto pause = std::max<Clock::duration>(100ms, nodes * 10ms);
-  for (const auto deadline = Clock::now() + kPatience;; std::this_thread::sleep_for(pause)) {
+  for (const auto deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(pause)) {
     const Status content = registry.list().and_then(judge);
     if (content || Clock::now() > deadline) return or_throw(content);
   }

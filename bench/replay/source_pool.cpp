@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "bench/replay/twins.hpp"
+#include "bench/replay/mirrors.hpp"
 
 namespace stile::bench::replay {
 namespace {
@@ -61,7 +61,7 @@ std::size_t peak_source_bytes(const Plan& plan, NodeId node, Time delay) {
 
 SourcePool::SourcePool(std::size_t prefaulted_bytes, bool on_device)
     : on_device_(on_device), untaken_(arenas_.emplace_back(prefaulted_bytes).bytes()) {
-  if (on_device_ && !untaken_.empty()) add_twin(untaken_);
+  if (on_device_ && !untaken_.empty()) add_mirror(untaken_);
 }
 
 std::span<std::byte> SourcePool::take(std::size_t bytes) {
@@ -74,7 +74,7 @@ std::span<std::byte> SourcePool::take(std::size_t bytes) {
   }
   if (untaken_.size() < bytes) {
     untaken_ = arenas_.emplace_back(std::max(bytes, kArenaBytes), Buffer::Pages::on_demand).bytes();
-    if (on_device_) add_twin(untaken_);
+    if (on_device_) add_mirror(untaken_);
   }
   const std::span<std::byte> buffer = untaken_.first(bytes);
   untaken_ = untaken_.subspan(bytes);

@@ -13,13 +13,13 @@ class StartLine {
  public:
   explicit StartLine(const Station& station);
 
-  /// Returns once every node has called it. Throws when `patience` runs out.
-  void await_everyone(Time patience);
+  /// Returns once every node has called it. Throws when `timeout` runs out.
+  void await_everyone(Time timeout);
 
  private:
-  void call_roll(Time patience);
-  void report_and_wait(Time patience);
-  [[nodiscard]] RemoteAddress word_of(NodeId node, Time patience) const;
+  void call_roll(Time timeout);
+  void report_and_wait(Time timeout);
+  [[nodiscard]] RemoteAddress word_of(NodeId node, Time timeout) const;
 
   const Station& station_;
   std::uint64_t word_ = 0;

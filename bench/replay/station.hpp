@@ -12,7 +12,7 @@
 
 namespace stile::bench::replay {
 
-inline constexpr std::chrono::minutes kSetUpPatience{5};
+inline constexpr std::chrono::minutes kSetUpTimeout{5};
 
 /// A process's part in the run, whatever carries its blocks.
 struct Role {

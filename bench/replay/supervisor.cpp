@@ -31,7 +31,7 @@ constexpr Time kLongestStallWait = 2s;
 constexpr Time kSettleTime = 100ms;
 // Longer than a peer on another machine can wait for its last acknowledgement.
 constexpr Time kSpanningSettleTime = 2500ms;
-constexpr Time kAuditPatience = 2min;
+constexpr Time kAuditTimeout = 2min;
 
 void check_memory(const Plan& plan, const Placement& placement) {
   std::size_t needed_bytes = 0;
@@ -105,7 +105,7 @@ class Supervisor {
     let_faults_play_out();
 
     signals_.enter(Phase::auditing);
-    const Time give_up = now() + kAuditPatience;
+    const Time give_up = now() + kAuditTimeout;
     wait_until([&] {
       if (now() > give_up) throw std::runtime_error("a node hangs in its last check");
       return all_reached(Stage::audited);

@@ -97,14 +97,14 @@ class Hub {
     tally.totals.wrong += aside.totals.wrong;
   }
 
-  /// To the end of the first window in which the lane is in full use, or of `patience`.
-  double recovery_us(Duration patience) {
+  /// To the end of the first window in which the lane is in full use, or of `timeout`.
+  double recovery_us(Duration timeout) {
     for (const Clock::time_point start = Clock::now();;) {
       const std::vector<LaneTotals> before = lanes();
       hand_off_for(kWindow);
       const double share = shares_since(before).at(kLane);
       const Duration waited = Clock::now() - start;
-      if (share >= kFullUse * (1 - share) / 2 || waited >= patience) return in_us(waited);
+      if (share >= kFullUse * (1 - share) / 2 || waited >= timeout) return in_us(waited);
     }
   }
 

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr unsigned kPurposeBits = 2;
-constexpr Duration kPatience = 10s;
+constexpr Duration kTimeout = 10s;
 
 bool fabric_is_up(const EndpointSnapshot& endpoint) {
   return std::ranges::all_of(
@@ -44,7 +44,7 @@ void Outbox::warm_up() {
              return stream.endpoint.peer() == endpoint.peer;
            });
   };
-  for (const auto give_up = Clock::now() + kPatience;; std::this_thread::sleep_for(1ms)) {
+  for (const auto give_up = Clock::now() + kTimeout;; std::this_thread::sleep_for(1ms)) {
     for (StreamId id = 0; id < streams(); ++id) {
       prepare(id, 1);
       hand_off(id, Clock::now());
@@ -131,8 +131,8 @@ Tag Outbox::owe(StreamId id, Purpose purpose) {
 void Outbox::collect(Clock::time_point limit) {
   std::array<Completion, 256> completions;
   const Clock::time_point start = Clock::now();
-  std::size_t count = completions_.wait(completions, std::min(limit, start + kPatience) - start);
-  if (count == 0 && owed_ > 0 && Clock::now() - progress_at_ > kPatience) {
+  std::size_t count = completions_.wait(completions, std::min(limit, start + kTimeout) - start);
+  if (count == 0 && owed_ > 0 && Clock::now() - progress_at_ > kTimeout) {
     throw std::runtime_error("a handoff has had no outcome for ten seconds");
   }
   for (; count > 0; count = completions_.poll(completions)) {

@@ -41,9 +41,9 @@ class Reader {
       auto& [copy, blocks, endpoint] = sources_[at];
       or_throw(endpoint.get(copy.bytes(), blocks.at(round * size_.block_bytes), Tag{at}));
     }
-    const auto patience = std::chrono::ceil<Duration>(10s + 10 * needed(size_));
+    const auto timeout = std::chrono::ceil<Duration>(10s + 10 * needed(size_));
     for (std::size_t left = sources_.size(); left > 0; --left) {
-      const std::optional<Completion> done = completions_.wait(patience);
+      const std::optional<Completion> done = completions_.wait(timeout);
       if (!done) throw std::runtime_error("a get has had no outcome");
       if (!done->ok()) throw_failure(sources_[done->tag].endpoint, *done);
       tally.bystander_ns.add((Clock::now() - start).count());

@@ -18,7 +18,7 @@ namespace stile {
 class Node;
 namespace handoff {
 class OutboxDriver;
-struct Parcel;
+struct OutgoingBlock;
 }  // namespace handoff
 
 struct OutboxOptions {
@@ -39,7 +39,7 @@ struct OutboxOptions {
 ///   never after a later block of its outbox.
 class Delivery {
  public:
-  explicit Delivery(std::shared_ptr<handoff::Parcel> parcel);
+  explicit Delivery(std::shared_ptr<handoff::OutgoingBlock> block);
 
   /// Once it is, well or badly, its memory is the caller's again.
   [[nodiscard]] bool done() const;
@@ -53,7 +53,7 @@ class Delivery {
   void cancel() const;
 
  private:
-  detail::ProcessLocal<handoff::Parcel> parcel_;
+  detail::ProcessLocal<handoff::OutgoingBlock> block_;
 };
 
 /// No call but a wait waits for the network, and any thread may make them. No error sticks, and

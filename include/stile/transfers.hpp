@@ -20,7 +20,7 @@ class Node;
 class Transfer;
 namespace handoff {
 class Dispatcher;
-struct Gate;
+struct GatedTransfers;
 struct Job;
 }  // namespace handoff
 
@@ -92,7 +92,7 @@ class Transfer {
 
  private:
   friend class Transfers;
-  friend struct handoff::Gate;
+  friend struct handoff::GatedTransfers;
   detail::ProcessLocal<handoff::Job> job_;
 };
 
@@ -152,7 +152,7 @@ class Transfers {
   void close();
 
  private:
-  friend struct handoff::Gate;
+  friend struct handoff::GatedTransfers;
   detail::ProcessLocal<handoff::Dispatcher> dispatcher_;
 };
 

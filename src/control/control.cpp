@@ -6,8 +6,8 @@
 
 #include "control/messages.hpp"
 #include "control/socket.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/node.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -44,7 +44,7 @@ Result<JsonText> execute(Node& node, const JsonValue& request, const ControlServ
 
 Result<std::string> call(const std::filesystem::path& socket, std::string_view command,
                          const JsonText& argument, std::string_view if_unanswered = {}) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const auto line =
       control::ask(socket, JsonText::object({{command, argument}}).text(), if_unanswered);
   if (!line) return tl::unexpected(line.error());
@@ -61,7 +61,7 @@ Result<std::string> call(const std::filesystem::path& socket, std::string_view c
 
 Result<ControlServer> ControlServer::start(Node& node, const std::filesystem::path& socket,
                                            Audit audit) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   auto answer = [&node, audit = std::move(audit)](std::string_view request) {
     const auto result = execute(node, JsonValue::parse(request), audit);
     if (result) return fmt::format("{{\"ok\":{}}}\n", result->text());

@@ -13,8 +13,8 @@
 namespace stile::control {
 namespace {
 
-using values::cannot;
-using values::File;
+using os::cannot;
+using os::File;
 using Clock = std::chrono::steady_clock;
 
 constexpr uid_t kRoot = 0;
@@ -104,14 +104,14 @@ Status remove_leftover(const std::filesystem::path& path, const sockaddr_un& add
 
 Result<std::string> receive_line(const File& socket, const std::filesystem::path& path) {
   std::string line;
-  for (auto deadline = Clock::now() + kPatience; !line.ends_with('\n');) {
+  for (auto deadline = Clock::now() + kTimeout; !line.ends_with('\n');) {
     std::array<char, 16384> buffer{};
     const ssize_t count = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
     if (count < 0 && may_try_again(socket, POLLIN, deadline)) continue;
     if (count <= 0) return cannot("hear from", path, count == 0 ? ECONNRESET : errno);
     if (line.size() > kMaxReplyBytes) return cannot("hear from", path, EMSGSIZE);
     line.append(buffer.data(), count);
-    deadline = Clock::now() + kPatience;
+    deadline = Clock::now() + kTimeout;
   }
   line.pop_back();
   return line;
@@ -149,7 +149,7 @@ bool may_try_again(const File& socket, short events, Clock::time_point deadline)
 Result<File> dial_and_send(const std::filesystem::path& path, std::string_view line) {
   const auto address = socket_address(path);
   if (!address) return tl::unexpected(address.error());
-  const auto deadline = Clock::now() + kPatience;
+  const auto deadline = Clock::now() + kTimeout;
   File socket = nonblocking_socket();
   while (!socket || !connect_to(socket, *address)) {
     // Nothing announces room in a full backlog.
@@ -178,17 +178,17 @@ Result<std::string> ask(const std::filesystem::path& socket, std::string_view re
 }
 
 Result<std::unique_ptr<Listener>> Listener::start(const std::filesystem::path& socket,
-                                                  values::RequestServer::Answer answer) {
+                                                  os::RequestServer::Answer answer) {
   // It is made first, so that the file has an owner whatever fails next.
   auto listener = std::make_unique<Listener>(socket);
   if (auto listening = listener->listen(); !listening) return tl::unexpected(listening.error());
-  auto server = values::RequestServer::start(listener->socket_.get(),
-                                             {.find_ending = find_end_of_line,
-                                              .max_request_bytes = kMaxRequestBytes,
-                                              .max_clients = kMaxClients,
-                                              .patience = kPatience,
-                                              .admits = is_our_user_or_root},
-                                             std::move(answer));
+  auto server = os::RequestServer::start(listener->socket_.get(),
+                                         {.find_ending = find_end_of_line,
+                                          .max_request_bytes = kMaxRequestBytes,
+                                          .max_clients = kMaxClients,
+                                          .timeout = kTimeout,
+                                          .admits = is_our_user_or_root},
+                                         std::move(answer));
   if (!server) return tl::unexpected(server.error());
   listener->server_ = std::move(*server);
   return listener;

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <array>
 
-#include "node/agent.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
+#include "node/node_core.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::handoff {
 namespace {
@@ -21,8 +21,8 @@ Instant clock_now() {
 
 // Incarnations are random, and a process's dispatchers each have a stretch of numbers from there.
 std::weak_ptr<node::LaneNews> Dispatcher::news_of(const Node& node) {
-  if (node::Agent::birth_of(node).inherited()) return {};
-  const auto& context = node::Agent::of(node).context;
+  if (node::NodeCore::birth_of(node).inherited()) return {};
+  const auto& context = node::NodeCore::of(node).context;
   return std::shared_ptr<node::LaneNews>(context, &context->news);
 }
 
@@ -38,7 +38,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   if (!thread_.joinable()) {
     completions_.also_ring(doorbell_);
     try {
-      thread_ = values::start_thread([this] { run(); });
+      thread_ = os::start_thread([this] { run(); });
     } catch (const std::system_error& error) {
       return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
     }
@@ -62,7 +62,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
     job->state.count_in(tally_->transfers);
     lock.unlock();
     doorbell_.ring();
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     receipt->await();
     return {};
   }
@@ -170,7 +170,7 @@ void Dispatcher::let_go(std::uint64_t process) {
 }
 
 void Dispatcher::close() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const std::lock_guard closing(closing_);
   {
     const std::lock_guard lock(mutex_);

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "node/lane_news.hpp"
-#include "node/outbound/aftermath.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "protocol/wire.hpp"
 
 namespace stile::handoff {
@@ -121,8 +121,8 @@ void Feeder::abandon(Job& job, Instant now) noexcept {
   // In any other state, the endpoint is giving back what it has already.
   if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) {
     // The reset has two seconds of its own, but the other transfers' have begun.
-    const Duration silence =
-        std::min<Duration>(node::Aftermath::of(endpoint_).silence, TransferOptions::kLeastDeadline);
+    const Duration silence = std::min<Duration>(node::FailureReport::of(endpoint_).silence,
+                                                TransferOptions::kLeastDeadline);
     if (silence > Recovery::kLongestTick)
       outage_at_ = now + TransferOptions::kLeastDeadline - silence;
     issue_reset();
@@ -405,12 +405,13 @@ void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
   const std::optional<Error> stuck = endpoint_.error();
   // A batch says so even if the endpoint has failed for another reason.
   if (code == Errc::device_failed && stuck) code = stuck->code();
-  setback_ = recovery_.assess(code, node::Aftermath::of(endpoint_));
+  last_failure_ = recovery_.assess(code, node::FailureReport::of(endpoint_));
   std::string_view story = stuck ? stuck->message() : "";
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
-  failure_ = explain(setback_.code, setback_.detail.empty() ? story : setback_.detail);
-  if (setback_.has_moved && stalled_bytes_ == 0) clear_silence();
-  if (setback_.has_stalled)
+  failure_ =
+      explain(last_failure_.code, last_failure_.detail.empty() ? story : last_failure_.detail);
+  if (last_failure_.has_moved && stalled_bytes_ == 0) clear_silence();
+  if (last_failure_.has_stalled)
     stalled_bytes_ = std::max(stalled_bytes_, std::min(issued.batch.bytes, kLargestPacketBytes));
 }
 
@@ -418,13 +419,13 @@ void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
 void Feeder::handle_failure(Instant now) noexcept {
   state_ = State::broken;
   outage_at_ = kNever;
-  if (setback_.code != Errc::peer_failed) return fail_all(failure_);
+  if (last_failure_.code != Errc::peer_failed) return fail_all(failure_);
   try {
-    if (setback_.starts_afresh) std::ignore = endpoint_.redirect(endpoint_.peer());
+    if (last_failure_.starts_afresh) std::ignore = endpoint_.redirect(endpoint_.peer());
   } catch (const std::bad_alloc&) {
     return fail_all(explain(Errc::origin_failed));
   }
-  if (shared_.gives_up_on_absent_peers && node::Aftermath::of(endpoint_).is_absent)
+  if (shared_.gives_up_on_absent_peers && node::FailureReport::of(endpoint_).is_absent)
     shorten_deadlines();
   if (!recovery_.is_in_outage()) begin_outage(now);
 }
@@ -458,9 +459,9 @@ void Feeder::begin_outage(Instant now) noexcept {
   has_been_silent_ = true;
   for_each(jobs_, [&](Job& job) {
     // One that has no pages left has only waited behind those that stalled.
-    const Duration silence = setback_.has_stalled && job.has_landed()
+    const Duration silence = last_failure_.has_stalled && job.has_landed()
                                  ? TransferOptions::kLeastDeadline
-                                 : setback_.silence;
+                                 : last_failure_.silence;
     job.silence += std::min<Duration>(silence, now - job.started_at);
     if (job.silence >= job.deadline) job.error = failure_;
     job.state = TransferState::retrying;
@@ -496,7 +497,7 @@ void Feeder::handle_timeout(Instant now) noexcept {
     const bool was_listening = now - std::exchange(outage_at_, kNever) <= Recovery::kLongestTick;
     if (was_listening && state_ == State::resetting && issued_.size() == 1 &&
         !recovery_.is_in_outage()) {
-      setback_ = {.code = Errc::peer_failed, .silence = TransferOptions::kLeastDeadline};
+      last_failure_ = {.code = Errc::peer_failed, .silence = TransferOptions::kLeastDeadline};
       failure_ = explain(Errc::peer_failed);
       begin_outage(now);
     }
@@ -570,7 +571,7 @@ void Feeder::finish(Job& job) noexcept {
   if (!may_land || !shared_.failures_are_final || job.abandoned) return report(job);
   job.is_expiring = true;
   expiring_.push_back(job);
-  expiring_until_ = node::Aftermath::of(endpoint_).writes_expire_at;
+  expiring_until_ = node::FailureReport::of(endpoint_).writes_expire_at;
 }
 
 void Feeder::report_expiring() noexcept {

@@ -162,10 +162,10 @@ class Feeder {
   std::size_t issued_pulls_ = 0;
 
   Recovery recovery_;
-  Recovery::Setback setback_;     // The latest.
-  JobsByExpiry by_expiry_;        // All of them, during an outage.
-  Instant outage_at_ = kNever;    // If a reset that cut a silence short has no answer by then.
-  bool has_been_silent_ = false;  // Since the last progress.
+  Recovery::Failure last_failure_;  // The latest.
+  JobsByExpiry by_expiry_;          // All of them, during an outage.
+  Instant outage_at_ = kNever;      // If a reset that cut a silence short has no answer by then.
+  bool has_been_silent_ = false;    // Since the last progress.
   // After a stall, only a batch as large as this is progress. Small ones may pass all the while.
   std::uint64_t stalled_bytes_ = 0;
   std::size_t gated_ = 0;

@@ -14,27 +14,25 @@ constexpr unsigned kMostAttempts = 16;
 
 }  // namespace
 
-Recovery::Setback Recovery::assess(Errc code, const node::Aftermath& aftermath) noexcept {
-  Setback setback{.code = code};
-  if (std::exchange(advances_, aftermath.advances) != aftermath.advances &&
-      attempts_ < kMostAttempts) {
+Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report) noexcept {
+  Failure failure{.code = code};
+  if (std::exchange(advances_, report.advances) != report.advances && attempts_ < kMostAttempts) {
     ++attempts_;
-    setback.has_moved = true;
+    failure.has_moved = true;
   }
   // Only a handle would end that presumption, and the sender's user cannot give it one.
-  if (aftermath.presumed != 0)
-    setback.starts_afresh =
-        std::exchange(started_afresh_for_, aftermath.presumed) != aftermath.presumed;
-  if (aftermath.is_forgotten || setback.starts_afresh) {
-    setback.code = Errc::peer_failed;
-    setback.detail = aftermath.is_forgotten ? ": it had forgotten this sender"
-                                            : ": another process has taken over its address";
-    setback.silence = kLongestTick;  // That is no silence, but it must not be tried for ever.
+  if (report.presumed != 0)
+    failure.starts_afresh = std::exchange(started_afresh_for_, report.presumed) != report.presumed;
+  if (report.is_forgotten || failure.starts_afresh) {
+    failure.code = Errc::peer_failed;
+    failure.detail = report.is_forgotten ? ": it had forgotten this sender"
+                                         : ": another process has taken over its address";
+    failure.silence = kLongestTick;  // That is no silence, but it must not be tried for ever.
   } else if (code == Errc::peer_failed) {
-    setback.has_stalled = aftermath.has_stalled;
-    setback.silence = aftermath.has_stalled ? protocol::kProgressDeadline : protocol::kPeerDeadline;
+    failure.has_stalled = report.has_stalled;
+    failure.silence = report.has_stalled ? protocol::kProgressDeadline : protocol::kPeerDeadline;
   }
-  return setback;
+  return failure;
 }
 
 void Recovery::begin_outage(Instant now) noexcept {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "node/outbound/aftermath.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
 
@@ -22,7 +22,7 @@ class Recovery {
   static constexpr Duration kLongestTick = std::chrono::milliseconds(100);
 
   /// What one failure means.
-  struct Setback {
+  struct Failure {
     /// With peer_failed, work goes on after a reset for as long as its deadline allows.
     Errc code{};
     std::string_view detail{};  ///< If the endpoint's own story would mislead.
@@ -35,7 +35,7 @@ class Recovery {
   };
 
   /// Once for each failure.
-  [[nodiscard]] Setback assess(Errc code, const node::Aftermath& aftermath) noexcept;
+  [[nodiscard]] Failure assess(Errc code, const node::FailureReport& report) noexcept;
   /// Something has landed that will not be sent again, or all work has ended.
   void forget_attempts() noexcept { attempts_ = 0; }
 
@@ -56,7 +56,7 @@ class Recovery {
   std::optional<Instant> counted_to_;
   Duration counted_{};
   std::uint64_t started_afresh_for_ = 0;  // A process.
-  std::uint32_t advances_ = 0;            // As in the last Aftermath.
+  std::uint32_t advances_ = 0;            // As in the last FailureReport.
   unsigned attempts_ = 0;                 // That have moved payload, since forget_attempts().
 };
 

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "handoff/dispatcher.hpp"
-#include "handoff/gate.hpp"
-#include "node/agent.hpp"
+#include "handoff/gated_transfers.hpp"
+#include "node/node_core.hpp"
 
 namespace stile {
 namespace {
@@ -80,7 +80,7 @@ std::uint64_t Transfer::landed_bytes() const {
 
 Transfers::Transfers(Node& node, Doorbell* doorbell)
     : dispatcher_(std::make_shared<handoff::Dispatcher>(node, doorbell),
-                  node::Agent::birth_of(node)) {}
+                  node::NodeCore::birth_of(node)) {}
 
 Transfers& Transfers::operator=(Transfers&& other) noexcept {
   if (this != &other) {
@@ -109,30 +109,32 @@ Result<Transfer> Transfers::pull(const Address& peer, Pages from, Pages to,
                options, nullptr);
 }
 
-Result<Transfer> handoff::Gate::push(Transfers& transfers, const Address& peer, Pages from,
-                                     Pages to, const TransferOptions& options) {
+Result<Transfer> handoff::GatedTransfers::push(Transfers& transfers, const Address& peer,
+                                               Pages from, Pages to,
+                                               const TransferOptions& options) {
   return start(transfers.dispatcher_, peer,
                PageMap::make(Direction::push, std::move(from), std::move(to)), options, nullptr,
                Manner::gated);
 }
 
-Result<Transfer> handoff::Gate::pull(Transfers& transfers, const Address& peer, Pages from,
-                                     Pages to, const TransferOptions& options) {
+Result<Transfer> handoff::GatedTransfers::pull(Transfers& transfers, const Address& peer,
+                                               Pages from, Pages to,
+                                               const TransferOptions& options) {
   return start(transfers.dispatcher_, peer,
                PageMap::make(Direction::pull, std::move(from), std::move(to)), options, nullptr,
                Manner::gated);
 }
 
-Result<Transfer> handoff::Gate::after_own_event(Transfers& transfers, const Address& peer,
-                                                bool pulls, Pages from, Pages to,
-                                                const TransferOptions& options) {
+Result<Transfer> handoff::GatedTransfers::after_own_event(Transfers& transfers, const Address& peer,
+                                                          bool pulls, Pages from, Pages to,
+                                                          const TransferOptions& options) {
   const Direction direction = pulls ? Direction::pull : Direction::push;
   return start(transfers.dispatcher_, peer,
                PageMap::make(direction, std::move(from), std::move(to)), options, nullptr,
                Manner::after_own_event);
 }
 
-void handoff::Gate::open(const Transfer& transfer) {
+void handoff::GatedTransfers::open(const Transfer& transfer) {
   if (transfer.done()) return;
   if (const auto dispatcher = transfer.job_->dispatcher.lock())
     dispatcher->open_gate(*transfer.job_);

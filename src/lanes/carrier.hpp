@@ -1,6 +1,6 @@
 // What moves a link's bytes after its handshake, in place of the handshake's own TCP connection.
 //
-// It is beneath the seals and the injected faults, so every kind of link is signed, encrypted and
+// It is beneath the headers and the injected faults, so every kind of link is signed, encrypted and
 // tested alike. The TCP connection stays open and silent, and its end is the end of the stream.
 // tests/lanes/link_suite.cpp is what a new kind must pass.
 #pragma once
@@ -44,8 +44,8 @@ class Carrier {
   static constexpr int kFailed = ENOLINK;
 
   // As the Socket's, once it has joined. Bytes are always copied.
-  [[nodiscard]] virtual Transfer read(std::span<const MutableBytes> into, std::size_t limit) = 0;
-  [[nodiscard]] virtual Transfer write(std::span<const Bytes> from, std::size_t limit) = 0;
+  [[nodiscard]] virtual IoResult read(std::span<const MutableBytes> into, std::size_t limit) = 0;
+  [[nodiscard]] virtual IoResult write(std::span<const Bytes> from, std::size_t limit) = 0;
   /// From any thread. If it comes upon a failure, its user is woken.
   [[nodiscard]] virtual std::size_t unread_bytes() = 0;
   /// As far as is known. What arrived before that can still be read.

@@ -83,19 +83,19 @@ int FaultySocket::service() {
 // A failed write is reported as taken. The next read finds the cause, but only
 // after the bytes that arrived before it, as it would on a network that was
 // slow to bring the bad news.
-Transfer FaultySocket::send(std::span<const Bytes> from, Sending how) {
+IoResult FaultySocket::send(std::span<const Bytes> from, Sending how) {
   // The rest may not follow, and the kernel would keep what it has for that.
   if (sent_.faulty() && how == Sending::more) how = Sending::copy;
-  const Transfer sent = carrier_ ? carrier_->write(from, sent_.allowance())
+  const IoResult sent = carrier_ ? carrier_->write(from, sent_.allowance())
                                  : socket_.write(from, sent_.allowance(), how);
   if (sent.error == EPIPE || sent.error == ECONNRESET) return {.bytes = total_size(from)};
   sent_.passed(sent.bytes);
   return sent;
 }
 
-Transfer FaultySocket::write(std::span<const Bytes> from, Sending how) {
+IoResult FaultySocket::write(std::span<const Bytes> from, Sending how) {
   if (const int error = service()) return {.error = error};
-  Transfer sent;
+  IoResult sent;
   if (!sent_.shut() && !sent_.severed && held().empty()) sent = send(from, how);
   if (sent_.shut() || sent_.severed) sent.bytes += absorb(from, sent.bytes);
   return sent;
@@ -131,32 +131,32 @@ void FaultySocket::hold(Bytes more, bool much) {
   store_->held = room.first(held().size() + more.size());
 }
 
-Transfer FaultySocket::read(std::span<const MutableBytes> into) {
+IoResult FaultySocket::read(std::span<const MutableBytes> into) {
   if (const int error = service()) return {.error = error};
   if (received_.stalled()) return {};
   if (received_.shut() || received_.severed) return read_and_lose();
-  const Transfer got = receive(into, received_.allowance());
+  const IoResult got = receive(into, received_.allowance());
   received_.passed(got.bytes);
   if (received_.shut()) deaf_ = true;
   return got;
 }
 
-Transfer FaultySocket::receive(std::span<const MutableBytes> into, std::size_t limit) {
+IoResult FaultySocket::receive(std::span<const MutableBytes> into, std::size_t limit) {
   if (!carrier_) return socket_.read(into, limit);
-  const Transfer got = carrier_->read(into, limit);
+  const IoResult got = carrier_->read(into, limit);
   if (got.bytes > 0) return got;
-  const Transfer aside = socket_.discard();
+  const IoResult aside = socket_.discard();
   if (aside.bytes > 0) return {.error = EPROTO};
   if (aside.error == 0) return got;
   // Its last bytes may have come since we looked.
-  const Transfer last = carrier_->read(into, limit);
+  const IoResult last = carrier_->read(into, limit);
   return last.bytes > 0 ? last : aside;
 }
 
-Transfer FaultySocket::read_and_lose() {
+IoResult FaultySocket::read_and_lose() {
   std::array<std::byte, 16 << 10> bin;
   const MutableBytes into = bin;
-  Transfer lost;
+  IoResult lost;
   for (int round = 0; round < 64 && (lost = receive({&into, 1}, SIZE_MAX)).bytes > 0; ++round)
     sever(received_);
   if (lost.error == 0) return {};

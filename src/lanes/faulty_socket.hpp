@@ -13,7 +13,7 @@
 #include "lanes/carrier.hpp"
 #include "lanes/fault_table.hpp"
 #include "lanes/socket.hpp"
-#include "values/pages.hpp"
+#include "os/pages.hpp"
 
 namespace stile::lanes {
 
@@ -49,8 +49,8 @@ class FaultySocket {
   /// our thread, so those bytes are late through no fault of the lane's.
   [[nodiscard]] bool take_release() { return std::exchange(released_, false); }
 
-  [[nodiscard]] Transfer read(std::span<const MutableBytes> into);
-  [[nodiscard]] Transfer write(std::span<const Bytes> from, Sending how = Sending::copy);
+  [[nodiscard]] IoResult read(std::span<const MutableBytes> into);
+  [[nodiscard]] IoResult write(std::span<const Bytes> from, Sending how = Sending::copy);
 
   /// Narrows or widens what the user wants to what there is any point in. The result is
   /// for the socket; a carrier is told the rest.
@@ -104,11 +104,11 @@ class FaultySocket {
   [[nodiscard]] MutableBytes held() const { return store_ ? store_->held : MutableBytes(); }
   void refresh();
   void sever(Direction& direction);
-  [[nodiscard]] Transfer send(std::span<const Bytes> from, Sending how = Sending::copy);
+  [[nodiscard]] IoResult send(std::span<const Bytes> from, Sending how = Sending::copy);
   [[nodiscard]] std::size_t absorb(std::span<const Bytes> from, std::size_t skip);
   void hold(Bytes more, bool much);
-  [[nodiscard]] Transfer receive(std::span<const MutableBytes> into, std::size_t limit);
-  [[nodiscard]] Transfer read_and_lose();
+  [[nodiscard]] IoResult receive(std::span<const MutableBytes> into, std::size_t limit);
+  [[nodiscard]] IoResult read_and_lose();
 
   Socket socket_;
   std::unique_ptr<Carrier> carrier_;

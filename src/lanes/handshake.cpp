@@ -21,7 +21,7 @@ constexpr char kDiallerLabel = 'D';
 constexpr char kAcceptorLabel = 'A';
 constexpr char kVoucherLabel = 'V';
 constexpr char kSecretLabel = 'S';
-constexpr char kSealsLabel = 'K';
+constexpr char kRecordsLabel = 'K';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
 
@@ -248,7 +248,7 @@ void Handshake::respond() {
   awaits_verdict_ = needs_link() || (sought != 0 && sought != fingerprint(share_.key));
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
-  derive_seal_keys();
+  derive_record_keys();
   output_ = bytes_of(reply_).subspan(offsetof(Reply, share));
   input_ = room_for(*verdict_);
   step_ = Step::verdict;
@@ -285,7 +285,7 @@ Status Handshake::handle_response() {
 
 void Handshake::give_verdict(bool has_key) {
   if (has_key) {
-    derive_seal_keys();
+    derive_record_keys();
     verdict_->mac = verdict_mac();
   }
   verdict_->checksum = checksum_of(*verdict_);
@@ -356,11 +356,11 @@ bool Handshake::agree_on_secret() {
 }
 
 // Without a cluster key anybody may pose as the peer, so signing would cost much and gain little.
-void Handshake::derive_seal_keys() {
+void Handshake::derive_record_keys() {
   if (key_.key.bytes == ClusterKey().bytes) return;
-  seal_keys_ = std::bit_cast<SealKeys>(
-      hmac(secret_, {bytes_of(kSealsLabel), bytes_of(reply_.response.mac)}));
-  if (role_ == Role::acceptor) std::swap(seal_keys_->sending, seal_keys_->receiving);
+  record_keys_ = std::bit_cast<RecordKeys>(
+      hmac(secret_, {bytes_of(kRecordsLabel), bytes_of(reply_.response.mac)}));
+  if (role_ == Role::acceptor) std::swap(record_keys_->sending, record_keys_->receiving);
 }
 
 void Handshake::find_diallers_key() {

@@ -29,7 +29,7 @@
 #include "lanes/identity.hpp"
 #include "lanes/key_pair.hpp"
 #include "lanes/keyring.hpp"
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 #include "lanes/terms.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
@@ -140,9 +140,9 @@ class Handshake {
   static_assert(std::has_unique_object_representations_v<Reply> &&
                 std::has_unique_object_representations_v<Verdict>);
 
-  struct SealKeys {
-    SealKey sending;
-    SealKey receiving;
+  struct RecordKeys {
+    RecordKey sending;
+    RecordKey receiving;
   };
 
   /// The credentials must outlive it.
@@ -193,7 +193,9 @@ class Handshake {
   /// Of the key in use. An acceptor has none until the dialler's opening is in.
   [[nodiscard]] KeyNumber key_number() const { return key_.number; }
   /// Once, by the time that it may send. There are none without a cluster key.
-  [[nodiscard]] std::optional<SealKeys> take_seal_keys() { return std::exchange(seal_keys_, {}); }
+  [[nodiscard]] std::optional<RecordKeys> take_record_keys() {
+    return std::exchange(record_keys_, {});
+  }
   /// Once admitted: the other end has proved that this is its own.
   [[nodiscard]] const PublicKey& peer_key() const { return their_share().key; }
 
@@ -229,7 +231,7 @@ class Handshake {
     return role_ == Role::dialler ? share_ : reply_.share;
   }
   [[nodiscard]] bool agree_on_secret();
-  void derive_seal_keys();
+  void derive_record_keys();
   [[nodiscard]] Voucher voucher(const ClusterKey& key) const;
   void find_diallers_key();
   [[nodiscard]] Mac response_mac() const;
@@ -254,7 +256,7 @@ class Handshake {
   Terms terms_;
   Keyring::Entry key_;
   Mac secret_{};
-  std::optional<SealKeys> seal_keys_;
+  std::optional<RecordKeys> record_keys_;
   Bytes output_;
   MutableBytes input_;
 };

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::lanes {
 namespace {

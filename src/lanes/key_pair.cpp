@@ -4,8 +4,8 @@
 
 #include <cstring>
 
+#include "os/uncancellable.hpp"
 #include "values/check.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile::lanes {
 
@@ -18,7 +18,7 @@ std::uint64_t fingerprint(const PublicKey& key) {
 }
 
 KeyPair::KeyPair() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   randombytes_buf(private_.data(), private_.size());
   STILE_CHECK(crypto_scalarmult_base(public_.data(), private_.data()) == 0);
 }

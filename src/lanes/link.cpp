@@ -63,9 +63,9 @@ void Link::shake_hands() {
 
 void Link::note_progress(const Status& status) {
   key_number_ = handshake_->key_number();
-  if (const auto keys = handshake_->take_seal_keys()) {
-    sealer_.set_key(keys->sending, handshake_->terms().cipher);
-    unsealer_.set_key(keys->receiving, handshake_->terms().cipher);
+  if (const auto keys = handshake_->take_record_keys()) {
+    writer_.set_key(keys->sending, handshake_->terms().cipher);
+    reader_.set_key(keys->receiving, handshake_->terms().cipher);
   }
   if (!status) {
     was_refused_ = handshake_->met_someone_else();
@@ -132,35 +132,35 @@ void Link::push() {
 
 std::size_t Link::read(std::span<const MutableBytes> into, Duration expires) {
   if (!may_read()) return 0;
-  return checked(unsealer_.read(stream_, into, expires));
+  return checked(reader_.read(stream_, into, expires));
 }
 
 Link::Ahead Link::read_ahead(std::size_t bytes, std::size_t batch_bytes) {
   if (!may_read()) return {};
-  Transfer result;
+  IoResult result;
   reading_ahead_.store(true, std::memory_order_relaxed);
-  const bool wants_more = unsealer_.read_ahead(stream_, bytes, result, batch_bytes);
+  const bool wants_more = reader_.read_ahead(stream_, bytes, result, batch_bytes);
   reading_ahead_.store(false, std::memory_order_relaxed);
   return {checked(result), wants_more};
 }
 
 void Link::await(std::size_t bytes) {
-  const std::size_t missing = bytes - std::min(bytes, unsealer_.kept_bytes());
+  const std::size_t missing = bytes - std::min(bytes, reader_.kept_bytes());
   const auto wanted = static_cast<std::uint32_t>(std::max<std::size_t>(missing, 1));
   if (std::exchange(wakes_for_bytes_, wanted) != wanted) stream_.socket().wake_for(wanted);
 }
 
 std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
   if (!may_write()) return 0;
-  const std::size_t count = checked(sealer_.write(stream_, from, handling));
+  const std::size_t count = checked(writer_.write(stream_, from, handling));
   if (holds_a_message_ && count > 0) holds_a_message_ = false;
   return count;
 }
 
-std::size_t Link::checked(Transfer transfer) {
-  if (transfer.error == Unsealer::kDamaged) {
+std::size_t Link::checked(IoResult transfer) {
+  if (transfer.error == RecordReader::kDamaged) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, "bytes were damaged on their way");
-  } else if (transfer.error == Unsealer::kLoanSpoilt) {
+  } else if (transfer.error == RecordReader::kLoanSpoilt) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error == Carrier::kFailed && stream_.has_carrier() && !failure_) {
     failure_ = std::make_unique<Error>(Errc::system, stream_.carrier_failure());

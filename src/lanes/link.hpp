@@ -9,8 +9,8 @@
 #include "lanes/faulty_socket.hpp"
 #include "lanes/handshake.hpp"
 #include "lanes/local_users.hpp"
-#include "lanes/sealer.hpp"
-#include "lanes/unsealer.hpp"
+#include "lanes/record_reader.hpp"
+#include "lanes/record_writer.hpp"
 
 namespace stile::lanes {
 
@@ -40,8 +40,8 @@ class Link {
   /// Before its first service(). It fails if its dialler is not trusted.
   void check_user(const LocalUsers& users);
 
-  /// As the Unsealer's and the Sealer's. Both give zero for "not now", and for a link that has
-  /// failed.
+  /// As the RecordReader's and the RecordWriter's. Both give zero for "not now", and for a link
+  /// that has failed.
   [[nodiscard]] std::size_t read(std::span<const MutableBytes> into,
                                  Duration expires = Duration::max());
   [[nodiscard]] std::size_t write(std::span<const Bytes> from, Handling handling = {});
@@ -53,30 +53,30 @@ class Link {
     std::size_t bytes = 0;
     bool wants_more = false;
   };
-  /// As the Unsealer's.
+  /// As the RecordReader's.
   [[nodiscard]] Ahead read_ahead(std::size_t bytes, std::size_t batch_bytes = kBatchBytes);
-  [[nodiscard]] std::size_t checked_bytes() const { return unsealer_.checked_bytes(); }
+  [[nodiscard]] std::size_t checked_bytes() const { return reader_.checked_bytes(); }
 
   /// Whether bytes have arrived since this was last asked, even if read() could not pass them on
   /// yet.
-  [[nodiscard]] bool take_activity() { return unsealer_.take_activity(); }
-  [[nodiscard]] bool take_fault() { return unsealer_.take_fault(); }
+  [[nodiscard]] bool take_activity() { return reader_.take_activity(); }
+  [[nodiscard]] bool take_fault() { return reader_.take_fault(); }
   /// From any thread, once the link is admitted. It counts seals too, and is zero only if a read
   /// would find no bytes.
   [[nodiscard]] std::size_t unread_bytes() const {
     // To ask the socket would be to wait for that read.
-    if (reading_ahead_.load(std::memory_order_relaxed) && unsealer_.has_unread_bytes()) return 1;
-    return stream_.unread_bytes() + (unsealer_.has_unread_bytes() ? 1 : 0);
+    if (reading_ahead_.load(std::memory_order_relaxed) && reader_.has_unread_bytes()) return 1;
+    return stream_.unread_bytes() + (reader_.has_unread_bytes() ? 1 : 0);
   }
   /// Reads are sure to get so many more bytes, and the link need not be readable for fewer.
   void await(std::size_t bytes);
   /// It has part of a chunk to read, or its socket has bytes to deliver.
   [[nodiscard]] bool is_in_mid_stream() const {
-    return unsealer_.kept_bytes() > 0 || stream_.socket().has_undelivered_bytes();
+    return reader_.kept_bytes() > 0 || stream_.socket().has_undelivered_bytes();
   }
   void trim() {
-    sealer_.trim();
-    unsealer_.trim();
+    writer_.trim();
+    reader_.trim();
   }
 
   [[nodiscard]] bool may_read() const { return !failure_ && admitted(); }
@@ -95,11 +95,11 @@ class Link {
   [[nodiscard]] bool met_a_shortage() const { return met_a_shortage_; }
   /// The failure is that bytes changed on their way.
   [[nodiscard]] bool damaged() const {
-    return (handshake_ && handshake_->damaged()) || unsealer_.error() == Unsealer::kDamaged;
+    return (handshake_ && handshake_->damaged()) || reader_.error() == RecordReader::kDamaged;
   }
-  /// It is that lent pages did not match their seal, which their owner may be to blame for.
+  /// It is that lent pages did not match their header, which their owner may be to blame for.
   /// Either may be true with no failure(), if memory ran out while that was being made.
-  [[nodiscard]] bool loan_spoilt() const { return unsealer_.error() == Unsealer::kLoanSpoilt; }
+  [[nodiscard]] bool loan_spoilt() const { return reader_.error() == RecordReader::kLoanSpoilt; }
 
   /// What to wait for, given what the link's user is waiting for.
   [[nodiscard]] Interest interest(Interest wanted) const;
@@ -127,7 +127,7 @@ class Link {
     std::unique_ptr<Carrier> carrier;  // Until the stream has it.
   };
 
-  std::size_t checked(Transfer transfer);
+  std::size_t checked(IoResult transfer);
   void shake_hands();
   void note_progress(const Status& status);
   void set_up_carrier();
@@ -149,8 +149,8 @@ class Link {
   FaultySocket stream_;
   std::unique_ptr<Setup> handshake_;  // Until both ends have had their say.
   std::unique_ptr<Answerer> answerer_;
-  Sealer sealer_;
-  Unsealer unsealer_;
+  RecordWriter writer_;
+  RecordReader reader_;
   std::unique_ptr<Error> failure_;  // Apart, since a node keeps thousands of sound links.
 };
 

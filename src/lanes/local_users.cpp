@@ -28,7 +28,7 @@ void write_ip(const SocketAddress& address, void* into) {
 }  // namespace
 
 LocalUsers::LocalUsers()
-    : diagnostics_(values::File::closed_on_fork(
+    : diagnostics_(os::File::closed_on_fork(
           [] { return ::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG); })),
       first_user_(::geteuid()) {}
 

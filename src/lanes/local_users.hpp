@@ -26,7 +26,7 @@ class LocalUsers {
   [[nodiscard]] std::optional<uid_t> owner_of(const SocketAddress& local,
                                               const SocketAddress& remote) const;
 
-  const values::File diagnostics_;
+  const os::File diagnostics_;
   const uid_t first_user_;
   mutable std::mutex asking_;
 };

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::lanes {
 

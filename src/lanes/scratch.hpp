@@ -11,8 +11,8 @@
 #include <memory>
 #include <vector>
 
-#include "lanes/seal.hpp"
-#include "values/pages.hpp"
+#include "lanes/record.hpp"
+#include "os/pages.hpp"
 
 namespace stile::lanes {
 
@@ -22,7 +22,7 @@ class Shelf {
  public:
   /// How much it takes beyond a stream's share of a block.
   static constexpr std::size_t kSpareBytes = 2 * kBatchBytes;
-  /// Both, with their seals and the head of what follows.
+  /// Both, with their headers and the head of what follows.
   static constexpr std::size_t kBytes = 4 * kBatchBytes + kSpareBytes + 4 * kMaxChunkBytes;
 
   Shelf() = default;

@@ -67,8 +67,8 @@ void set_option(int fd, int level, int option, int value) {
 }
 
 // Accepted sockets inherit these from their listener.
-values::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
-  auto descriptor = values::File::one_of_many([&] {
+os::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
+  auto descriptor = os::File::one_of_many([&] {
     return ::socket(address.is_ipv4() ? AF_INET : AF_INET6, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   });
   if (!descriptor || type != SOCK_STREAM) return descriptor;
@@ -107,7 +107,7 @@ bool bind_to_device(int fd, const std::string& device) {
 template <typename Prepare>
 Result<Socket> open_listener(const SocketAddress& address, const Prepare& prepare) {
   const std::string attempt = "listen on " + address.to_string();
-  values::File descriptor = open_socket(address);
+  os::File descriptor = open_socket(address);
   if (!descriptor) return system_failure(attempt);
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   const SystemAddress at = to_system(address);
@@ -133,7 +133,7 @@ msghdr gather(std::span<const Slice> slices, std::size_t limit,
   return message;
 }
 
-Transfer outcome(ssize_t result) {
+IoResult outcome(ssize_t result) {
   if (result > 0) return {.bytes = static_cast<std::size_t>(result)};
   if (result == 0) return {.error = ECONNRESET};
   return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
@@ -143,12 +143,12 @@ Transfer outcome(ssize_t result) {
 // that costs little beside the loan, and an idle node holds none of the few that
 // a user is allowed. Nothing, if the pages cannot be sent this way. The thread
 // must have SIGPIPE blocked.
-std::optional<Transfer> lend(const msghdr& message, int socket) {
+std::optional<IoResult> lend(const msghdr& message, int socket) {
   constexpr int kPipeBytes = 512 << 10;
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
-  const values::File out(ends[0]);
-  const values::File in(ends[1]);
+  const os::File out(ends[0]);
+  const os::File in(ends[1]);
   if (::fcntl(in.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return std::nullopt;
   const ssize_t taken =
       ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
@@ -173,7 +173,7 @@ bool is_local(const SocketAddress& address) {
   if (!Socket::listen({.ip = address.ip})) return false;
   const SystemAddress from = to_system({.ip = address.ip});
   const SystemAddress to = to_system({.ip = address.ip, .port = 1});
-  const Socket probe(values::File::closed_on_fork(
+  const Socket probe(os::File::closed_on_fork(
       [&] { return ::socket(to.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0); }));
   // A sandbox may bar UDP.
   if (probe.fd() < 0 || (address.is_ipv4() && ::bind(probe.fd(), &from.any, from.size) != 0)) {
@@ -211,7 +211,7 @@ void Socket::stop_listening() const {
 }
 
 Result<Socket> Socket::duplicate() const {
-  auto descriptor = values::File::one_of_many([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
+  auto descriptor = os::File::one_of_many([&] { return ::fcntl(fd(), F_DUPFD_CLOEXEC, 0); });
   if (!descriptor) return system_failure("duplicate a socket");
   return Socket(std::move(descriptor));
 }
@@ -219,7 +219,7 @@ Result<Socket> Socket::duplicate() const {
 Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to,
                             const std::string& device, bool speaks_first) {
   const std::string attempt = "connect to " + to.to_string();
-  values::File descriptor = open_socket(to);
+  os::File descriptor = open_socket(to);
   if (!descriptor) return system_failure(attempt);
   // So that a port which we happen to leave from cannot keep a node from restarting on it.
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
@@ -240,7 +240,7 @@ Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const Sock
 
 void Socket::knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
                    const std::string& device) {
-  const values::File descriptor = open_socket(to, SOCK_DGRAM);
+  const os::File descriptor = open_socket(to, SOCK_DGRAM);
   if (!descriptor || (!device.empty() && !bind_to_device(descriptor.get(), device))) return;
   if (from) {
     const SystemAddress at = to_system({.ip = from->ip});
@@ -251,7 +251,7 @@ void Socket::knock(const std::optional<SocketAddress>& from, const SocketAddress
 }
 
 tl::expected<Socket, int> Socket::accept() const {
-  auto descriptor = values::File::one_of_many(
+  auto descriptor = os::File::one_of_many(
       [&] { return ::accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
   if (!descriptor) return tl::unexpected(errno);
   return Socket(std::move(descriptor));
@@ -286,13 +286,13 @@ std::chrono::milliseconds Socket::quiet_for() const {
   return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_recv);
 }
 
-Transfer Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {
+IoResult Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {
   std::array<iovec, kMaxSlices> vectors;
   msghdr message = gather(into, limit, vectors);
   return outcome(::recvmsg(fd(), &message, 0));
 }
 
-Transfer Socket::write(std::span<const Bytes> from, std::size_t limit, Sending how) const {
+IoResult Socket::write(std::span<const Bytes> from, std::size_t limit, Sending how) const {
   if (burst_bytes_ != 0 && how != Sending::lend) return write_bursts(from, limit);
   std::array<iovec, kMaxSlices> vectors;
   const msghdr message = gather(from, limit, vectors);
@@ -303,7 +303,7 @@ Transfer Socket::write(std::span<const Bytes> from, std::size_t limit, Sending h
 }
 
 // The kernel joins nothing to what ends a record.
-Transfer Socket::write_bursts(std::span<const Bytes> from, std::size_t limit) const {
+IoResult Socket::write_bursts(std::span<const Bytes> from, std::size_t limit) const {
   const std::size_t total = std::min(total_size(from), limit);
   SliceCursor<Bytes> cursor(from);
   for (std::size_t done = 0; done < total;) {
@@ -311,7 +311,7 @@ Transfer Socket::write_bursts(std::span<const Bytes> from, std::size_t limit) co
     burst.push(cursor, std::min<std::size_t>(total - done, burst_bytes_));
     std::array<iovec, kMaxSlices> vectors;
     const msghdr message = gather(burst.slices(), SIZE_MAX, vectors);
-    const Transfer sent = outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | MSG_EOR));
+    const IoResult sent = outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | MSG_EOR));
     done += sent.bytes;
     if (sent.bytes < burst.bytes()) return {done, sent.error};
     cursor.skip(sent.bytes);
@@ -319,7 +319,7 @@ Transfer Socket::write_bursts(std::span<const Bytes> from, std::size_t limit) co
   return {.bytes = total};
 }
 
-Transfer Socket::discard() const {
+IoResult Socket::discard() const {
   std::array<std::byte, 16 << 10> sink;
   return outcome(::recv(fd(), sink.data(), sink.size(), 0));
 }

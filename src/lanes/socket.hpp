@@ -8,10 +8,10 @@
 #include <string>
 #include <utility>
 
+#include "os/file.hpp"
 #include "stile/address.hpp"
 #include "stile/error.hpp"
 #include "values/bytes.hpp"
-#include "values/file.hpp"
 
 namespace stile::lanes {
 
@@ -22,7 +22,7 @@ namespace stile::lanes {
 [[nodiscard]] bool is_local(const SocketAddress& address);
 
 /// What came of a read or a write. No bytes and no error means "not now".
-struct Transfer {
+struct IoResult {
   std::size_t bytes = 0;
   int error = 0;  ///< An errno. The end of the stream is ECONNRESET too.
 };
@@ -39,7 +39,7 @@ enum class Sending : std::uint8_t {
 class Socket {
  public:
   Socket() = default;
-  explicit Socket(values::File descriptor) : descriptor_(std::move(descriptor)) {}
+  explicit Socket(os::File descriptor) : descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] static Result<Socket> listen(const SocketAddress& address);
   /// The same, whether or not the machine has that address yet.
@@ -66,16 +66,16 @@ class Socket {
   [[nodiscard]] std::size_t backlog() const;
 
   /// Each moves at most `limit` bytes, to or from at most kMaxSlices places.
-  [[nodiscard]] Transfer read(std::span<const MutableBytes> into,
+  [[nodiscard]] IoResult read(std::span<const MutableBytes> into,
                               std::size_t limit = SIZE_MAX) const;
-  [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
+  [[nodiscard]] IoResult write(std::span<const Bytes> from, std::size_t limit = SIZE_MAX,
                                Sending how = Sending::copy) const;
   /// Sends what Sending::more has held back.
   void push() const;
   /// What is copied from now on leaves in bursts of no more than this. Zero is no limit.
   void limit_bursts(std::size_t bytes) { burst_bytes_ = static_cast<std::uint32_t>(bytes); }
   /// Reads what has arrived and throws it away.
-  [[nodiscard]] Transfer discard() const;
+  [[nodiscard]] IoResult discard() const;
   [[nodiscard]] std::size_t unread_bytes() const;
   /// The other end has closed or reset it, whatever is still unread.
   [[nodiscard]] bool has_ended() const;
@@ -121,9 +121,9 @@ class Socket {
   [[nodiscard]] int fd() const { return descriptor_.get(); }
 
  private:
-  [[nodiscard]] Transfer write_bursts(std::span<const Bytes> from, std::size_t limit) const;
+  [[nodiscard]] IoResult write_bursts(std::span<const Bytes> from, std::size_t limit) const;
 
-  values::File descriptor_;
+  os::File descriptor_;
   std::uint32_t burst_bytes_ = 0;
 };
 

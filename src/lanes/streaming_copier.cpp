@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "lanes/seal.hpp"
-#include "values/timely.hpp"
+#include "lanes/record.hpp"
+#include "os/timely.hpp"
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
@@ -61,14 +61,13 @@ std::size_t StreamingCopier::copy_before(Duration deadline, Bytes from, std::byt
     copy(from, to);
     return from.size();
   }
-  if (!is_streamed({to, from.size()})) return values::copy_before(deadline, from, to);
+  if (!is_streamed({to, from.size()})) return os::copy_before(deadline, from, to);
   const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLineBytes;
   const std::size_t end = from.size() - (from.size() - head) % kCacheLineBytes;
   streamed_ = true;
-  std::size_t done = values::copy_before(deadline, from.first(head), to);
-  if (done == head)
-    done += values::stream_before(deadline, from.subspan(head, end - head), to + head);
-  if (done == end) done += values::copy_before(deadline, from.subspan(end), to + end);
+  std::size_t done = os::copy_before(deadline, from.first(head), to);
+  if (done == head) done += os::stream_before(deadline, from.subspan(head, end - head), to + head);
+  if (done == end) done += os::copy_before(deadline, from.subspan(end), to + end);
   return done;
 }
 

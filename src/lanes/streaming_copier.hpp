@@ -25,7 +25,7 @@ class StreamingCopier {
   static void prefetch(Bytes place);
 
   void copy(Bytes from, std::byte* to);
-  /// As values::copy_before().
+  /// As os::copy_before().
   [[nodiscard]] std::size_t copy_before(Duration deadline, Bytes from, std::byte* to);
 
  private:

@@ -6,7 +6,7 @@
 
 #include "memory/copy_queue.hpp"
 #include "memory/copy_thread.hpp"
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::memory {
 namespace {
@@ -44,7 +44,7 @@ Result<std::unique_ptr<Copier>> Copier::start(const Driver& driver, int device, 
   auto queue = std::make_shared<CopyQueue>(device, wake, options);
   std::unique_ptr<Copier> copier(new Copier(queue, options.timeout));
   try {
-    copier->thread_ = values::start_thread(
+    copier->thread_ = os::start_thread(
         [work = std::make_shared<CopyThread>(driver, device, queue, options)] { work->run(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system,

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "memory/page_batch.hpp"
-#include "values/boot_time.hpp"
+#include "os/boot_time.hpp"
 
 namespace stile::memory {
 namespace {
@@ -187,7 +187,7 @@ bool CopyThread::start_batch(Direction direction) {
   Batch& batch = stream.batches[stream.issued % kBatchesInFlight];
   batch.jobs.clear();
   std::size_t bytes = 0;
-  const Duration now = values::boot_time();
+  const Duration now = os::boot_time();
   const std::size_t taken = std::erase_if(pending_, [&](const Job& job) {
     if (bytes >= kBatchBytes || job->copy.direction != direction || job->awaits_event ||
         job->cancelled) {

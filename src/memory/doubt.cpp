@@ -4,8 +4,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "os/fork.hpp"
 #include "stile/device.hpp"
-#include "values/fork.hpp"
 
 namespace stile {
 namespace {
@@ -25,7 +25,7 @@ std::list<memory::Doubt::Entry>& open_doubts() {
 
 bool has_doubt_after(std::uint64_t serial, int device) {
   if (ever_begun == serial) return false;
-  const values::ForkHeldOff hold;
+  const os::ForkHeldOff hold;
   const std::lock_guard lock(mutex);
   return std::ranges::any_of(open_doubts(), [&](const memory::Doubt::Entry& each) {
     return each.device == device && each.serial > serial;
@@ -36,7 +36,7 @@ bool has_doubt_after(std::uint64_t serial, int device) {
 
 void memory::Doubt::begin() noexcept {
   if (own_.empty()) return;
-  const values::ForkHeldOff hold;
+  const os::ForkHeldOff hold;
   const std::lock_guard lock(mutex);
   entry_->serial = ++ever_begun;
   open_doubts().splice(open_doubts().end(), own_);
@@ -44,7 +44,7 @@ void memory::Doubt::begin() noexcept {
 
 void memory::Doubt::end() noexcept {
   if (!own_.empty()) return;
-  const values::ForkHeldOff hold;
+  const os::ForkHeldOff hold;
   const std::lock_guard lock(mutex);
   own_.splice(own_.end(), open_doubts(), entry_);
 }

@@ -10,7 +10,7 @@
 #include <optional>
 #include <tuple>
 
-#include "values/fork.hpp"
+#include "os/fork.hpp"
 
 namespace stile::memory {
 namespace {
@@ -24,7 +24,7 @@ bool find(void* library, const char* symbol, Function*& function) {
 }
 
 std::uint64_t libraries_ever_loaded() {
-  const values::ForkHeldOff hold;  // A child would inherit the loader's lock as taken.
+  const os::ForkHeldOff hold;  // A child would inherit the loader's lock as taken.
   std::uint64_t count = 0;
   ::dl_iterate_phdr(
       [](dl_phdr_info* first, std::size_t, void* result) {

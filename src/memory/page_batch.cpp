@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "values/boot_time.hpp"
+#include "os/boot_time.hpp"
 
 namespace stile::memory {
 
@@ -46,7 +46,7 @@ void PageBatch::flush() {
 }
 
 Code PageBatch::issue() const {
-  const auto has_expired = [&] { return values::boot_time() > expires_; };
+  const auto has_expired = [&] { return os::boot_time() > expires_; };
   if (count_ > 0 && has_expired()) return kExpired;
   cuda::BatchAttributes attributes;
   std::size_t applies_from = 0;

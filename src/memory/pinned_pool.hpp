@@ -10,9 +10,9 @@
 #include <mutex>
 #include <vector>
 
+#include "os/pages.hpp"
 #include "stile/error.hpp"
 #include "values/bytes.hpp"
-#include "values/pages.hpp"
 
 namespace stile::memory {
 

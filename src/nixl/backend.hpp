@@ -16,10 +16,10 @@
 #include "nixl/metadata.hpp"
 #include "nixl/plan.hpp"
 #include "nixl/sequencer.hpp"
+#include "os/memory_map.hpp"
 #include "stile/device.hpp"
 #include "stile/node.hpp"
 #include "stile/transfers.hpp"
-#include "values/memory_map.hpp"
 
 namespace stile::nixl {
 
@@ -116,7 +116,7 @@ class Backend {
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
   std::unordered_map<RegionKey, Region> regions_;
-  std::optional<values::MemoryMap> memory_map_{std::in_place};  // Until it is closed.
+  std::optional<os::MemoryMap> memory_map_{std::in_place};  // Until it is closed.
   std::unordered_map<RegionKey, DeviceWatch> watches_;  // Until that memory is known to be free.
   std::vector<Running> running_;                        // And some that are done.
   std::size_t prune_at_ = 0;

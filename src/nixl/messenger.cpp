@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "os/thread.hpp"
 #include "values/text.hpp"
-#include "values/thread.hpp"
 
 namespace stile::nixl {
 namespace {
@@ -29,7 +29,7 @@ Messenger::Messenger(std::string sender, Transfers& transfers, Doorbell& doorbel
       doorbell_(doorbell),
       deadline_(deadline),
       lone_deadline_(std::max(deadline, lone_deadline)),
-      thread_(values::start_thread([this] { run(); })) {}
+      thread_(os::start_thread([this] { run(); })) {}
 
 Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view text) {
   Message message{peer, std::string(text)};

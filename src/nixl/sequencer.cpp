@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
-#include "handoff/gate.hpp"
-#include "values/thread.hpp"
+#include "handoff/gated_transfers.hpp"
+#include "os/thread.hpp"
 
 namespace stile::nixl {
 namespace {
 
-using handoff::Gate;
+using handoff::GatedTransfers;
 
 /// Nothing rings for a transfer whose pages have landed while its notification is held.
 constexpr std::chrono::milliseconds kLookInterval{20};
@@ -33,7 +33,7 @@ Result<Transfer> Sequencer::add(const std::shared_ptr<const Plan>& plan,
   }
   const Entry* const blocker = find_blocker(*plan, entries_.size());
   if (blocker != nullptr) {
-    if (!thread_.joinable()) thread_ = values::start_thread([this] { run(); });
+    if (!thread_.joinable()) thread_ = os::start_thread([this] { run(); });
     if (waiters_.size() == waiters_.capacity()) waiters_.reserve(2 * waiters_.size() + 1);
   }
   return start(*plan, notification, blocker != nullptr).map([&](const Transfer& transfer) {
@@ -88,10 +88,10 @@ Result<Transfer> Sequencer::start(const Plan& plan, const std::optional<std::str
   if (notification) options.notify = std::as_bytes(std::span(*notification));
   const Address& peer = plan.peer->address;
   if (plan.operation == Operation::write) {
-    return waits ? Gate::push(transfers_, peer, plan.local, plan.remote, options)
+    return waits ? GatedTransfers::push(transfers_, peer, plan.local, plan.remote, options)
                  : transfers_.push(peer, plan.local, plan.remote, options);
   }
-  return waits ? Gate::pull(transfers_, peer, plan.remote, plan.local, options)
+  return waits ? GatedTransfers::pull(transfers_, peer, plan.remote, plan.local, options)
                : transfers_.pull(peer, plan.remote, plan.local, options);
 }
 
@@ -126,7 +126,7 @@ void Sequencer::advance(Waiter& waiter) {
   if (const Entry* const blocker = find_blocker(*entry.plan, earlier)) {
     waiter.blocker = *blocker;
   } else {
-    Gate::open(entry.transfer);
+    GatedTransfers::open(entry.transfer);
     waiter.blocker.reset();
   }
 }

@@ -9,7 +9,7 @@
 
 #include "lanes/socket.hpp"
 #include "node/threads/task.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace node {
@@ -59,7 +59,7 @@ void Completions::size_changed(bool was_empty) {
   if (was_empty == queue_.empty()) return;
   empty_.store(queue_.empty());
   if (!event_) return;
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   eventfd_t value = 1;
   was_empty ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
 }
@@ -79,7 +79,7 @@ std::size_t Completions::wait(std::span<Completion> out, std::chrono::nanosecond
 Result<int> Completions::descriptor() {
   const std::lock_guard lock(mutex_);
   if (!event_) {
-    event_ = values::File(eventfd(queue_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK));
+    event_ = os::File(eventfd(queue_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK));
     if (!event_) return lanes::system_failure("make a descriptor for a completion queue");
   }
   return event_.get();

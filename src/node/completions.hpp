@@ -56,7 +56,7 @@ class Completions {
   std::atomic<Doorbell*> second_doorbell_{nullptr};
   Mutex mutex_;
   protocol::Ring<Completion> queue_;
-  values::File event_;  // Made on demand: keeping it true costs system calls.
+  os::File event_;  // Made on demand: keeping it true costs system calls.
   std::atomic<bool> empty_{true};
   // Every tagged operation uses these, and the I/O threads seldom do.
   alignas(64) std::atomic<bool> full_{false};

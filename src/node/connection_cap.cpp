@@ -10,8 +10,8 @@
 
 #include "node/inbound/session.hpp"
 #include "node/outbound/outbound.hpp"
+#include "os/descriptors.hpp"
 #include "protocol/search/unheard.hpp"
-#include "values/descriptors.hpp"
 
 namespace stile::node {
 namespace {
@@ -156,7 +156,7 @@ class ConnectionCap::Census {
 
 ConnectionCap::ConnectionCap(Roster& roster, std::size_t max_connections)
     : roster_(roster),
-      limit_(values::descriptor_limit()),
+      limit_(os::descriptor_limit()),
       max_connections_(max_connections != 0 ? max_connections : limit_ * kBudgetParts / 32),
       max_strangers_(limit_ / 2) {}
 
@@ -283,7 +283,7 @@ std::size_t ConnectionCap::places_for_strangers(Instant now) const {
 }
 
 void ConnectionCap::socket_failed() {
-  if (starved_ || values::File(eventfd(0, EFD_CLOEXEC))) return;
+  if (starved_ || os::File(eventfd(0, EFD_CLOEXEC))) return;
   if (const std::size_t strangers = strangers_; strangers > kFewStrangers) {
     left_for_strangers_ = strangers / 2;
     left_for_strangers_until_ = clock_now() + kStrangersRetryAfter;
@@ -297,7 +297,7 @@ Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
   if (now < next_sweep_) return {.at = next_sweep_};
   bool starved = starved_.exchange(false);
-  if (const std::size_t limit = values::descriptor_limit(); limit > count()) {
+  if (const std::size_t limit = os::descriptor_limit(); limit > count()) {
     limit_ = limit;
   } else {
     starved = false;  // The limit has been lowered, and nothing that we closed could be reopened.

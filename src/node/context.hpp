@@ -26,8 +26,8 @@
 #include "node/regions/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/threads/scheduler.hpp"
-#include "protocol/crowd.hpp"
 #include "protocol/debts.hpp"
+#include "protocol/incast.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -61,7 +61,7 @@ struct Context {
   SpareDials spare_dials;
   AnswerDelays delays;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
-  std::array<protocol::Crowd, kMaxLanes> crowds;
+  std::array<protocol::Incast, kMaxLanes> incasts;
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.
   std::atomic<std::size_t> closing_endpoints{0};

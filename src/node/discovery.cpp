@@ -4,13 +4,13 @@
 #include <algorithm>
 #include <thread>
 
-#include "node/agent.hpp"
+#include "config/host_lookup.hpp"
 #include "node/directory.hpp"
+#include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/node.hpp"
-#include "values/host_lookup.hpp"
 #include "values/incarnation_text.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
@@ -46,7 +46,7 @@ class Question {
   /// Of a question about the entries. Asks again until the peer has published, for a time.
   void outlast_start() {
     using namespace std::chrono_literals;
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     const auto give_up_at = std::chrono::steady_clock::now() + kLongestStart;
     for (auto pause = 1ms; succeeds_within(std::chrono::nanoseconds::max());
          pause = std::min(2 * pause, 100ms)) {
@@ -137,7 +137,7 @@ Result<Ports> parse_ports(std::string_view host_ports) {
   for (bool more = true; more && ports.preferred.lanes.size() <= kMaxLanes;) {
     const std::size_t comma = host_ports.find(',');
     const std::string_view lane = host_ports.substr(0, comma);
-    const auto host = values::look_up_host(lane.substr(lane.starts_with('+') ? 1 : 0));
+    const auto host = config::look_up_host(lane.substr(lane.starts_with('+') ? 1 : 0));
     if (!host) return tl::unexpected(host.error());
     ports.preferred.lanes.push_back({host->preferred, lane.starts_with('+')});
     ports.other_family.lanes.push_back(
@@ -153,11 +153,11 @@ Result<Ports> parse_ports(std::string_view host_ports) {
 }  // namespace
 
 Result<Address> Node::resolve(std::string_view host_port) {
-  if (agent_.inherited()) return Birth::refusal();
+  if (core_.inherited()) return Birth::refusal();
   const auto ports = parse_ports(host_port);
   if (!ports) return tl::unexpected(ports.error());
   const auto ask = [&] {
-    return ask_for_address(agent_->context, *ports).and_then([](const Answer& answer) {
+    return ask_for_address(core_->context, *ports).and_then([](const Answer& answer) {
       return address_in(answer).map([&](const Address& told) {
         Address reachable = answer.peer.within_reach(told);
         reachable.incarnation = answer.incarnation;
@@ -172,13 +172,12 @@ Result<Address> Node::resolve(std::string_view host_port) {
 }
 
 Result<Publications> Node::published(const Address& peer) {
-  if (agent_.inherited()) return Birth::refusal();
+  if (core_.inherited()) return Birth::refusal();
   // Another node may have come by a port of this address, even while the named one lives.
-  const lanes::NameDigest claim = agent_->context->roster.name_sought_at(peer);
-  Question question(
-      agent_->context,
-      PeerLanes(as_reset(*agent_->context, peer), PeerLanes::Purpose::question, claim), 0,
-      Directory::kBytes);
+  const lanes::NameDigest claim = core_->context->roster.name_sought_at(peer);
+  Question question(core_->context,
+                    PeerLanes(as_reset(*core_->context, peer), PeerLanes::Purpose::question, claim),
+                    0, Directory::kBytes);
   question.outlast_start();
   const auto answer = question.take_answer();
   if (!answer) return tl::unexpected(answer.error());

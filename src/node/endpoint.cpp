@@ -265,8 +265,8 @@ std::uint64_t Endpoint::peer_incarnation() const {
   return outbound_.inherited() ? 0 : raw(outbound_->last_met());
 }
 
-node::Aftermath node::Aftermath::of(const Endpoint& endpoint) {
-  return endpoint.outbound_.usable() ? endpoint.outbound_->aftermath() : Aftermath();
+node::FailureReport node::FailureReport::of(const Endpoint& endpoint) {
+  return endpoint.outbound_.usable() ? endpoint.outbound_->failure_report() : FailureReport();
 }
 
 Status Endpoint::reset(OptionalTag tag) {

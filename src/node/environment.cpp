@@ -3,10 +3,10 @@
 
 #include <cstdlib>
 
+#include "config/config_file.hpp"
 #include "lanes/ports/main_address.hpp"
 #include "node/keys/key_keeper.hpp"
 #include "stile/config.hpp"
-#include "values/config_file.hpp"
 
 namespace stile {
 namespace {
@@ -62,7 +62,7 @@ Result<Config> Config::on_host(std::string_view host_port) {
 Result<Config> Config::from_environment(std::string_view host_port) {
   const std::string_view file = variable("STILE_CONFIG");
   const Config laneless{.lanes = {}};
-  Result<Config> config = file.empty() ? laneless : values::load_config(file, laneless);
+  Result<Config> config = file.empty() ? laneless : config::load_config(file, laneless);
   if (!config) return blame("STILE_CONFIG", config.error());
   const bool has_lanes = !config->lanes.empty();
   if (!has_lanes) config->lanes = Config().lanes;

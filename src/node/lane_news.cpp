@@ -4,7 +4,7 @@
 #include <new>
 #include <utility>
 
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -102,7 +102,7 @@ LaneWatch::LaneWatch(std::shared_ptr<node::LaneSubscription> subscription)
     : subscription_(std::move(subscription)) {}
 
 LaneWatch::Batch LaneWatch::wait(std::chrono::nanoseconds timeout) const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   return subscription_.inherited() ? Batch() : subscription_->take(timeout);
 }
 

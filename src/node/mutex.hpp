@@ -8,7 +8,7 @@
 #include <chrono>
 #include <mutex>
 
-#include "values/spin.hpp"
+#include "os/spin.hpp"
 
 namespace stile::node {
 
@@ -50,7 +50,7 @@ class Mutex {
   bool spin() {
     const auto until = std::chrono::steady_clock::now() + kSpinFor;
     while (std::chrono::steady_clock::now() < until) {
-      values::spin_politely();
+      os::spin_politely();
       if (try_lock()) return true;
     }
     return false;

@@ -5,19 +5,19 @@
 #include <algorithm>
 
 #include "memory/locator.hpp"
-#include "node/agent.hpp"
 #include "node/devices/copy_pump.hpp"
+#include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
-#include "values/file.hpp"
-#include "values/page_faults.hpp"
-#include "values/uncancellable.hpp"
+#include "os/file.hpp"
+#include "os/page_faults.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace {
 
 /// Otherwise only a peer would hear of it, at its first operation.
-Status check_protection(const values::MemoryMap& map, Bytes memory, Rights rights) {
-  using values::Protection;
+Status check_protection(const os::MemoryMap& map, Bytes memory, Rights rights) {
+  using os::Protection;
   if (rights == Rights::none) return {};
   const Protection found = map.weakest(memory);
   if (found >= (rights == Rights::read ? Protection::read_only : Protection::writable)) return {};
@@ -50,44 +50,44 @@ Result<Rights> without_atomics(Rights rights) {
               "a region on a GPU cannot take atomics; keep counters in host memory");
 }
 
-Result<std::unique_ptr<node::Agent>> start_agent(const Config& config,
-                                                 node::Directory::Start start) {
-  const values::Uncancellable uncancellable;
-  values::plug_standard_descriptors();
-  return node::Agent::start(config, start);
+Result<std::unique_ptr<node::NodeCore>> start_agent(const Config& config,
+                                                    node::Directory::Start start) {
+  const os::Uncancellable uncancellable;
+  os::plug_standard_descriptors();
+  return node::NodeCore::start(config, start);
 }
 
 }  // namespace
 
 Result<Node> Node::start(const Config& config) {
-  auto agent = start_agent(config, node::Directory::Start::empty);
-  if (!agent) return tl::unexpected(agent.error());
-  return Node(std::move(*agent));
+  auto core = start_agent(config, node::Directory::Start::empty);
+  if (!core) return tl::unexpected(core.error());
+  return Node(std::move(*core));
 }
 
 Result<Node> Node::start_unpublished(const Config& config) {
-  auto agent = start_agent(config, node::Directory::Start::pending);
-  if (!agent) return tl::unexpected(agent.error());
-  return Node(std::move(*agent));
+  auto core = start_agent(config, node::Directory::Start::pending);
+  if (!core) return tl::unexpected(core.error());
+  return Node(std::move(*core));
 }
 
-Node::Node(std::unique_ptr<node::Agent> agent) : agent_(std::move(agent)) {}
+Node::Node(std::unique_ptr<node::NodeCore> core) : core_(std::move(core)) {}
 Node::Node(Node&&) noexcept = default;
 Node& Node::operator=(Node&&) noexcept = default;
 Node::~Node() = default;
 
 const Address& Node::address() const {
-  return agent_->context->address();
+  return core_->context->address();
 }
 
 std::uint64_t Node::incarnation() const {
-  return raw(agent_->context->incarnation);
+  return raw(core_->context->incarnation);
 }
 
 Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights, Doorbell* doorbell,
                                      std::uint64_t first_offset) {
-  const values::Uncancellable uncancellable;
-  if (agent_.inherited()) return Birth::refusal();
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
   if (memory.data() == nullptr || memory.empty()) {
     return fail(Errc::invalid_argument, "a region needs at least one byte of memory");
   }
@@ -96,18 +96,18 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
   if (first_offset > UINT64_MAX - memory.size()) {
     return fail(Errc::invalid_argument, "the region's offsets do not fit in 64 bits");
   }
-  const auto pump = pump_for(*agent_->context, memory);
+  const auto pump = pump_for(*core_->context, memory);
   if (!pump) return tl::unexpected(pump.error());
   if (*pump) {
     const Result<Rights> left = without_atomics(rights);
     if (!left) return tl::unexpected(left.error());
     rights = *left;
-  } else if (auto allowed = check_protection(agent_->memory_map, memory, rights); !allowed) {
+  } else if (auto allowed = check_protection(core_->memory_map, memory, rights); !allowed) {
     return tl::unexpected(allowed.error());
   } else {
-    values::catch_page_faults();
+    os::catch_page_faults();
   }
-  const auto& table = agent_->context->regions;
+  const auto& table = core_->context->regions;
   auto registration = std::make_shared<node::Registration>(
       table,
       protocol::RegionView{
@@ -118,7 +118,7 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
 }
 
 Endpoint Node::connect(const Address& peer) {
-  return connect(peer, agent_->completions);
+  return connect(peer, core_->completions);
 }
 
 Endpoint Node::connect(const Address& peer, const CompletionQueue& completions) {
@@ -132,45 +132,45 @@ Endpoint Node::connect(const Address& peer, const CompletionQueue& completions, 
 }
 
 Endpoint Node::connect_to_process(const Address& peer, const CompletionQueue& completions) {
-  const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
+  const Birth birth = core_.inherited() ? core_.birth() : completions.queue_.birth();
   node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::transfer);
   auto outbound =
-      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share());
+      node::Outbound::open(core_->context, std::move(lanes), completions.queue_.share());
   outbound->make_soft();
   return Endpoint(std::move(outbound), birth);
 }
 
 Endpoint Node::connect_like(const Endpoint& other, const CompletionQueue& completions) {
-  if (agent_.inherited() || completions.queue_.inherited()) return connect({}, completions);
+  if (core_.inherited() || completions.queue_.inherited()) return connect({}, completions);
   node::PeerLanes lanes(other.peer(), node::PeerLanes::Purpose::work, other.outbound_->claim());
   lanes.expect(other.outbound_->expected());
   return Endpoint(
-      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()),
+      node::Outbound::open(core_->context, std::move(lanes), completions.queue_.share()),
       completions.queue_.birth());
 }
 
 Endpoint Node::connect_to_claimant(const Address& peer, const CompletionQueue& completions,
                                    std::string_view claim, std::uint64_t incarnation) {
   // What is made from something inherited is inherited too. With no address it takes no lock.
-  const Birth birth = agent_.inherited() ? agent_.birth() : completions.queue_.birth();
+  const Birth birth = core_.inherited() ? core_.birth() : completions.queue_.birth();
   node::PeerLanes lanes(birth.inherited() ? Address() : peer, node::PeerLanes::Purpose::work,
                         lanes::digest_of(claim));
   lanes.expect(protocol::Incarnation{incarnation});
   return Endpoint(
-      node::Outbound::open(agent_->context, std::move(lanes), completions.queue_.share()), birth);
+      node::Outbound::open(core_->context, std::move(lanes), completions.queue_.share()), birth);
 }
 
 const CompletionQueue& Node::completions() const {
-  return agent_->completions;
+  return core_->completions;
 }
 
 const Notifications& Node::notifications() const {
-  return agent_->notifications;
+  return core_->notifications;
 }
 
 Result<Serving> Node::serve(Service service, CallHandler& handler) {
-  if (agent_.inherited()) return Birth::refusal();
-  const auto& services = agent_->context->services;
+  if (core_.inherited()) return Birth::refusal();
+  const auto& services = core_->context->services;
   if (!services->add(service, handler)) {
     return fail(Errc::invalid_argument, fmt::format("service {} has a handler on this node already",
                                                     protocol::raw(service)));
@@ -179,26 +179,26 @@ Result<Serving> Node::serve(Service service, CallHandler& handler) {
 }
 
 Status Node::publish(std::string_view name, std::string_view value) {
-  if (agent_.inherited()) return Birth::refusal();
-  return agent_->directory->publish(name, value);
+  if (core_.inherited()) return Birth::refusal();
+  return core_->directory->publish(name, value);
 }
 
 Status Node::set_keys(std::span<const ClusterKey> keys) {
-  const values::Uncancellable uncancellable;
-  if (agent_.inherited()) return Birth::refusal();
-  return agent_->keys.set(keys);
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  return core_->keys.set(keys);
 }
 
 KeysSnapshot Node::keys() const {
-  return agent_.inherited() ? KeysSnapshot() : agent_->keys.snapshot();
+  return core_.inherited() ? KeysSnapshot() : core_->keys.snapshot();
 }
 
 Status Node::inject(const Fault& fault) {
-  if (agent_.inherited()) return Birth::refusal();
+  if (core_.inherited()) return Birth::refusal();
   if (fault.peer) {
     if (auto valid = fault.peer->validate(); !valid) return valid;
   }
-  const auto own = agent_->context->ports.states();
+  const auto own = core_->context->ports.states();
   // With no fallback of our own, a peer's counts as one lane past our last.
   const bool one_more = std::ranges::none_of(own->ports, &ports::Port::fallback);
   if (fault.lane && *fault.lane >= own->ports.size() + (one_more ? 1 : 0)) {
@@ -207,25 +207,25 @@ Status Node::inject(const Fault& fault) {
   if (fault.duration && fault.duration->count() < 0) {
     return fail(Errc::invalid_argument, "a fault's duration may not be negative");
   }
-  node::Context& context = *agent_->context;
+  node::Context& context = *core_->context;
   context.faults.add(fault, node::clock_now());
   context.scheduler.wake_all();
   return {};
 }
 
 void Node::clear_faults() {
-  if (agent_.inherited()) return;
-  node::Context& context = *agent_->context;
+  if (core_.inherited()) return;
+  node::Context& context = *core_->context;
   context.faults.clear();
   context.scheduler.wake_all();
 }
 
 Snapshot Node::snapshot() const {
-  const node::Context& context = *agent_->context;
+  const node::Context& context = *core_->context;
   Snapshot snapshot;
   snapshot.started_at = context.started_at;
   snapshot.lanes.resize(context.editions.current().identity.places.size());
-  if (agent_.inherited()) return snapshot;
+  if (core_.inherited()) return snapshot;
   snapshot.regions = context.regions->size();
   snapshot.notifications = context.notifications->total_size();
   snapshot.io_threads = context.scheduler.most_threads();
@@ -236,13 +236,13 @@ Snapshot Node::snapshot() const {
   context.rdma.describe(snapshot);  // After the lanes' bytes, so that it has counted them all.
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
   context.news.describe(snapshot);
-  agent_->tally->describe(snapshot);
+  core_->tally->describe(snapshot);
   return snapshot;
 }
 
 LaneWatch Node::watch_lanes(bool routine) {
-  if (agent_.inherited()) return LaneWatch(node::LaneNews().subscribe(routine));  // Never any news.
-  return LaneWatch(agent_->context->news.subscribe(routine));
+  if (core_.inherited()) return LaneWatch(node::LaneNews().subscribe(routine));  // Never any news.
+  return LaneWatch(core_->context->news.subscribe(routine));
 }
 
 }  // namespace stile

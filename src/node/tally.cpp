@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 
 namespace stile::node {
 
@@ -15,7 +15,7 @@ TransferCounts Tally::Work::read() const {
 }
 
 std::shared_ptr<Tally> Tally::of(const Node& node) {
-  return Agent::of(node).tally;
+  return NodeCore::of(node).tally;
 }
 
 void Tally::watch(const void* inbox, std::function<InboxStatus()> status) {

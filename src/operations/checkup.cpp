@@ -8,7 +8,7 @@
 
 #include "lanes/ports/ranks.hpp"
 #include "lanes/socket.hpp"
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "operations/machine.hpp"
 
 namespace stile {
@@ -282,7 +282,7 @@ std::vector<Finding> Checkup::of(const Config& config, ClusterSize cluster) {
   }
   std::vector<Finding> findings =
       operations::examine(operations::Machine::read(), settled, cluster);
-  const Status starts = node::Agent::rehearse(config);
+  const Status starts = node::NodeCore::rehearse(config);
   if (starts) return findings;
   // A fault of the key or the lanes says it better.
   const bool is_explained = std::ranges::any_of(findings, [](const Finding& each) {

@@ -11,9 +11,9 @@
 #include <thread>
 
 #include "operations/lane_lines.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/node.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace operations {
@@ -62,14 +62,14 @@ class LogWriter {
       : watch_(std::move(watch)),
         lines_(options.level, options.lines_per_period, options.period),
         sink_(options.sink ? std::move(options.sink) : default_sink(stop_by_)),
-        thread_(values::start_thread([this] {
+        thread_(os::start_thread([this] {
           std::ignore = spdlog::details::os::thread_id();  // It has thread-local storage too.
           run();
         })) {}
   LogWriter(const LogWriter&) = delete;
   LogWriter& operator=(const LogWriter&) = delete;
   ~LogWriter() {
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     stop_by_ = std::chrono::steady_clock::now() + kLastLines;
     watch_.close();
     thread_.join();

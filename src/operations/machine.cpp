@@ -14,7 +14,7 @@ namespace stile::operations {
 
 Machine Machine::read() {
   Machine machine{.host = ports::Host::read().value_or(ports::Host())};
-  const values::File socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const os::File socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   for (const ports::Interface& card : machine.host.interfaces) {
     ifreq request{};
     card.name.copy(request.ifr_name, IFNAMSIZ - 1);

@@ -7,11 +7,11 @@
 #include <sstream>
 
 #include "lanes/socket.hpp"
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "operations/metric_families.hpp"
+#include "os/request_server.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/node.hpp"
-#include "values/request_server.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace operations {
@@ -28,10 +28,10 @@ std::size_t find_end_of_head(std::string_view received) {
 }
 
 /// Anyone may connect. A request is its head alone: a body is never waited for.
-constexpr values::RequestServer::Rules kRules{.find_ending = find_end_of_head,
-                                              .max_request_bytes = 16 << 10,
-                                              .max_clients = 24,
-                                              .patience = std::chrono::seconds(2)};
+constexpr os::RequestServer::Rules kRules{.find_ending = find_end_of_head,
+                                          .max_request_bytes = 16 << 10,
+                                          .max_clients = 24,
+                                          .timeout = std::chrono::seconds(2)};
 
 std::string head(std::string_view status, std::size_t body_bytes = 0) {
   return fmt::format(
@@ -65,13 +65,13 @@ class Exporter {
 
   lanes::Socket listening;
   SocketAddress address;
-  std::unique_ptr<values::RequestServer> server;
+  std::unique_ptr<os::RequestServer> server;
 };
 
 }  // namespace operations
 
 Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view listen) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const bool port_alone = listen.find_first_not_of("0123456789") == std::string_view::npos;
   const auto address =
       SocketAddress::resolve(fmt::format("{}{}", port_alone ? "127.0.0.1:" : "", listen));
@@ -83,7 +83,7 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
   auto exporter = std::make_unique<operations::Exporter>();
   exporter->address = listening->local_address();
   exporter->listening = std::move(*listening);
-  auto server = values::RequestServer::start(
+  auto server = os::RequestServer::start(
       exporter->listening.fd(), operations::kRules,
       [&node](std::string_view request) { return operations::answer(node, request); });
   if (!server) return tl::unexpected(server.error());
@@ -95,7 +95,7 @@ std::string MetricsServer::text(const Node& node) {
   std::ostringstream text;
   text.exceptions(std::ios::badbit);  // Or it would swallow std::bad_alloc, and give a part.
   const auto families =
-      operations::metric_families(node.snapshot(), node::Agent::fallback_bytes_of(node));
+      operations::metric_families(node.snapshot(), node::NodeCore::fallback_bytes_of(node));
   prometheus::TextSerializer().Serialize(text, families);
   return text.str();
 }

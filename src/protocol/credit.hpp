@@ -64,7 +64,7 @@ class Credit {
   }
   /// The target has named a limit in this era.
   [[nodiscard]] bool is_known() const { return answered_; }
-  /// When a notification first leaves. Its reissues are paid for.
+  /// When a notification first leaves. Its retransmissions are paid for.
   void spend(std::size_t bytes) { spent_ += notification_cost(bytes); }
 
   void set_held(bool held, Instant now) {

@@ -10,7 +10,7 @@ namespace stile::protocol {
 inline constexpr std::size_t kMaxStreams = 16;
 
 /// An operation's place on its endpoint. It is the same on every lane and in
-/// every reissue, and goes on counting across resets.
+/// every retransmission, and goes on counting across resets.
 enum class Sequence : std::uint64_t { first = 1, none = ~std::uint64_t{0} };
 
 /// The operations between two fences, named by the first of them. That is also

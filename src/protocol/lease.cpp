@@ -9,9 +9,9 @@ std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to)
 }
 
 std::optional<std::uint64_t> BootClock::update_before(Duration deadline, MutableBytes word,
-                                                      const values::Update& change) {
+                                                      const os::Update& change) {
   if (boot_time() >= deadline) return std::nullopt;
-  return values::update(word, change);
+  return os::update(word, change);
 }
 
 // A reading that was slow to come says less than an older one.

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <optional>
 
+#include "os/timely.hpp"
 #include "protocol/tuning.hpp"
 #include "values/bytes.hpp"
-#include "values/timely.hpp"
 
 namespace stile::protocol {
 
@@ -47,11 +47,11 @@ class BootClock {
  public:
   [[nodiscard]] virtual Duration boot_time() = 0;
 
-  /// As in values/timely.hpp. These defaults are for a clock that stands still during a call.
+  /// As in os/timely.hpp. These defaults are for a clock that stands still during a call.
   [[nodiscard]] virtual std::size_t copy_before(Duration deadline, Bytes from, std::byte* to);
   [[nodiscard]] virtual std::optional<std::uint64_t> update_before(Duration deadline,
                                                                    MutableBytes word,
-                                                                   const values::Update& change);
+                                                                   const os::Update& change);
 
  protected:
   ~BootClock() = default;

@@ -221,7 +221,8 @@ void Origin::handle_timeout(Instant now, Duration worked,
   }
   excuse_delay_in_asking(now);
   dialer_.excuse_delay_in_returning(late, now);
-  // On a busy node the timer, and a rival's handshake, overtake the task that would read an answer.
+  // On a busy node the timer, and a replacement's handshake, overtake the task that would read an
+  // answer.
   bool unread = false;
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
@@ -240,7 +241,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
     STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
     dialer_.observe_timer(late, now);
     pace_lanes(now);
-    if (is_resting() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout())
+    if (is_paced() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout())
       ask_again(now);
     set_deadline(now);
     tend_lanes(now, late);
@@ -310,7 +311,7 @@ void Origin::tend_lanes(Instant now, Duration late) {
   }
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();
-  if (!is_resting() && detector_.needs_report(now)) ask_again(now);
+  if (!is_paced() && detector_.needs_report(now)) ask_again(now);
   const Instant next = dialer_.tend(times(now, late));
   // There is no timer before handle_issued().
   if (deadline_ != kNever) deadline_ = std::min(deadline_, next);
@@ -322,12 +323,12 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = now + (is_resting() ? kSlowestTick : std::min(wait, kSlowestTick));
+  deadline_ = now + (is_paced() ? kSlowestTick : std::min(wait, kSlowestTick));
   for (const Path& path : paths_.all()) {
-    if (path.pacer.rests()) deadline_ = std::min(deadline_, now + path.pacer.rest_left());
+    if (path.pacer.is_delayed()) deadline_ = std::min(deadline_, now + path.pacer.delay_left());
   }
   // One that rests asks then. Were it to wait for a tick, that would put the deadline off.
-  if (const Instant ask_at = clock_.since() + kLapse; ask_at > now && is_resting())
+  if (const Instant ask_at = clock_.since() + kLapse; ask_at > now && is_paced())
     deadline_ = std::min(deadline_, ask_at);
   // If it has expired, there are bytes to be read first.
   if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
@@ -354,7 +355,7 @@ Sequence Origin::in_use() const {
 }
 
 void Origin::retire() {
-  // A twin may have settled an operation while a thread is still inside a write
+  // A duplicate may have settled an operation while a thread is still inside a write
   // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
   const Sequence in_use = queue_.head() < queue_.floor() ? this->in_use() : Sequence::none;
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");

@@ -30,7 +30,7 @@
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
-#include "protocol/peer_clock.hpp"
+#include "protocol/silence_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
@@ -309,7 +309,7 @@ class Origin {
   void make_room_for_completion(bool tagged);
   void retire();
   void set_deadline(Instant now);
-  /// A rest that the target has asked for is no sign of trouble.
+  /// A pacing delay that the target has asked for is no sign of trouble.
   [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
 
   // origin_identity.cpp: whose the work is, and writes in doubt.
@@ -346,7 +346,7 @@ class Origin {
   [[nodiscard]] bool owes_flush() const;
   [[nodiscard]] std::size_t flight_bytes() const;
   void pace_lanes(Instant now);
-  [[nodiscard]] bool is_resting() const;
+  [[nodiscard]] bool is_paced() const;
   void follow_backlog(Instant now);
 
   // origin_stripe.cpp: which lanes take it.
@@ -399,7 +399,7 @@ class Origin {
   Counters counters_;
   EndpointQueue queue_;
   PathSet paths_;
-  PeerClock clock_;
+  SilenceClock clock_;
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
@@ -413,7 +413,7 @@ class Origin {
   FenceTimer fence_timer_;
   [[no_unique_address]] Credit credit_;
   bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
-  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no rest.
+  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no pacing delay.
   std::uint32_t questions_ = 0;      // Hellos, probes, copies of operations and ticks. It wraps.
 
   // The session.

@@ -20,7 +20,7 @@
 #include "protocol/copy.hpp"
 #include "protocol/dialer/dial.hpp"
 #include "protocol/ids.hpp"
-#include "protocol/peer_clock.hpp"
+#include "protocol/silence_clock.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
 
@@ -53,7 +53,7 @@ struct OriginChannel {
   ReportQuota reports;
   /// For so long, what the peer has said may have waited for our thread.
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
-  PeerClock::Arrivals arrivals;
+  SilenceClock::Arrivals arrivals;
   DeliveryTimes delivery;
   PendingProbe probe;
   Suspicion suspicion;
@@ -106,7 +106,7 @@ struct OriginChannel {
     return flights.empty() ||
            (flights.reply_bytes() == 0 && flights.back().end_bytes <= progress.arrived_bytes());
   }
-  /// Its work waits behind bytes that a twin has overtaken.
+  /// Its work waits behind bytes that a duplicate has overtaken.
   [[nodiscard]] bool sends_in_vain() const {
     return !flights.empty() &&
            progress.arrived_bytes() + flights.front().bytes < flights.front().end_bytes;

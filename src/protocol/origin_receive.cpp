@@ -178,7 +178,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   session_ = welcome->session;
   confirm_session(channel.dial.greeted_at());
   room_.opening_bytes = welcome->opening_bytes;
-  paths_[channel].pacer.set_rest(1ms * welcome->rest_ms);
+  paths_[channel].pacer.set_pacing_delay(1ms * welcome->pacing_delay_ms);
   const bool completes_reset = queue_.is_resetting();
   if (completes_reset) acknowledge_reset(now);
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
@@ -187,7 +187,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   if (const OriginChannel* old = paths_.other(channel); old != nullptr && old->is_up() && !busy) {
     cautious_until_ = unsent_;
   }
-  channel.arrivals = PeerClock::Arrivals(now);
+  channel.arrivals = SilenceClock::Arrivals(now);
   dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting())
@@ -270,11 +270,11 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   wire::Reply reply;
   if (!wire::take(body, reply) || reply.sequence >= unsent_) return false;
   // The first copy to be here in full is the one that counts. It cannot stall on its way to the
-  // buffer, so a twin need not wait to see whether it gets there.
+  // buffer, so a duplicate need not wait to see whether it gets there.
   Operation* get = queue_.awaiting(reply.sequence);
   channel.replies.note_reply(get == nullptr);
   STILE_RARE_IF(get == nullptr, "origin: duplicate reply");
-  STILE_RARE_IF(get != nullptr && get->landing, "origin: reply finds its twin landing");
+  STILE_RARE_IF(get != nullptr && get->landing, "origin: reply finds its duplicate landing");
   if (get == nullptr || get->landing || reply.sequence >= rejected_) return true;
   if (get->opcode != wire::Opcode::get) return false;
   if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);
@@ -327,8 +327,8 @@ void Origin::settle(Instant now) {
       if (flight.range.end > rejected_) continue;
       settled_bytes += flight.bytes;
       sent_at = std::min(sent_at, flight.composed_at);
-      // A reissue may have been settled by an original that was given up too soon.
-      if (!flight.reissue) newest = flight;
+      // A retransmission may have been settled by an original that was given up too soon.
+      if (!flight.retransmit) newest = flight;
     }
     if (!newest) continue;
     clock_.handle_round_trip(newest->composed_at);

@@ -34,7 +34,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   if (queue_.unlanded().get < operation.barrier) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
-  // A get may be reissued until its reply is here, and must not read newer data.
+  // A get may be retransmitted until its reply is here, and must not read newer data.
   if (operation.opcode == Opcode::get || queue_.oldest_open_get() < operation.barrier) return false;
   if (tuning_.send_ahead && queue_.floor() >= cautious_until_) return true;
   // The weak fence: a connection keeps its own bytes in order.
@@ -96,12 +96,12 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   }
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
-  const bool reissue = run.begin < unsent_;
+  const bool retransmit = run.begin < unsent_;
   // Pages that queue may be hedged, and changed by the caller, which costs the connection.
   const bool lend =
-      stripe_.lend && !reissue && (lending_ == Lending::all || !paths_[channel][way_].queues());
-  channel.output.begin_bundle(reissue, lend);
-  STILE_RARE_IF(reissue && paths_[channel.lane].fallback, "origin: reissue on the fallback");
+      stripe_.lend && !retransmit && (lending_ == Lending::all || !paths_[channel][way_].queues());
+  channel.output.begin_bundle(retransmit, lend);
+  STILE_RARE_IF(retransmit && paths_[channel.lane].fallback, "origin: retransmit on the fallback");
   ByteQueue& frames = channel.output.frames();
   const std::size_t frame_at = frames.size();
   const wire::Bundle bundle{run.begin, queue_.floor(), lease_.grant(now)};
@@ -110,9 +110,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   std::size_t payload_bytes = 0;
   std::size_t reply_bytes = 0;
   std::size_t bulk_bytes = 0;
-  bool awaited = reissue;
+  bool awaited = retransmit;
   const auto more = [&] {
-    return end < run.end && !(reissue && queue_.is_settled(end)) && may_leave(end, channel);
+    return end < run.end && !(retransmit && queue_.is_settled(end)) && may_leave(end, channel);
   };
   do {
     const Operation& operation = queue_[end];
@@ -121,7 +121,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     if (operation.opcode == Opcode::get) reply_bytes += operation.length;
     if (operation.is_bulk()) bulk_bytes += operation.length;
     awaited |= operation.tagged || !operation.is_bulk();
-    if (!reissue) unsent_bytes_ -= operation.length;
+    if (!retransmit) unsent_bytes_ -= operation.length;
     ++end;
     // The add behind a block's last put should not need a bundle of its own, however late it came.
   } while (frames.size() - frame_at < kFullTableBytes && more() &&
@@ -135,13 +135,13 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const bool pulls = reply_bytes > frames.size() + bulk_bytes + wire::kMaxInlineBytes;
   const auto end_bytes = channel.progress.written_bytes() + frames.size() + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
-                      .reissue = reissue,
+                      .retransmit = retransmit,
                       .bytes = frame_bytes + payload_bytes,
                       .reply_bytes = pulls ? reply_bytes : 0,
                       .backlog_bytes = pulls ? channel.flights.reply_bytes() + reply_bytes
                                              : end_bytes - channel.progress.arrived_bytes(),
                       .end_bytes = end_bytes};
-  if (!reissue) {
+  if (!retransmit) {
     unflushed_bytes_ += flight.bytes;
     known_at_ = now;
   }
@@ -150,8 +150,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   // What only the weak fence lets follow cannot leave by another lane, should this one get no more.
   awaited |= more() && !queue_[end].is_bulk() && queue_[end].barrier > queue_.floor();
   const bool flush = awaited || !more() || owes_flush();
-  // A reissue's flush asks nothing about the later work that has left already.
-  if (flush && !reissue) unflushed_bytes_ = 0;
+  // A retransmission's flush asks nothing about the later work that has left already.
+  if (flush && !retransmit) unflushed_bytes_ = 0;
   frames.overwrite(
       frame_at,
       wire::Header{.type = wire::FrameType::bundle,

@@ -123,9 +123,10 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   if (queue_[next].is_bulk()) {
     // New work waits only for an acknowledgement that has been asked for.
     const bool may_wait = next < unsent_ || unflushed_bytes_ == 0;
-    const bool may_rest = !oldest_is_pressing_ || next > queue_.floor();
+    const bool may_delay = !oldest_is_pressing_ || next > queue_.floor();
     takers &= ~paths_.carriers_that([&](const Path& each) {
-      return (may_rest && each.pacer.rests()) || (each.pacer.is_crowded() && each.is_sending()) ||
+      return (may_delay && each.pacer.is_delayed()) ||
+             (each.pacer.is_crowded() && each.is_sending()) ||
              (may_wait && striper().is_full(each));
     });
   }
@@ -141,11 +142,11 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
 }
 
 std::size_t Origin::bytes_to_allot(Sequence next) const {
-  const bool reissue = next < unsent_;
-  const std::size_t unplanned = reissue ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
+  const bool retransmit = next < unsent_;
+  const std::size_t unplanned = retransmit ? 0 : std::min(unsent_bytes_, tuning_.opening_bytes);
   const std::size_t bytes = stripe_.range.contains(next) ? stripe_.left_bytes : unplanned;
   // A slow lane's share of a whole block may be all of the window, with none left for the others.
-  return reissue ? bytes : std::min(bytes, window_room());
+  return retransmit ? bytes : std::min(bytes, window_room());
 }
 
 // Each stream that has a share of a block must be woken when the fence ahead of it is passed, and
@@ -158,7 +159,8 @@ std::size_t Origin::least_share() const {
 std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) const {
   const Path& lane = paths_[channel];
   std::size_t share = 2 * tuning_.bundle_bytes;
-  // All of a fabric's senders come to the fallback at once, before its target can know of a crowd.
+  // All of a fabric's senders come to the fallback at once, before its target can know of an
+  // incast.
   const bool untried = lane.fallback && lane[way_].proven() == Rate(0);
   if (way_ == Direction::out && (untried || lane.pacer.is_crowded())) return tuning_.piece_bytes;
   if (takers_beyond_window(next).any()) return tuning_.piece_bytes;
@@ -174,7 +176,7 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   // Replies free the window a little at a time. To ask for as little would cost more than to be off
   // by so much.
   const std::size_t least_bytes =
-      way_ == Direction::in ? lane[way_].rate().bytes_in(tuning_.reissue_after) : 0;
+      way_ == Direction::in ? lane[way_].rate().bytes_in(tuning_.retransmit_after) : 0;
   return std::min(share, std::max(least_bytes, striper().allotment(lane, bytes_to_allot(next),
                                                                    able_to_take(next))));
 }

@@ -15,7 +15,7 @@ std::size_t Origin::window_bytes() const {
   const Duration loop = 2 * rtt + detector_.return_delay();
   // A busy target serves most whoever has most waiting, so there a low pace must not feed itself.
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
-  // But a reissue waits behind all that they hold, so slow links hold less.
+  // But a retransmission waits behind all that they hold, so slow links hold less.
   // Where one lane is slow, those that are only presumed fast may well be behind the same queue.
   const bool queues =
       paths_.carriers_that([&](const Path& each) { return each[way_].queues(); }).any();
@@ -54,20 +54,21 @@ std::size_t Origin::flight_bytes() const {
 
 void Origin::pace_lanes(Instant now) {
   if (credit_.asks()) follow_hold(now);
-  // A piece that was lost would earn a rest for each try, and use up kProgressDeadline.
+  // A piece that was lost would earn a pacing delay for each try, and use up kProgressDeadline.
   oldest_is_pressing_ = now - progress_at_ >= kProgressDeadline / 2;
   bool unanswered = false;
   for (Path& path : paths_.all()) {
     path.pacer.update(path.is_sending(), path.works(), now);
-    const bool rests = path.pacer.rests() || (path.works() && is_held());
-    unanswered |= rests && path.current->probe.wanted_at() != kNever;
+    const bool is_delayed = path.pacer.is_delayed() || (path.works() && is_held());
+    unanswered |= is_delayed && path.current->probe.wanted_at() != kNever;
   }
-  if (is_resting() && !unanswered) rested_at_ = now;
+  if (is_paced() && !unanswered) rested_at_ = now;
 }
 
-bool Origin::is_resting() const {
+bool Origin::is_paced() const {
   const bool held = is_held();
-  return paths_.carriers_that([&](const Path& path) { return held || path.pacer.rests(); }).any() &&
+  return paths_.carriers_that([&](const Path& path) { return held || path.pacer.is_delayed(); })
+             .any() &&
          flight_bytes() == 0;
 }
 

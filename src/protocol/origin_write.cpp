@@ -64,7 +64,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   // The deadline may hang on this connection's first answer. A full queue lets small packets in and
   // drops large ones, and TCP would make one packet of the probe and puts, or its answer and
   // replies. A lane's first connection is not held up, since on a busy node each wait is long.
-  if (channel.dial.is_rival() && !channel.heard.an_answer() &&
+  if (channel.dial.is_replacement() && !channel.heard.an_answer() &&
       channel.probe.composed_at() != kNever && channel.output.frames().size() > probe_bytes &&
       channel.flights.back().bytes > wire::kMaxInlineBytes &&
       now - clock_.since() >= kLongestDoubt) {

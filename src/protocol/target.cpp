@@ -24,7 +24,7 @@ TargetChannel& Target::handle_hello(const wire::Hello& hello) {
   TargetChannel& channel = *channels_.emplace_back(std::move(owned));
   lease_.read(host_.clock);
 
-  // Without the record of what was applied, a reissue could be applied again.
+  // Without the record of what was applied, a retransmission could be applied again.
   if ((hello.incarnation != Incarnation::unknown && hello.incarnation != host_.incarnation) ||
       (hello.session != SessionId::unknown && hello.session != session_)) {
     STILE_RARE("target: stranger refused");
@@ -121,7 +121,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   if (!has_channels()) held_.discard(kEverything);
   wake_next_in_line();
   // It may have been the one to come back for held operations or after a landing, or the write that
-  // a twin or a welcome was waiting for.
+  // a duplicate or a welcome was waiting for.
   if (next_due() == nullptr && !used_regions && !landings_) return;
   for (const auto& other : channels_) wake(*other);
 }

@@ -19,8 +19,8 @@
 
 #include "protocol/calls.hpp"
 #include "protocol/credit.hpp"
-#include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/incast.hpp"
 #include "protocol/landings.hpp"
 #include "protocol/lease.hpp"
 #include "protocol/outcome_log.hpp"
@@ -42,7 +42,7 @@ class Sockets {
   /// Its driver stands still, so the origin had better send its work by another lane.
   [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
   /// Those who come in by the same link, if that is known.
-  [[nodiscard]] virtual Crowd* crowd(const TargetChannel& /*channel*/) { return nullptr; }
+  [[nodiscard]] virtual Incast* incast(const TargetChannel& /*channel*/) { return nullptr; }
 
  protected:
   ~Sockets() = default;
@@ -225,7 +225,7 @@ class Target {
   [[nodiscard]] Destination destination(TargetChannel& channel, const Arrival& put);
   [[nodiscard]] bool is_wanted(const Arrival& arrival) const;
   [[nodiscard]] bool is_ready(const Arrival& arrival) const;
-  [[nodiscard]] bool twin_is_at_work(const Arrival& arrival) const;
+  [[nodiscard]] bool duplicate_is_at_work(const Arrival& arrival) const;
   [[nodiscard]] bool apply(TargetChannel& channel, const Arrival& arrival, bool was_held = false);
   [[nodiscard]] bool apply_in_place(TargetChannel& channel, const Arrival& arrival, std::byte* at);
   bool reject_unless_expired(TargetChannel& channel, Sequence write);
@@ -272,12 +272,12 @@ class Target {
   void append_credit(ByteQueue& output, std::size_t frame_at);
 
   // target_send.cpp: welcomes, results and acknowledgements.
-  void compose_welcome(TargetChannel& channel, std::uint16_t rest_ms);
+  void compose_welcome(TargetChannel& channel, std::uint16_t pacing_delay_ms);
   void compose_results(TargetChannel& channel);
   void compose_ack(TargetChannel& channel, Instant now);
   [[nodiscard]] std::uint32_t first_written() const;
   [[nodiscard]] wire::LaneReport report_on(TargetChannel& channel, Instant now);
-  [[nodiscard]] std::uint16_t rest_ms(const TargetChannel& channel, Instant now) const;
+  [[nodiscard]] std::uint16_t pacing_delay_ms(const TargetChannel& channel, Instant now) const;
   [[nodiscard]] bool needs_memory(const TargetChannel& channel) const;
   [[nodiscard]] bool is_busy(const TargetChannel& channel) const;
 

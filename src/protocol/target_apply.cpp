@@ -23,20 +23,20 @@ bool Target::is_wanted(const Arrival& arrival) const {
 }
 
 // Only one copy of a put is written at a time. Otherwise this one could finish,
-// and the slot be handed on, while its twin is still inside a read.
-// Nor is anything applied while the twin of a get that it is fenced behind is being copied.
+// and the slot be handed on, while its duplicate is still inside a read.
+// Nor is anything applied while the duplicate of a get that it is fenced behind is being copied.
 // And a handler may revoke a key, so none runs while a landing that has a pin needs us to go on.
-bool Target::twin_is_at_work(const Arrival& arrival) const {
+bool Target::duplicate_is_at_work(const Arrival& arrival) const {
   if (arrival.descriptor.opcode == Opcode::call && landings_ && landings_->has_unstarted())
     return true;
-  STILE_RARE_IF(oldest_copy_ < arrival.barrier, "target: an operation waits for a get's twin");
+  STILE_RARE_IF(oldest_copy_ < arrival.barrier, "target: an operation waits for a get's duplicate");
   if (oldest_copy_ < arrival.barrier) return true;
   return arrival.is_bulk() && std::any_of(channels_.begin(), channels_.end(), [&](const auto& c) {
            return c->writing.contains(arrival.sequence);
          });
 }
 
-// A twin on another lane may have finished since this frame began, or the key
+// A duplicate on another lane may have finished since this frame began, or the key
 // been revoked, and the slot may hold a newer block. So ask before every write.
 Target::Destination Target::destination(TargetChannel& channel, const Arrival& put) {
   using Kind = Destination::Kind;
@@ -62,9 +62,9 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   }
   if (channel.staging) return {Kind::staging, missing(channel.staging.get())};
 
-  if (twin_is_at_work(put)) {
-    STILE_RARE("target: put waits for its twin");
-    channel.wait = Wait::twin;
+  if (duplicate_is_at_work(put)) {
+    STILE_RARE("target: put waits for its duplicate");
+    channel.wait = Wait::duplicate;
     return {Kind::wait};
   }
   const auto [at, error, device] = channel.pins.resolve(put);
@@ -173,9 +173,9 @@ void Target::release_held(TargetChannel& channel) {
   constexpr std::size_t kOperationBytes = 1 << 10;  // As long as one takes, in bytes copied.
   std::size_t bytes = 0;
   while (const Arrival* ready = next_due()) {
-    // The twin's own follow-up will come back to it.
-    STILE_RARE_IF(twin_is_at_work(*ready), "target: held put waits for its twin");
-    if (twin_is_at_work(*ready)) break;
+    // The duplicate's own follow-up will come back to it.
+    STILE_RARE_IF(duplicate_is_at_work(*ready), "target: held put waits for its duplicate");
+    if (duplicate_is_at_work(*ready)) break;
     if (bytes >= tuning_.release_bytes) {
       STILE_RARE("target: held operations are left for the next turn");
       wake(channel);
@@ -210,7 +210,7 @@ void Target::follow_up(TargetChannel& channel) {
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
     const Arrival& next = other->arrivals[other->next];
     if (other->wait == Wait::buffer && is_wanted(next)) continue;
-    if (!is_wanted(next) || (is_due(next) && !twin_is_at_work(next))) wake(*other);
+    if (!is_wanted(next) || (is_due(next) && !duplicate_is_at_work(next))) wake(*other);
   }
 }
 

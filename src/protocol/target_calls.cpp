@@ -49,9 +49,9 @@ void Target::refuse_softly(Sequence sequence, Errc reason) {
   applied_.insert(sequence);
 }
 
-// Even if a twin has been answered, since the origin takes whichever reply comes first.
+// Even if a duplicate has been answered, since the origin takes whichever reply comes first.
 void Target::refuse_get_softly(Sequence get, Errc reason) {
-  STILE_RARE_IF(applied_.contains(get), "target: a get's twin is refused softly");
+  STILE_RARE_IF(applied_.contains(get), "target: a get's duplicate is refused softly");
   room_for_outcome().note_refusal(get, reason);
   if (!held_.contains(get)) applied_.insert(get);
 }

@@ -9,8 +9,8 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/copy.hpp"
-#include "protocol/crowd.hpp"
 #include "protocol/held_operations.hpp"
+#include "protocol/incast.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/target_memory.hpp"
 #include "protocol/wire.hpp"
@@ -48,11 +48,11 @@ struct TargetChannel {
   /// Why the channel is leaving bytes in its socket.
   enum class Wait : std::uint8_t {
     none,
-    barrier,  ///< The next put is early, and its turn should come soon.
-    twin,     ///< Another lane is in the middle of a write of the same put.
-    memory,   ///< The next operation is early, and there is no room to hold it.
-    output,   ///< The origin is not taking its replies.
-    buffer,   ///< The next put is for a device whose buffers are all taken.
+    barrier,    ///< The next put is early, and its turn should come soon.
+    duplicate,  ///< Another lane is in the middle of a write of the same put.
+    memory,     ///< The next operation is early, and there is no room to hold it.
+    output,     ///< The origin is not taking its replies.
+    buffer,     ///< The next put is for a device whose buffers are all taken.
   };
 
   /// From their turn until their replies are in `output`.
@@ -103,7 +103,7 @@ struct TargetChannel {
   /// the origin had confirmed when it began to.
   Sequence served_beyond{};
   Instant bundle_opened_at{};
-  Crowd::Member member;
+  Incast::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
   /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It

@@ -1,5 +1,5 @@
-// Puts into a device's memory, and gets from it. Order, twins and keys are judged as for any other:
-// what gets here has just been resolved.
+// Puts into a device's memory, and gets from it. Order, duplicates and keys are judged as for any
+// other: what gets here has just been resolved.
 #include <algorithm>
 #include <utility>
 
@@ -84,7 +84,7 @@ void Target::end_filling(TargetChannel& channel, Landing& landing, std::size_t c
     landing.used_bytes -= landing.pieces.back().place.size();
   const Range puts{landing.pieces.front().sequence, landing.pieces.front().sequence + whole};
   landings_->admit(puts);
-  held_.discard(puts);  // Twins may have been staged in full during the read.
+  held_.discard(puts);  // Duplicates may have been staged in full during the read.
   landing.state = State::ready;
 }
 
@@ -140,7 +140,7 @@ void Target::end_landing(Landing& landing, Errc outcome) {
 }
 
 void Target::settle(const Landing& landing) {
-  // Twins of its puts may have been dropped, and only a lost connection makes sure of more.
+  // Duplicates of its puts may have been dropped, and only a lost connection makes sure of more.
   if (landing.outcome == Errc::try_again) {
     STILE_RARE("target: a landing expires");
     landings_->disown();

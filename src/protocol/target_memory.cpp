@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "values/timely.hpp"
+#include "os/timely.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -16,7 +16,7 @@ Rights needed_for(Opcode opcode) {
 }
 
 // The gaps may be another key's, and are none of this one's business.
-Errc admit_slices(Gate& gate, const wire::Arrival& arrival, std::byte* start) {
+Errc admit_slices(AccessCheck& gate, const wire::Arrival& arrival, std::byte* start) {
   const std::uint64_t offset = arrival.descriptor.offset;
   Errc verdict = Errc::ok;
   if (gate.admits_all({offset, arrival.stride.extent_of(arrival.descriptor.length)}))

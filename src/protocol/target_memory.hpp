@@ -15,7 +15,7 @@
 namespace stile::protocol {
 
 /// A further check, for a key that does not open all of its region at all times.
-class Gate {
+class AccessCheck {
  public:
   /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
   /// the region. Gives ok, or a rejection.
@@ -24,7 +24,7 @@ class Gate {
   [[nodiscard]] virtual bool admits_all(ByteRange /*extent*/) { return false; }
 
  protected:
-  ~Gate() = default;
+  ~AccessCheck() = default;
 };
 
 /// Has memory that the CPU cannot touch (landings.hpp). Only the driver knows more of it.
@@ -45,7 +45,7 @@ struct RegionView {
   MutableBytes memory;
   Rights rights = Rights::none;
   std::uint64_t first_offset = 0;
-  Gate* gate = nullptr;
+  AccessCheck* gate = nullptr;
   /// Null for the host's memory. Atomics are applied in place, so `rights` must allow none that
   /// the CPU cannot do.
   Device* device = nullptr;

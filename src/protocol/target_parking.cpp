@@ -1,4 +1,4 @@
-// Channels that wait at a fence with a put still in their socket: their order, and their patience.
+// Channels that wait at a fence with a put still in their socket: their order, and their timeout.
 #include <algorithm>
 
 #include "protocol/markers.hpp"
@@ -36,7 +36,7 @@ void Target::wake_next_in_line() {
 }
 
 // An early put is best left in the socket, which is as good a buffer as any. But
-// what it waits for may have been reissued behind it. So unless another lane is
+// what it waits for may have been retransmitted behind it. So unless another lane is
 // visibly at work, the channels start setting puts aside, and read on.
 void Target::reconsider_parking(TargetChannel& channel) {
   channel.parked_until = kNever;

@@ -30,7 +30,7 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
 }
 
 bool Target::may_join_read(const Arrival& put) const {
-  return put.is_bulk() && is_wanted(put) && is_ready(put) && !twin_is_at_work(put);
+  return put.is_bulk() && is_wanted(put) && is_ready(put) && !duplicate_is_at_work(put);
 }
 
 void Target::plan_read(TargetChannel& channel) {
@@ -100,7 +100,7 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   take_read(channel, count, written);
   advance(channel, now);
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
-                        now - channel.bundle_opened_at >= tuning_.reissue_after;
+                        now - channel.bundle_opened_at >= tuning_.retransmit_after;
   if (trickles && count > 0) await_payload(channel, now);
   if (channel.delivered_at == now) time_trickle(channel, count, trickles, now);
 }
@@ -129,9 +129,9 @@ void Target::take_read(TargetChannel& channel, std::size_t count, bool written) 
 // Only a read that leaves a bundle unfinished, and finds less than a piece, shows that the wait was
 // for the network and not for us. A connection that brings nothing takes nothing of the link.
 void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now) {
-  Crowd* crowd = host_.sockets.crowd(channel);
-  if (crowd == nullptr) return;
-  crowd->observe_bytes(count, now);
+  Incast* incast = host_.sockets.incast(channel);
+  if (incast == nullptr) return;
+  incast->observe_bytes(count, now);
   Instant& from = channel.member.trickles_from;
   const Duration piece_time = kTrickleTime + 2 * channel.round_trip;
   channel.member.observe_read(count, channel.in_bundle() && !channel.is_waiting(),
@@ -140,7 +140,7 @@ void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dr
     from = now + piece_time;
     return;
   }
-  if (now > from) crowd->observe_trickle(channel.member, tuning_.piece_bytes, now);
+  if (now > from) incast->observe_trickle(channel.member, tuning_.piece_bytes, now);
   const Duration earned = piece_time * count / tuning_.piece_bytes;
   from = std::min(std::max(from, now) + earned, now + piece_time);
 }
@@ -253,7 +253,7 @@ bool Target::take_small(TargetChannel& channel, const Arrival& arrival) {
   if (arrival.descriptor.opcode == wire::Opcode::get) {
     if (!take_get(channel, arrival)) return false;
   } else if (const bool goes =
-                 (is_due(arrival) && !twin_is_at_work(arrival)) || !is_wanted(arrival);
+                 (is_due(arrival) && !duplicate_is_at_work(arrival)) || !is_wanted(arrival);
              goes && apply(channel, arrival)) {
     // It has been dealt with.
   } else if (goes && !lease_.has_expired()) {
@@ -333,7 +333,7 @@ void Target::mark_written(TargetChannel& channel) {
   }
   if (count == 0) return;
   const Range puts{rest.front().sequence, rest.front().sequence + count};
-  held_.discard(puts);  // A twin may have been staged in full during this read.
+  held_.discard(puts);  // A duplicate may have been staged in full during this read.
   applied_.insert(puts);
   counters_.applied_operations += count;
   counters_.applied_bytes += std::exchange(channel.received_bytes, left_bytes) - left_bytes;

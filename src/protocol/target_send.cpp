@@ -17,7 +17,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
   if (channel.is_closed()) return {};
   // The welcome acknowledges a reset, so nothing older may still be landing.
   if (channel.state == State::greeted && !earlier_era_uses_regions()) {
-    compose_welcome(channel, rest_ms(channel, now));
+    compose_welcome(channel, pacing_delay_ms(channel, now));
     channel.state = State::open;
     channel.welcomed_at = channel.acknowledged_at = now;
     channel.served_beyond = applied_.floor();
@@ -51,10 +51,10 @@ bool Target::earlier_era_uses_regions() const {
   });
 }
 
-void Target::compose_welcome(TargetChannel& channel, std::uint16_t rest_ms) {
+void Target::compose_welcome(TargetChannel& channel, std::uint16_t pacing_delay_ms) {
   wire::Welcome welcome{.incarnation = host_.incarnation,
                         .session = session_,
-                        .rest_ms = rest_ms,
+                        .pacing_delay_ms = pacing_delay_ms,
                         .opening_bytes = room_.opening_bytes,
                         .clock = lease_.time()};
   const auto is_kept = [&](const auto& other) {
@@ -166,13 +166,13 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
           .lane = channel.hello.lane,
           .busy = busy,
           .stream = channel.hello.stream,
-          .rest_ms = rest_ms(channel, now)};
+          .pacing_delay_ms = pacing_delay_ms(channel, now)};
 }
 
-std::uint16_t Target::rest_ms(const TargetChannel& channel, Instant now) const {
-  const Crowd* crowd = host_.sockets.crowd(channel);
-  if (crowd == nullptr || channel.member.is_apart(tuning_.piece_bytes)) return 0;
-  return static_cast<std::uint16_t>(crowd->rest_of(channel.member, now) / 1ms);
+std::uint16_t Target::pacing_delay_ms(const TargetChannel& channel, Instant now) const {
+  const Incast* incast = host_.sockets.incast(channel);
+  if (incast == nullptr || channel.member.is_apart(tuning_.piece_bytes)) return 0;
+  return static_cast<std::uint16_t>(incast->pacing_delay_of(channel.member, now) / 1ms);
 }
 
 // Once the operation's turn has come it needs none, and waits only for our thread.
@@ -180,7 +180,7 @@ bool Target::needs_memory(const TargetChannel& channel) const {
   if (channel.wait != Wait::memory) return false;
   if (channel.next >= channel.arrivals.size()) return true;
   const Arrival& arrival = channel.arrivals[channel.next];
-  return !is_due(arrival) || twin_is_at_work(arrival);
+  return !is_due(arrival) || duplicate_is_at_work(arrival);
 }
 
 // The lane has delivered bytes that we have yet to deal with, and we will. A

@@ -80,12 +80,12 @@ inline constexpr Duration kTrickleTime = 20ms;
 /// So many may trickle at once on a lane. They keep its link full, and TCP shares it well.
 inline constexpr int kMostTrickling = 16;
 /// Well within kProgressDeadline.
-inline constexpr Duration kLongestPieceRest = 8s;
+inline constexpr Duration kLongestPacingDelay = 8s;
 
 // Dialling.
 
-/// A peer that says nothing is asked again this often, by a rival connection. TCP's own back-off
-/// would turn an outage of 1.5 s into a failure.
+/// A peer that says nothing is asked again this often, by a replacement connection. TCP's own
+/// back-off would turn an outage of 1.5 s into a failure.
 inline constexpr Duration kAskAgain = 150ms;
 /// So close to the deadline, a handshake that may lead nowhere holds no other lane back.
 inline constexpr Duration kLastChance = 4 * kAskAgain;
@@ -95,8 +95,9 @@ inline constexpr Duration kLongestDial = 500ms;
 inline constexpr int kTimeoutsPerDoubt = 3;
 /// TCP's handshake, ours, the welcome, and one to spare.
 inline constexpr int kRoundTripsPerDial = 4;
-/// A connection gets a rival once it has been mute for so many timeouts, if TCP needs that long.
-inline constexpr int kTimeoutsPerRival = 16;
+/// A connection gets a replacement once it has been mute for so many timeouts, if TCP needs that
+/// long.
+inline constexpr int kTimeoutsPerReplacement = 16;
 /// A new connection needs eight turns on a thread, four at each end. So a node
 /// whose timers run late gives it this many times that delay before it dials
 /// another, or its dialling would feed the overload that made them late.
@@ -114,7 +115,7 @@ struct Tuning {
   /// With no progress for this long, an endpoint probes its lanes.
   Duration probe_after = 1ms;
   /// The least that a path is waited for, beyond its round trip.
-  Duration reissue_after = 700us;
+  Duration retransmit_after = 700us;
 
   /// An origin that has sent no work for so long asks whether it is still known. What is left of
   /// kSessionKept is time to get through.

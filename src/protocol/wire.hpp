@@ -102,9 +102,9 @@ struct Welcome {
   Verdict verdict{};
   /// With welcome_but_busy: the target is alive, but cannot take this connection yet.
   std::uint8_t put_off = 0;
-  std::uint16_t rest_ms = 0;        ///< As in LaneReport.
-  std::uint32_t opening_bytes = 0;  ///< As in Room.
-  Duration clock{};                 ///< The target's CLOCK_BOOTTIME has shown this.
+  std::uint16_t pacing_delay_ms = 0;  ///< As in LaneReport.
+  std::uint32_t opening_bytes = 0;    ///< As in Room.
+  Duration clock{};                   ///< The target's CLOCK_BOOTTIME has shown this.
 };
 
 /// Consecutive operations: this, their descriptors, then their bulk payloads.
@@ -197,11 +197,11 @@ struct LaneReport {
   std::uint8_t stream = 0;
   std::uint8_t unused = 0;
   /// After each piece, if its link is crowded.
-  std::uint16_t rest_ms = 0;
+  std::uint16_t pacing_delay_ms = 0;
   std::uint8_t padding[2]{};
 };
 
-/// A lane has a connection, and perhaps a rival.
+/// A lane has a connection, and perhaps a replacement.
 inline constexpr std::size_t kMaxLaneReports = 2 * kMaxLanes + kMaxStreams;
 
 /// The end of an ack, decoded.

@@ -4,9 +4,9 @@
 
 #include <new>
 
-#include "values/boot_time.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
+#include "os/boot_time.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::registry {
 
@@ -18,14 +18,14 @@ Confirmations::Confirmations(std::shared_ptr<Etcd> etcd, std::string prefix, nan
       prefix_(std::move(prefix)),
       length_(length),
       interval_(interval),
-      thread_(values::start_thread([this] { run(); })) {}
+      thread_(os::start_thread([this] { run(); })) {}
 
 Confirmations::~Confirmations() {
   stop();
 }
 
 void Confirmations::stop() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   std::call_once(stopped_, [this] {
     stop_.request_stop();
     thread_.join();
@@ -42,19 +42,19 @@ bool Confirmations::covers(std::string_view name, RegionKey standing) const {
   const std::lock_guard lock(mutex_);
   const auto found = by_name_.find(name);
   return found != by_name_.end() && found->second.claim.standing == standing &&
-         values::boot_time() < found->second.asked_at + length_ && !stop_.stop_requested();
+         os::boot_time() < found->second.asked_at + length_ && !stop_.stop_requested();
 }
 
 void Confirmations::run() {
   ::pthread_setname_np(::pthread_self(), "stile-leases");
-  const Patience until_stopped{stop_.get_token()};
+  const Deadline until_stopped{stop_.get_token()};
   while (!stop_.stop_requested()) {
-    const auto next_at = Patience::Clock::now() + interval_;
+    const auto next_at = Deadline::Clock::now() + interval_;
     try {
       confirm_all();
     } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it tries again.
     }
-    until_stopped.sleep(next_at - Patience::Clock::now());
+    until_stopped.sleep(next_at - Deadline::Clock::now());
   }
 }
 
@@ -62,7 +62,7 @@ void Confirmations::confirm_all() {
   std::unique_lock lock(mutex_);
   if (by_name_.empty()) return;
   lock.unlock();
-  const nanoseconds asked_at = values::boot_time();
+  const nanoseconds asked_at = os::boot_time();
   const auto found = etcd_->get(edition_key(prefix_), etcd_->within_timeout(stop_.get_token()));
   if (!found) return;
   const std::string edition = found->value_or(Entry{}).value;

@@ -23,7 +23,7 @@ class Confirmations {
   Confirmations& operator=(const Confirmations&) = delete;
   ~Confirmations();
 
-  /// Etcd has shown this claim to a request that was sent at `asked_at`, by values::boot_time().
+  /// Etcd has shown this claim to a request that was sent at `asked_at`, by os::boot_time().
   void add(std::string_view name, const Claim& claim, std::chrono::nanoseconds asked_at);
   [[nodiscard]] bool covers(std::string_view name, RegionKey standing) const;
   void stop();

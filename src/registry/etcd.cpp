@@ -100,10 +100,10 @@ std::optional<Entry> entry_in(const JsonValue& reply) {
 
 /// `read` may throw a std::logic_error if the reply is not of the shape that it expects.
 template <typename Read>
-auto call(Gateway& gateway, const Patience& patience, std::string_view path,
+auto call(Gateway& gateway, const Deadline& deadline, std::string_view path,
           std::initializer_list<JsonText::Member> request, Read read)
     -> Result<decltype(read(JsonValue()))> {
-  const auto reply = gateway.post(path, JsonText::object(request), patience);
+  const auto reply = gateway.post(path, JsonText::object(request), deadline);
   if (!reply) return tl::unexpected(reply.error());
   try {
     return read(*reply);
@@ -121,12 +121,12 @@ KeyRange KeyRange::under(std::string_view prefix) {
   return range;
 }
 
-Result<std::optional<Entry>> Etcd::get(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, entry_in);
+Result<std::optional<Entry>> Etcd::get(std::string_view key, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/kv/range", {{"key", encode(key)}}, entry_in);
 }
 
-Result<Dated> Etcd::get_dated(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}},
+Result<Dated> Etcd::get_dated(std::string_view key, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/kv/range", {{"key", encode(key)}},
               [](const JsonValue& reply) {
                 const JsonValue& date = reply[Gateway::kDate];
                 if (!date.exists())
@@ -135,7 +135,7 @@ Result<Dated> Etcd::get_dated(std::string_view key, const Patience& patience) {
               });
 }
 
-Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience& patience) {
+Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Deadline& deadline) {
   const std::string end = KeyRange::under(prefix).end;
   std::vector<Entry> all;
   Revision as_of = Revision::never;  // That of the first page.
@@ -146,7 +146,7 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
     return reply["more"].kind == JsonValue::Kind::truth && !page.empty();
   };
   for (std::string start(prefix);; start = all.back().key + '\0') {
-    const auto has_more = call(gateway_, patience, "/v3/kv/range",
+    const auto has_more = call(gateway_, deadline, "/v3/kv/range",
                                {{"key", encode(start)},
                                 {"range_end", encode(end)},
                                 {"limit", encode_number(kKeysPerPage)},
@@ -157,8 +157,8 @@ Result<std::vector<Entry>> Etcd::get_all(std::string_view prefix, const Patience
   }
 }
 
-Result<Found> Etcd::get_range(const KeyRange& range, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range",
+Result<Found> Etcd::get_range(const KeyRange& range, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/kv/range",
               {{"key", encode(range.start)}, {"range_end", encode(range.end)}},
               [](const JsonValue& reply) {
                 return Found{entries_in(reply), term_in(reply)};
@@ -166,7 +166,7 @@ Result<Found> Etcd::get_range(const KeyRange& range, const Patience& patience) {
 }
 
 Result<std::vector<std::vector<Entry>>> Etcd::get_ranges(std::span<const KeyRange> ranges,
-                                                         const Patience& patience) {
+                                                         const Deadline& deadline) {
   const auto get_one = [](const KeyRange& range) {
     return JsonText::object({{"request_range", fields_of(range)}});
   };
@@ -186,13 +186,13 @@ Result<std::vector<std::vector<Entry>>> Etcd::get_ranges(std::span<const KeyRang
       return true;
     };
     const JsonText gets = JsonText::array(in_groups(page, kTransactionOps), get_group);
-    const auto added = call(gateway_, patience, "/v3/kv/txn", {{"success", gets}}, add_page);
+    const auto added = call(gateway_, deadline, "/v3/kv/txn", {{"success", gets}}, add_page);
     if (!added) return tl::unexpected(added.error());
   }
   return all;
 }
 
-Result<bool> Etcd::apply(const Change& change, const Patience& patience) {
+Result<bool> Etcd::apply(const Change& change, const Deadline& deadline) {
   const auto is_unchanged = [](const Entry& entry) {
     return JsonText::object({{"key", encode(entry.key)},
                              {"target", "MOD"},
@@ -220,15 +220,15 @@ Result<bool> Etcd::apply(const Change& change, const Patience& patience) {
         JsonText::object({{"request_delete_range", JsonText::object({{"key", encode(key)}})}}));
   }
   return call(
-      gateway_, patience, "/v3/kv/txn",
+      gateway_, deadline, "/v3/kv/txn",
       {{"compare", JsonText::array(change.unchanged, is_unchanged)},
        {"success", JsonText::array(writes, std::identity())}},
       [](const JsonValue& reply) { return reply["succeeded"].kind == JsonValue::Kind::truth; });
 }
 
-Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patience, LeaseId id) {
+Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Deadline& deadline, LeaseId id) {
   auto granted =
-      call(gateway_, patience, "/v3/lease/grant",
+      call(gateway_, deadline, "/v3/lease/grant",
            {{"TTL", encode_number(length.count())}, {"ID", encode_number(id)}},
            [](const JsonValue& reply) { return LeaseId(std::stoll(reply["ID"].string)); });
   // The request may have gone to two members.
@@ -238,13 +238,13 @@ Result<LeaseId> Etcd::grant(std::chrono::seconds length, const Patience& patienc
   return is_repeat ? id : granted;
 }
 
-Result<bool> Etcd::renew(LeaseId lease, const Patience& patience) {
-  return call(gateway_, patience, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
+Result<bool> Etcd::renew(LeaseId lease, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/lease/keepalive", {{"ID", encode_number(lease)}},
               [](const JsonValue& reply) { return number_in<std::int64_t>(reply, "TTL") > 0; });
 }
 
-Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
-  return call(gateway_, patience, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
+Result<LeaseAge> Etcd::age(LeaseId lease, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/lease/timetolive", {{"ID", encode_number(lease)}},
               [](const JsonValue& reply) {
                 return LeaseAge{number_in<std::chrono::seconds>(reply, "grantedTTL"),
                                 number_in<std::chrono::seconds>(reply, "TTL"), term_in(reply)};
@@ -252,54 +252,54 @@ Result<LeaseAge> Etcd::age(LeaseId lease, const Patience& patience) {
 }
 
 // Each new leader gives every lease its whole time again, after a restore too.
-Result<std::chrono::seconds> Etcd::uptime(const Patience& patience) {
+Result<std::chrono::seconds> Etcd::uptime(const Deadline& deadline) {
   constexpr std::chrono::seconds kNone{0};
   constexpr std::chrono::seconds kRounding{1};
-  const auto found = age(kUptimeLease, patience);
+  const auto found = age(kUptimeLease, deadline);
   if (!found) return tl::unexpected(found.error());
   if (found->left >= kNone) return std::max(kUptimeLength - found->left - kRounding, kNone);
-  return grant(kUptimeLength, patience, kUptimeLease).map([&](LeaseId /*id*/) { return kNone; });
+  return grant(kUptimeLength, deadline, kUptimeLease).map([&](LeaseId /*id*/) { return kNone; });
 }
 
 // An election leaves the two leases equal. The one that is read later can then have more left only
 // if it has been renewed, or if there has just been another election.
-Result<std::optional<std::chrono::seconds>> Etcd::time_in_reach(const Patience& patience) {
+Result<std::optional<std::chrono::seconds>> Etcd::time_in_reach(const Deadline& deadline) {
   constexpr std::chrono::seconds kNone{0};
   constexpr std::chrono::seconds kRounding{1};
-  const auto elected = age(kUptimeLease, patience);
+  const auto elected = age(kUptimeLease, deadline);
   if (!elected) return tl::unexpected(elected.error());
   if (elected->left >= kNone) {
-    const auto reached = age(kReachLease, patience);
+    const auto reached = age(kReachLease, deadline);
     if (!reached) return tl::unexpected(reached.error());
     if (reached->left > elected->left) {
       return std::max(kUptimeLength - reached->left - kRounding, kNone);
     }
   }
   // A full etcd refuses this even if it has the lease, so no count begins until holders can write.
-  const auto granted = grant(kUptimeLength, patience, kUptimeLease);
+  const auto granted = grant(kUptimeLength, deadline, kUptimeLease);
   if (!granted) return tl::unexpected(granted.error());
   return std::nullopt;
 }
 
-Status Etcd::mark_reached(const Patience& patience) {
-  return renew(kReachLease, patience).and_then([&](bool exists) {
+Status Etcd::mark_reached(const Deadline& deadline) {
+  return renew(kReachLease, deadline).and_then([&](bool exists) {
     return exists ? Status()
-                  : grant(kUptimeLength, patience, kReachLease).map([](LeaseId /*id*/) {});
+                  : grant(kUptimeLength, deadline, kReachLease).map([](LeaseId /*id*/) {});
   });
 }
 
-Result<std::uint64_t> Etcd::term(std::string_view key, const Patience& patience) {
-  return call(gateway_, patience, "/v3/kv/range", {{"key", encode(key)}}, term_in);
+Result<std::uint64_t> Etcd::term(std::string_view key, const Deadline& deadline) {
+  return call(gateway_, deadline, "/v3/kv/range", {{"key", encode(key)}}, term_in);
 }
 
 bool Etcd::is_full(const Error& error) {
   return error.message().find("database space exceeded") != std::string_view::npos;
 }
 
-void Etcd::revoke(LeaseId lease, const Patience& patience) {
+void Etcd::revoke(LeaseId lease, const Deadline& deadline) {
   if (lease == LeaseId::none) return;
   std::ignore =
-      gateway_.post("/v3/lease/revoke", JsonText::object({{"ID", encode_number(lease)}}), patience);
+      gateway_.post("/v3/lease/revoke", JsonText::object({{"ID", encode_number(lease)}}), deadline);
 }
 
 }  // namespace stile::registry

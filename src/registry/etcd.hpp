@@ -68,49 +68,49 @@ class Etcd {
   explicit Etcd(const RegistryConfig& config) : gateway_(config) {}
 
   [[nodiscard]] Result<std::optional<Entry>> get(std::string_view key,
-                                                 const Patience& patience = {});
-  [[nodiscard]] Result<Dated> get_dated(std::string_view key, const Patience& patience = {});
+                                                 const Deadline& deadline = {});
+  [[nodiscard]] Result<Dated> get_dated(std::string_view key, const Deadline& deadline = {});
   /// As they were at one moment. The prefix must end in a byte below 0xff.
   [[nodiscard]] Result<std::vector<Entry>> get_all(std::string_view prefix,
-                                                   const Patience& patience = {});
-  [[nodiscard]] Result<Found> get_range(const KeyRange& range, const Patience& patience = {});
+                                                   const Deadline& deadline = {});
+  [[nodiscard]] Result<Found> get_range(const KeyRange& range, const Deadline& deadline = {});
   /// The entries of each, in one request for every 4,096.
   [[nodiscard]] Result<std::vector<std::vector<Entry>>> get_ranges(std::span<const KeyRange> ranges,
-                                                                   const Patience& patience = {});
+                                                                   const Deadline& deadline = {});
   /// False if it wrote nothing.
-  [[nodiscard]] Result<bool> apply(const Change& change, const Patience& patience = {});
+  [[nodiscard]] Result<bool> apply(const Change& change, const Deadline& deadline = {});
   /// False, with nothing written, unless the key is still at `entry.revision`.
-  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Patience& patience = {}) {
-    return apply({{entry}, {entry}}, patience);
+  [[nodiscard]] Result<bool> put_if_unchanged(const Entry& entry, const Deadline& deadline = {}) {
+    return apply({{entry}, {entry}}, deadline);
   }
 
   /// Etcd chooses the id, unless one is given.
-  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Patience& patience = {},
+  [[nodiscard]] Result<LeaseId> grant(std::chrono::seconds length, const Deadline& deadline = {},
                                       LeaseId id = LeaseId::none);
   /// False if the lease is no more.
-  [[nodiscard]] Result<bool> renew(LeaseId lease, const Patience& patience = {});
-  [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Patience& patience = {});
+  [[nodiscard]] Result<bool> renew(LeaseId lease, const Deadline& deadline = {});
+  [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Deadline& deadline = {});
   /// At least so long has etcd had its data and its leader. The first to ask starts the count.
-  [[nodiscard]] Result<std::chrono::seconds> uptime(const Patience& patience = {});
+  [[nodiscard]] Result<std::chrono::seconds> uptime(const Deadline& deadline = {});
   /// At least so long ago was mark_reached() last called. Nothing, if not under this leader, or so
   /// soon after its election that the two cannot be told apart.
   [[nodiscard]] Result<std::optional<std::chrono::seconds>> time_in_reach(
-      const Patience& patience = {});
-  [[nodiscard]] Status mark_reached(const Patience& patience = {});
+      const Deadline& deadline = {});
+  [[nodiscard]] Status mark_reached(const Deadline& deadline = {});
   /// The present leader's, as a quorum confirms it. It reads the key to find out.
-  [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Patience& patience = {});
+  [[nodiscard]] Result<std::uint64_t> term(std::string_view key, const Deadline& deadline = {});
   /// Deletes its keys too. If this fails, the lease expires.
-  void revoke(LeaseId lease, const Patience& patience = {});
+  void revoke(LeaseId lease, const Deadline& deadline = {});
   /// The request was refused under etcd's NOSPACE alarm.
   [[nodiscard]] static bool is_full(const Error& error);
 
   /// For one request to one member.
   [[nodiscard]] std::chrono::milliseconds timeout() const { return gateway_.timeout(); }
   /// For a request in which all members, if they hang, share that time.
-  [[nodiscard]] Patience within_timeout(const std::stop_token& stop) const {
-    return {stop, Patience::Clock::now() + timeout(), timeout() / 2};
+  [[nodiscard]] Deadline within_timeout(const std::stop_token& stop) const {
+    return {stop, Deadline::Clock::now() + timeout(), timeout() / 2};
   }
-  [[nodiscard]] Patience::Clock::duration last_latency() const { return gateway_.last_latency(); }
+  [[nodiscard]] Deadline::Clock::duration last_latency() const { return gateway_.last_latency(); }
   [[nodiscard]] LastHolders& last_holders() { return last_holders_; }
   [[nodiscard]] ReachedClaims& reached_claims() { return reached_claims_; }
 

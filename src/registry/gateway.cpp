@@ -9,17 +9,17 @@
 #include <list>
 #include <new>
 
+#include "os/file.hpp"
+#include "os/uncancellable.hpp"
 #include "registry/advice.hpp"
-#include "values/file.hpp"
 #include "values/text.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile::registry {
 namespace {
 
 using values::JsonText;
 using values::JsonValue;
-using Clock = Patience::Clock;
+using Clock = Deadline::Clock;
 using std::chrono::milliseconds;
 
 /// Room for a page of a listing.
@@ -190,7 +190,7 @@ Status Gateway::validate(const RegistryConfig& config) {
     return fail(Errc::invalid_argument, "a certificate for etcd and its key go together");
   }
   for (const auto& file : {config.ca_file, config.cert_file, config.key_file}) {
-    if (!file.empty() && ::access(file.c_str(), R_OK) != 0) return values::cannot("read", file);
+    if (!file.empty() && ::access(file.c_str(), R_OK) != 0) return os::cannot("read", file);
   }
   return HttpClient::start_library();
 }
@@ -204,19 +204,19 @@ Gateway::Gateway(RegistryConfig config) : config_(with_absolute_paths(std::move(
 /// The requests of one call. It fails once every member has failed its first.
 class Gateway::Round {
  public:
-  Round(Gateway& gateway, std::string_view path, const JsonText& request, const Patience& patience)
-      : gateway_(gateway), path_(path), request_(request), patience_(patience) {
+  Round(Gateway& gateway, std::string_view path, const JsonText& request, const Deadline& deadline)
+      : gateway_(gateway), path_(path), request_(request), timeout_(deadline) {
     plan_repeat();
   }
 
   Result<JsonValue> run() {
-    while (!patience_.stop.stop_requested() && (turns_ < members_ || !firsts_.empty())) {
+    while (!timeout_.stop.stop_requested() && (turns_ < members_ || !firsts_.empty())) {
       if (Clock::now() >= repeat_at_) ask_all_again();
       while (turns_ < members_ && Clock::now() >= next_at_) ask_next();
       if (auto reply = advance(firsts_)) return std::move(*reply);
       if (auto reply = advance(repeats_)) return std::move(*reply);
     }
-    if (patience_.stop.stop_requested()) return Patience::stopped();
+    if (timeout_.stop.stop_requested()) return Deadline::stopped();
     gateway_.is_away_ = true;
     return fail(Errc::system, "cannot use etcd: " + failures_);
   }
@@ -228,7 +228,7 @@ class Gateway::Round {
     return gateway_.urls_[(first_ + turn) % members_];
   }
   [[nodiscard]] milliseconds timeout() const {
-    return std::min(gateway_.config_.timeout, floor<milliseconds>(patience_.left()));
+    return std::min(gateway_.config_.timeout, floor<milliseconds>(timeout_.left()));
   }
   // To give up sooner on a member that is no slower than the last one would only add to the load.
   [[nodiscard]] Clock::duration fair(Clock::duration wait) const {
@@ -237,13 +237,13 @@ class Gateway::Round {
 
   void ask(std::list<Request>& into, Session session, std::size_t turn) {
     into.emplace_back(std::move(session), turn, fmt::format("{}{}", url_in(turn), path_),
-                      request_.text(), timeout(), patience_.stop);
+                      request_.text(), timeout(), timeout_.stop);
   }
 
   void ask_next() {
     const auto untried = static_cast<int>(members_ - turns_);
     const auto share =
-        std::min(patience_.left() / untried, fair(patience_.failover / std::ssize(gateway_.urls_)));
+        std::min(timeout_.left() / untried, fair(timeout_.failover / std::ssize(gateway_.urls_)));
     const bool is_short = ceil<milliseconds>(share) < timeout();
     ask(firsts_, spare_ ? std::exchange(spare_, nullptr) : gateway_.take_session(), turns_++);
     if (turns_ == members_ || !at_once_) {
@@ -261,7 +261,7 @@ class Gateway::Round {
   }
 
   void plan_repeat() {
-    if (patience_.repeat < patience_.left()) repeat_at_ = Clock::now() + fair(patience_.repeat);
+    if (timeout_.repeat < timeout_.left()) repeat_at_ = Clock::now() + fair(timeout_.repeat);
   }
 
   std::optional<JsonValue> advance(std::list<Request>& requests) {
@@ -278,7 +278,7 @@ class Gateway::Round {
       if (*reply) {
         // It is the quickest of all, however long it took. The others may well be gone.
         if (at_once_) gateway_.stays_until_ = Clock::now() + kStayAfterFailover;
-        gateway_.note_answer(first_, each->turn(), each->age(), patience_);
+        gateway_.note_answer(first_, each->turn(), each->age(), timeout_);
         gateway_.keep_session(each->take_client());
         return std::move(**reply);
       }
@@ -300,7 +300,7 @@ class Gateway::Round {
   Gateway& gateway_;
   const std::string_view path_;
   const JsonText& request_;
-  const Patience& patience_;
+  const Deadline& timeout_;
   const std::size_t members_ = gateway_.urls_.size();
   const std::size_t first_ = gateway_.preferred_;
   bool at_once_ = gateway_.is_away_;
@@ -314,19 +314,19 @@ class Gateway::Round {
 };
 
 Result<JsonValue> Gateway::post(std::string_view path, const JsonText& request,
-                                const Patience& patience) {
-  const values::Uncancellable uncancellable;
-  return Round(*this, path, request, patience).run();
+                                const Deadline& deadline) {
+  const os::Uncancellable uncancellable;
+  return Round(*this, path, request, deadline).run();
 }
 
 void Gateway::note_answer(std::size_t first, std::size_t turn, Clock::duration took,
-                          const Patience& patience) {
+                          const Deadline& deadline) {
   const auto now = Clock::now();
   last_took_ = took;
   is_away_ = false;
   // An answer that earns more time earns it for the next member, which may be quicker.
   if (turn > 0) stays_until_ = now + kStayAfterFailover;
-  const bool is_slow = took > patience.failover / std::ssize(urls_) / 2;
+  const bool is_slow = took > deadline.failover / std::ssize(urls_) / 2;
   const std::size_t next =
       (first + turn + (is_slow && now >= stays_until_.load() ? 1 : 0)) % urls_.size();
   // Another request may have left the first member meanwhile, and must not be led back to it.

@@ -7,15 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "os/deadline.hpp"
 #include "registry/http_client.hpp"
 #include "stile/process_local.hpp"
 #include "stile/registry.hpp"
 #include "values/json.hpp"
-#include "values/patience.hpp"
 
 namespace stile::registry {
 
-using values::Patience;
+using os::Deadline;
 
 class Gateway {
  public:
@@ -31,11 +31,11 @@ class Gateway {
   /// a call that no member has answered, all are asked at once. A stop is noticed within a second.
   [[nodiscard]] Result<values::JsonValue> post(std::string_view path,
                                                const values::JsonText& request,
-                                               const Patience& patience = {});
+                                               const Deadline& deadline = {});
 
   [[nodiscard]] std::chrono::milliseconds timeout() const { return config_.timeout; }
   /// Of the latest request that was answered.
-  [[nodiscard]] Patience::Clock::duration last_latency() const { return last_took_; }
+  [[nodiscard]] Deadline::Clock::duration last_latency() const { return last_took_; }
 
  private:
   using Session = std::unique_ptr<HttpClient>;
@@ -47,8 +47,8 @@ class Gateway {
 
   class Round;
 
-  void note_answer(std::size_t first, std::size_t turn, Patience::Clock::duration took,
-                   const Patience& patience);
+  void note_answer(std::size_t first, std::size_t turn, Deadline::Clock::duration took,
+                   const Deadline& deadline);
   [[nodiscard]] Session take_session();
   [[nodiscard]] Session new_session() const;
   void keep_session(Session session);

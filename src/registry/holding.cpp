@@ -81,16 +81,16 @@ Holding Holding::among(std::span<const Entry> entries, const std::string& key) {
   return holding;
 }
 
-Result<Holding> Holding::read(Etcd& etcd, const std::string& key, const Patience& patience) {
-  return etcd.get_range(keys_of(key), patience).map([&](const Found& found) {
+Result<Holding> Holding::read(Etcd& etcd, const std::string& key, const Deadline& deadline) {
+  return etcd.get_range(keys_of(key), deadline).map([&](const Found& found) {
     Holding holding = among(found.entries, key);
     holding.term = found.term;
     return holding;
   });
 }
 
-Result<Holding> Holding::find(Etcd& etcd, const std::string& key, const Patience& patience) {
-  auto holding = read(etcd, key, patience);
+Result<Holding> Holding::find(Etcd& etcd, const std::string& key, const Deadline& deadline) {
+  auto holding = read(etcd, key, deadline);
   if (!holding || !holding->is_vacant()) return holding;
   return holding->not_found();
 }

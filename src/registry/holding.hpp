@@ -72,10 +72,10 @@ struct Holding {
   [[nodiscard]] static KeyRange keys_of(const std::string& key);
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
   [[nodiscard]] static Result<Holding> read(Etcd& etcd, const std::string& key,
-                                            const Patience& patience);
+                                            const Deadline& deadline);
   /// The same, but a vacant name gives not_found().
   [[nodiscard]] static Result<Holding> find(Etcd& etcd, const std::string& key,
-                                            const Patience& patience);
+                                            const Deadline& deadline);
 
   [[nodiscard]] tl::unexpected<Error> not_found() const;
   [[nodiscard]] bool is_vacant() const { return entry.revision == Revision::never; }

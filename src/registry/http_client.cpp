@@ -15,8 +15,8 @@
 #include <optional>
 #include <thread>
 
-#include "values/fork.hpp"
-#include "values/uncancellable.hpp"
+#include "os/fork.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::registry {
 namespace {
@@ -55,13 +55,13 @@ class Step {
   [[nodiscard]] bool is_too_late() const { return is_too_late_; }
 
  private:
-  const values::ForkHeldOff hold_{values::ForkHeldOff::For::library_call};
+  const os::ForkHeldOff hold_{os::ForkHeldOff::For::library_call};
   const bool uses_tls_;
   bool is_too_late_ = false;
 };
 
 void end_tls() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   tls_has_ended = true;
   for (auto left = 0ms + kLongestWaitAtExit; tls_steps != 0 && left > 0ms; left -= 1ms) {
     std::this_thread::sleep_for(1ms);
@@ -155,7 +155,7 @@ curl_socket_t HttpClient::open_socket(void* self, curlsocktype /*use*/,
 }
 
 HttpClient::~HttpClient() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const Step step(uses_tls_);
   if (step.is_too_late()) return;
   curl_easy_cleanup(easy_);
@@ -176,7 +176,7 @@ std::optional<CURLcode> HttpClient::take_step(std::chrono::milliseconds wait) {
   } else {
     is_looking_up_ = lacked_a_descriptor_ = false;
   }
-  if (!lookup_) lookup_.emplace(values::ForkHeldOff::For::host_lookup);  // Any step may begin one.
+  if (!lookup_) lookup_.emplace(os::ForkHeldOff::For::host_lookup);  // Any step may begin one.
   const Step step(uses_tls_);
   if (step.is_too_late()) return CURLE_SSL_ENGINE_INITFAILED;
   if (multi_ == nullptr) multi_ = curl_multi_init();

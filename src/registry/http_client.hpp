@@ -10,8 +10,8 @@
 #include <chrono>
 #include <optional>
 
+#include "os/fork.hpp"
 #include "stile/error.hpp"
-#include "values/fork.hpp"
 
 namespace stile::registry {
 
@@ -43,7 +43,7 @@ class HttpClient {
 
   const bool uses_tls_;
   bool is_under_way_ = false;
-  std::optional<values::ForkHeldOff> lookup_;
+  std::optional<os::ForkHeldOff> lookup_;
   bool is_looking_up_ = false;
   bool lacked_a_descriptor_ = false;
   CURL* easy_ = nullptr;

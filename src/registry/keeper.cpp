@@ -6,8 +6,8 @@
 #include <new>
 #include <tuple>
 
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace registry {
@@ -34,7 +34,7 @@ Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
       on_change_(std::move(on_change)),
       node_stopping_(tenure_.node_stopping()),
       if_the_node_stops_(node_stopping_, [this] { stop_.request_stop(); }) {
-  thread_ = values::start_thread([this] { run(); });
+  thread_ = os::start_thread([this] { run(); });
 }
 
 Keeper::~Keeper() {
@@ -49,7 +49,7 @@ Status Keeper::status() const {
 }
 
 void Keeper::stop() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   std::call_once(stopped_, [this] {
     stop_.request_stop();
     thread_.join();
@@ -59,17 +59,17 @@ void Keeper::stop() {
 void Keeper::run() {
   ::pthread_setname_np(::pthread_self(), "stile-registry");
 
-  const Patience patience{.stop = stop_.get_token()};
-  Patience::Clock::duration pause = tenure_.pace();
+  const Deadline deadline{.stop = stop_.get_token()};
+  Deadline::Clock::duration pause = tenure_.pace();
   while (!stop_.stop_requested()) {
-    patience.sleep(pause);
-    const auto began = Patience::Clock::now();
-    const Status renewed = unless_out_of_memory([&] { return tenure_.renew(patience); });
+    deadline.sleep(pause);
+    const auto began = Deadline::Clock::now();
+    const Status renewed = unless_out_of_memory([&] { return tenure_.renew(deadline); });
     if (stop_.stop_requested()) break;
     // A request that was slow, or timed out, must not put off the next too: after a restore, we
     // have two intervals to write our entry before a predecessor is sure.
-    const Patience::Clock::duration pace = tenure_.pace();
-    pause = pace - std::min(Patience::Clock::now() - began, pace);
+    const Deadline::Clock::duration pace = tenure_.pace();
+    pause = pace - std::min(Deadline::Clock::now() - began, pace);
     std::unique_lock lock(mutex_);
     const bool changed = code_of(std::exchange(status_, renewed)) != code_of(renewed);
     lock.unlock();

@@ -21,7 +21,7 @@ class Keeper {
   /// See Tenure for these three.
   [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return tenure_.forgotten_at(); }
   [[nodiscard]] Uptime first_uptime() const { return tenure_.first_uptime(); }
-  [[nodiscard]] Status confirm(const Patience& patience) const { return tenure_.confirm(patience); }
+  [[nodiscard]] Status confirm(const Deadline& deadline) const { return tenure_.confirm(deadline); }
   void stop();
 
  private:

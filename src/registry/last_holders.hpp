@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-#include "values/fork.hpp"
+#include "os/fork.hpp"
 
 namespace stile::registry {
 
@@ -14,20 +14,20 @@ class LastHolders {
  public:
   /// The text of the claim's record, or none.
   [[nodiscard]] std::string of(const std::string& key) const {
-    const values::ForkHeldOff hold;
+    const os::ForkHeldOff hold;
     const std::lock_guard lock(mutex_);
     const auto found = records_.find(key);
     return found != records_.end() ? found->second : std::string();
   }
 
   void keep(const std::string& key, const std::string& record) {
-    const values::ForkHeldOff hold;
+    const os::ForkHeldOff hold;
     const std::lock_guard lock(mutex_);
     records_[key] = record;
   }
 
   void forget(const std::string& key) {
-    const values::ForkHeldOff hold;
+    const os::ForkHeldOff hold;
     const std::lock_guard lock(mutex_);
     records_.erase(key);
   }

@@ -4,18 +4,18 @@
 
 #include <algorithm>
 
+#include "os/boot_time.hpp"
+#include "os/uncancellable.hpp"
 #include "registry/confirmations.hpp"
 #include "registry/keeper.hpp"
 #include "registry/standing.hpp"
-#include "values/boot_time.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
 
 using namespace std::chrono_literals;
+using registry::Deadline;
 using registry::Holding;
-using registry::Patience;
 using registry::Reading;
 using std::chrono::milliseconds;
 using std::chrono::nanoseconds;
@@ -33,12 +33,12 @@ constexpr int kMostWaits = 5;
 bool has_renewed_within(nanoseconds length, const Reading& reading, nanoseconds asked_at) {
   if (reading.has_ended() || reading.now <= 0ns) return false;
   const nanoseconds age_then = std::max(reading.now - reading.sure_at, 0ns);
-  return age_then < length - (values::boot_time() - asked_at);
+  return age_then < length - (os::boot_time() - asked_at);
 }
 
 Status ask_whether_renewed(Node& node, const Holding& holding, milliseconds length,
                            const std::stop_token& stop) {
-  const nanoseconds asked_at = values::boot_time();
+  const nanoseconds asked_at = os::boot_time();
   const auto reading = registry::ask_holder(node, holding.with_last_entry(), {stop});
   if (!reading) return tl::unexpected(reading.error());
   if (holding.is_vacant())
@@ -81,13 +81,13 @@ LeasedNames::LeasedNames(const Registry& registry, NameClaim claim, milliseconds
 // since etcd got its leader: before, it may have been restored to an earlier claim, and then to
 // ours.
 Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   if (!claim_.keeper_.usable()) return claim_.status();
   const registry::Keeper& keeper = *claim_.keeper_;
   const auto renewals = registry::kRenewalsToMiss * registry::renewal_interval(registry_.lease_);
-  const auto claimed_at = values::boot_time() - (Patience::Clock::now() - claimed_at_);
+  const auto claimed_at = os::boot_time() - (Deadline::Clock::now() - claimed_at_);
   const nanoseconds wait = length_ + renewals;
-  const nanoseconds give_up_at = values::boot_time() + kMostWaits * wait;
+  const nanoseconds give_up_at = os::boot_time() + kMostWaits * wait;
   nanoseconds elected_by{};
   const auto due_at = [&] {
     return std::max({claimed_at, keeper.forgotten_at(), elected_by}) + wait;
@@ -99,13 +99,13 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
       elected_by = std::max(elected_by, uptime.restored_by(std::exchange(last, uptime)));
     });
   };
-  const Patience patience{stop};
-  for (Status kept; true; patience.sleep(kPoll)) {
-    patience.sleep(due_at() - values::boot_time());
-    if (stop.stop_requested()) return Patience::stopped();
+  const Deadline deadline{stop};
+  for (Status kept; true; deadline.sleep(kPoll)) {
+    deadline.sleep(due_at() - os::boot_time());
+    if (stop.stop_requested()) return Deadline::stopped();
     Status held = claim_.status();
     if (!held && held.error().code() != Errc::system) return held;
-    const nanoseconds asked_at = values::boot_time();
+    const nanoseconds asked_at = os::boot_time();
     if (!kept && asked_at > due_at() + length_) return kept;
     kept = keeper.confirm(etcd.within_timeout(stop)).and_then(note_uptime);
     if (kept && asked_at >= due_at()) return {};
@@ -117,7 +117,7 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
 Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view name,
                                                  const CompletionQueue& completions,
                                                  const std::stop_token& stop) const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   if (!confirmations_.usable()) return Birth::refusal();
   const auto key = registry_.key_of(name);
   if (!key) return tl::unexpected(key.error());
@@ -130,11 +130,11 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
   RegionKey last_asked{};
   nanoseconds give_up_at{};
   while (true) {
-    const nanoseconds asked_at = values::boot_time();
+    const nanoseconds asked_at = os::boot_time();
     const auto holding =
         Holding::read(*registry_.etcd_, *key, registry_.etcd_->within_timeout(stop));
     // A request that overran says nothing of etcd: this process has been stopped.
-    const bool overran = values::boot_time() > asked_at + registry_.etcd_->timeout() + 1s;
+    const bool overran = os::boot_time() > asked_at + registry_.etcd_->timeout() + 1s;
     if (!holding && overran && !std::exchange(has_overrun, true)) continue;
     if (!holding) return tl::unexpected(holding.error());
     if (holding->is_vacant() && !holding->claim) return holding->not_found();
@@ -163,7 +163,7 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
         return Holder{std::move(endpoint), claim.standing};
       });
     }
-    if (renewed.error().code() == Errc::try_again) Patience{stop}.sleep(kPoll);
+    if (renewed.error().code() == Errc::try_again) Deadline{stop}.sleep(kPoll);
   }
 }
 

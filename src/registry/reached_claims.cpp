@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "os/fork.hpp"
 #include "registry/holding.hpp"
-#include "values/fork.hpp"
 
 namespace stile::registry {
 
@@ -12,7 +12,7 @@ using std::chrono::nanoseconds;
 Status ReachedClaims::admit(const std::string& key, const Claim& claim, nanoseconds now,
                             nanoseconds made_after) {
   const auto is_recent = [&](const Reached& reached) { return now < reached.at + kRecordLife; };
-  const values::ForkHeldOff hold;
+  const os::ForkHeldOff hold;
   const std::lock_guard lock(mutex_);
   if (now >= sweep_at_) {
     std::erase_if(by_key_, [&](const auto& each) { return !is_recent(each.second); });

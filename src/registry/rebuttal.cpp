@@ -3,7 +3,7 @@
 #include <system_error>
 #include <tuple>
 
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::registry {
 
@@ -12,24 +12,24 @@ using namespace std::chrono_literals;
 // Only a look tells whether the write took effect, since one that has timed out may have. If etcd
 // takes no write, nor can the claimant make its own.
 void Rebuttal::pursue(const std::shared_ptr<Etcd>& etcd, const Holding& holding,
-                      const Patience& patience) {
+                      const Deadline& deadline) {
   if (judged_ != Revision::never && holding.record.revision > judged_) is_due_ = false;
   if (!is_due_) return;
   judged_ = holding.record.revision;
   if (ended_.valid() && ended_.wait_for(0s) != std::future_status::ready) return;
 
   const Change change{.unchanged = {holding.entry, holding.record}, .puts = {holding.record}};
-  std::packaged_task<void(std::stop_token)> write([etcd, change, patience](std::stop_token stop) {
-    Patience own = patience;
+  std::packaged_task<void(std::stop_token)> write([etcd, change, deadline](std::stop_token stop) {
+    Deadline own = deadline;
     own.stop = std::move(stop);
     std::ignore = etcd->apply(change, own);
   });
   std::future<void> ended = write.get_future();
   try {
-    writer_ = values::start_thread<std::jthread>(std::move(write));
+    writer_ = os::start_thread<std::jthread>(std::move(write));
     ended_ = std::move(ended);
   } catch (const std::system_error&) {
-    std::ignore = etcd->apply(change, patience);
+    std::ignore = etcd->apply(change, deadline);
   }
 }
 

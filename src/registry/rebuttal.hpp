@@ -25,7 +25,7 @@ class Rebuttal {
   [[nodiscard]] bool is_due() const { return is_due_; }
 
   /// A look has found that the name is ours. Begins the write, if one is due and none under way.
-  void pursue(const std::shared_ptr<Etcd>& etcd, const Holding& holding, const Patience& patience);
+  void pursue(const std::shared_ptr<Etcd>& etcd, const Holding& holding, const Deadline& deadline);
   /// For any write that is under way.
   void wait(std::chrono::nanoseconds timeout, const std::stop_token& stop);
   void abandon() { writer_ = {}; }

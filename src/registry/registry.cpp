@@ -4,20 +4,20 @@
 
 #include <algorithm>
 
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
+#include "os/boot_time.hpp"
+#include "os/file.hpp"
+#include "os/uncancellable.hpp"
 #include "registry/keeper.hpp"
-#include "values/boot_time.hpp"
-#include "values/file.hpp"
 #include "values/text.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace {
 
 using namespace std::chrono_literals;
+using registry::Deadline;
 using registry::Entry;
 using registry::Holding;
-using registry::Patience;
 using std::chrono::nanoseconds;
 
 /// Etcd grants no less, as it is usually set up.
@@ -43,34 +43,34 @@ Status check_word(std::string_view what, std::string_view word) {
 template <typename Try>
 auto keep_trying(const registry::Etcd& etcd, const std::stop_token& stop, nanoseconds timeout,
                  Try attempt) {
-  const values::Uncancellable uncancellable;
-  using Clock = Patience::Clock;
+  const os::Uncancellable uncancellable;
+  using Clock = Deadline::Clock;
   constexpr nanoseconds kAsGoodAsForever = std::chrono::years(50);
-  const auto deadline = Clock::now() + std::clamp(timeout, 0ns, kAsGoodAsForever);
+  const auto until = Clock::now() + std::clamp(timeout, 0ns, kAsGoodAsForever);
   const auto grace = std::clamp<std::chrono::milliseconds>(etcd.timeout(), 2s, kLongestLease);
-  const Patience patience{stop, deadline + grace};
+  const Deadline deadline{stop, until + grace};
   for (nanoseconds pause = 10ms;; pause = std::min<nanoseconds>(2 * pause, 500ms)) {
-    auto outcome = attempt(patience);
+    auto outcome = attempt(deadline);
     if (outcome) return outcome;
     const Errc code = outcome.error().code();
-    const auto last_try_at = code == Errc::try_again ? deadline + grace * 3 / 4 : deadline;
+    const auto last_try_at = code == Errc::try_again ? until + grace * 3 / 4 : until;
     const nanoseconds left = last_try_at - Clock::now();
     if (left <= 0ns) return outcome;
     if (code == Errc::invalid_argument || code == Errc::cancelled || code == Errc::closed) {
       return outcome;
     }
-    patience.sleep(std::min(pause, left));
+    deadline.sleep(std::min(pause, left));
   }
 }
 
 }  // namespace
 
 Result<Registry> Registry::open(const RegistryConfig& config) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   if (config.lease < kShortestLease || config.lease > kLongestLease) {
     return fail(Errc::invalid_argument, "a lease must last from two seconds to a day");
   }
-  values::plug_standard_descriptors();
+  os::plug_standard_descriptors();
   return check_word("prefix", config.prefix)
       .and_then([&] { return registry::Gateway::validate(config); })
       .map([&] { return Registry(std::make_shared<registry::Etcd>(config), config); });
@@ -97,7 +97,7 @@ Result<NameClaim> Registry::claim(Node& node, std::string_view name,
 Result<NameClaim> Registry::claim_with(Node& node, std::string_view name,
                                        std::chrono::milliseconds transfer_lease,
                                        NameClaim::OnChange on_change) const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
   registry::Tenure tenure(etcd_, {prefix_, std::string(name), lease_, transfer_lease});
@@ -118,8 +118,8 @@ Result<Address> Registry::find(std::string_view name) const {
 Result<Address> Registry::wait_for(std::string_view name, nanoseconds timeout) const {
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
-  return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) {
-    return Holding::find(*etcd_, *key, patience).and_then(&Holding::address);
+  return keep_trying(*etcd_, stop_, timeout, [&](const Deadline& deadline) {
+    return Holding::find(*etcd_, *key, deadline).and_then(&Holding::address);
   });
 }
 
@@ -129,12 +129,12 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
 
 Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanoseconds timeout,
                                    const CompletionQueue& completions) const {
-  if (node.agent_.inherited()) return Birth::refusal();
+  if (node.core_.inherited()) return Birth::refusal();
   const auto key = key_of(name);
   if (!key) return tl::unexpected(key.error());
-  return keep_trying(*etcd_, stop_, timeout, [&](const Patience& patience) -> Result<Endpoint> {
-    const auto asked_at = values::boot_time();
-    const auto holding = Holding::find(*etcd_, *key, patience);
+  return keep_trying(*etcd_, stop_, timeout, [&](const Deadline& deadline) -> Result<Endpoint> {
+    const auto asked_at = os::boot_time();
+    const auto holding = Holding::find(*etcd_, *key, deadline);
     const auto address = holding.and_then(&Holding::address);
     if (!address) return tl::unexpected(address.error());
     const auto but = [&](Errc code, std::string_view why) {
@@ -144,14 +144,14 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
     if (!holding->is_claimed() && holding->entry.lease != registry::LeaseId::none) {
       return but(Errc::peer_failed, "no node has claimed it; use find");
     }
-    const auto reading = registry::ask_holder(node, *holding, patience);
+    const auto reading = registry::ask_holder(node, *holding, deadline);
     if (!reading) return but(reading.error().code(), reading.error().message());
     if (const auto& standing = *reading; standing && !standing->is_sure()) {
       return but(Errc::try_again,
                  "its node has been out of touch with etcd, and is not yet sure that it still has "
                  "the name");
     }
-    const Status latest = registry::admit_holder(*etcd_, node, *holding, asked_at, patience);
+    const Status latest = registry::admit_holder(*etcd_, node, *holding, asked_at, deadline);
     if (!latest) return but(latest.error().code(), latest.error().message());
     return holding->connect(node, completions);
   });

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "values/boot_time.hpp"
+#include "os/boot_time.hpp"
 
 namespace stile::registry {
 
@@ -25,7 +25,7 @@ std::string lane_errors(const Node& node, const Address& peer) {
 
 // By our clock. Zero if the holder does not tell.
 nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& claim,
-                          const Patience& patience) {
+                          const Deadline& deadline) {
   nanoseconds now{};  // These outlive the endpoint that writes to them.
   nanoseconds made_at{};
   const CompletionQueue completions;
@@ -35,10 +35,10 @@ nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& clai
   const std::vector<Get> gets{
       {into(now), {kNodeClock.key, 0, claim.incarnation}},
       {into(made_at), {claim.standing, Standing::kBytes, claim.incarnation}}};
-  const std::stop_callback if_the_caller_stops(patience.stop, [&] { endpoint->close(); });
-  const nanoseconds asked_at = values::boot_time();
+  const std::stop_callback if_the_caller_stops(deadline.stop, [&] { endpoint->close(); });
+  const nanoseconds asked_at = os::boot_time();
   if (!endpoint->get(gets, Tag{})) return 0ns;
-  const auto done = completions.wait(patience.left());
+  const auto done = completions.wait(deadline.left());
   return done && done->ok() ? asked_at - (now - made_at) : 0ns;
 }
 
@@ -62,7 +62,7 @@ void Standing::publish(nanoseconds sure_at, nanoseconds sure_until) {
 }
 
 bool Standing::is_sure() const {
-  return values::boot_time() < words_->sure_until;
+  return os::boot_time() < words_->sure_until;
 }
 
 void Standing::begin(nanoseconds asked_at) {
@@ -74,16 +74,16 @@ void Standing::begin(nanoseconds asked_at) {
 // Etcd served the last request after it was sent, and this one before now. If so long lies between,
 // it may have been restored meanwhile.
 void Standing::note_answer(nanoseconds asked_at) {
-  if (values::boot_time() >= std::exchange(last_asked_at_, asked_at) + window_) note_lapse();
+  if (os::boot_time() >= std::exchange(last_asked_at_, asked_at) + window_) note_lapse();
 }
 
 void Standing::note_lapse() {
-  unsure_until_ = values::boot_time() + window_;
+  unsure_until_ = os::boot_time() + window_;
   publish(words_->sure_at, 0ns);
 }
 
 void Standing::note_forgotten() {
-  forgotten_at_ = values::boot_time();
+  forgotten_at_ = os::boot_time();
   note_lapse();
 }
 
@@ -94,7 +94,7 @@ void Standing::note_renewal(nanoseconds asked_at) {
   const nanoseconds last = words_->sure_at;
   if (asked_at >= unsure_until_) {
     publish(asked_at, asked_at + window_);
-  } else if (last > forgotten_at() && values::boot_time() < last + transfer_lease_) {
+  } else if (last > forgotten_at() && os::boot_time() < last + transfer_lease_) {
     publish(asked_at, 0ns);
   }
 }
@@ -108,7 +108,7 @@ void Standing::end() {
 }
 
 Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
-                                          const Patience& patience) {
+                                          const Deadline& deadline) {
   Reading reading;  // It outlives the endpoint that writes to it.
   const CompletionQueue completions;
   auto connected = holding.connect(asker, completions);
@@ -124,11 +124,11 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
   const auto bytes = std::as_writable_bytes(std::span(&reading, 1));
   std::vector<Get> gets{{bytes.subspan(Standing::kBytes), {kNodeClock.key, 0, process}}};
   if (claim) gets.push_back({bytes.first(Standing::kBytes), {claim->standing, 0, process}});
-  const std::stop_callback if_the_caller_stops(patience.stop, [&] { endpoint.close(); });
+  const std::stop_callback if_the_caller_stops(deadline.stop, [&] { endpoint.close(); });
   const Status issued = endpoint.get(gets, Tag{});
-  const auto done = completions.wait(issued ? patience.left() : 0ns);
+  const auto done = completions.wait(issued ? deadline.left() : 0ns);
 
-  if (patience.stop.stop_requested()) return Patience::stopped();
+  if (deadline.stop.stop_requested()) return Deadline::stopped();
   if (!issued) return tl::unexpected(issued.error());
   if (!done) return failure(Errc::peer_failed, "no answer in time" + lane_errors(asker, peer));
   const Error error = done->ok() ? Error(Errc::ok) : endpoint.error().value_or(Error(done->code));
@@ -145,13 +145,13 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
 }
 
 Status admit_holder(Etcd& etcd, Node& asker, const Holding& holding, nanoseconds asked_at,
-                    const Patience& patience) {
+                    const Deadline& deadline) {
   if (!holding.claim || !holding.is_claimed()) return {};
   const Claim& claim = *holding.claim;
   ReachedClaims& reached = etcd.reached_claims();
   if (reached.admit(holding.entry.key, claim, asked_at)) return {};
-  const nanoseconds made_after = ask_when_made(asker, holding, claim, patience);
-  if (patience.stop.stop_requested()) return Patience::stopped();
+  const nanoseconds made_after = ask_when_made(asker, holding, claim, deadline);
+  if (deadline.stop.stop_requested()) return Deadline::stopped();
   return reached.admit(holding.entry.key, claim, asked_at, made_after);
 }
 

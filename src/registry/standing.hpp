@@ -42,7 +42,7 @@ class Standing {
   /// When etcd was last found without the claim's record, if ever. Any thread may ask.
   [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return forgotten_at_; }
 
-  // Each `asked_at` is when the request was sent, by values::boot_time().
+  // Each `asked_at` is when the request was sent, by os::boot_time().
 
   /// A new claim is about to be written. It is the latest, so nothing earlier makes it unsure.
   void begin(std::chrono::nanoseconds asked_at);
@@ -81,11 +81,11 @@ class Standing {
 /// Asks the node of a name's entry. It gives `peer_restarted` if another process answers, or if the
 /// claim has ended. A node that was entered by hand has no standing, and need only answer.
 [[nodiscard]] Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
-                                                        const Patience& patience);
+                                                        const Deadline& deadline);
 
 /// ReachedClaims::admit() for the holder that etcd told of when asked at `asked_at`. If its claim
 /// seems to have been replaced, the holder is asked how old that is.
 [[nodiscard]] Status admit_holder(Etcd& etcd, Node& asker, const Holding& holding,
-                                  std::chrono::nanoseconds asked_at, const Patience& patience);
+                                  std::chrono::nanoseconds asked_at, const Deadline& deadline);
 
 }  // namespace stile::registry

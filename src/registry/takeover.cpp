@@ -9,7 +9,7 @@ namespace stile::registry {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = Patience::Clock;
+using Clock = Deadline::Clock;
 
 constexpr int kMaxElections = 8;
 /// A new leader adds its election timeout, of up to 50 s, to each lease. That hides so many marks.
@@ -41,11 +41,11 @@ Clock::duration time_to_ask_again(const LeaseAge& age) {
 // A leader answers from its own memory, and one that has hung may not know that it is deposed. So
 // that a lease is unrenewed is believed only if a quorum shows the same term before and after.
 Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, std::uint64_t term_before,
-                        const Patience& patience) {
+                        const Deadline& deadline) {
   for (int election = 0; election < kMaxElections; ++election) {
-    auto age = etcd.age(entry.lease, patience);
+    auto age = etcd.age(entry.lease, deadline);
     if (!age || !is_unrenewed(*age)) return age;
-    const auto term = etcd.term(entry.key, patience);
+    const auto term = etcd.term(entry.key, deadline);
     if (!term) return tl::unexpected(term.error());
     if (std::exchange(term_before, *term) == *term && age->term == *term) return age;
   }
@@ -55,14 +55,14 @@ Result<LeaseAge> age_of(Etcd& etcd, const Entry& entry, std::uint64_t term_befor
 // Watches the lease until it has missed two renewals, or had two. An election looks like one, and
 // a member may tell of that before it tells of the new term.
 Status confirm_unrenewed(Etcd& etcd, const Entry& entry, std::uint64_t term_before,
-                         const Patience& patience) {
+                         const Deadline& deadline) {
   auto expires_by = Clock::time_point::max();
   std::uint64_t term = 0;
   Clock::duration pause{};
   for (int renewals = 0; renewals < 2;) {
-    patience.sleep(pause);
+    deadline.sleep(pause);
     const auto asked = Clock::now();
-    const auto age = age_of(etcd, entry, term_before, patience);
+    const auto age = age_of(etcd, entry, term_before, deadline);
     if (!age) return tl::unexpected(age.error());
     if (is_unrenewed(*age)) return {};
     // Between leaders a lease is said to last for ever.
@@ -87,81 +87,81 @@ Status confirm_unrenewed(Etcd& etcd, const Entry& entry, std::uint64_t term_befo
 // every lease as it wakes. So a holder that has not released the name has as long to return as it
 // would take to look dead. A stall of etcd, which holds that one up too, counts for little.
 Status wait_for_return(Etcd& etcd, const std::string& key, const Claim& last,
-                       Clock::duration waited, const Patience& patience) {
+                       Clock::duration waited, const Deadline& deadline) {
   const auto enough =
       std::min<Clock::duration>(time_to_miss_renewals(last.length), kLongestWaitForAVacantName);
   while (waited < enough) {
     const auto asked_at = Clock::now();
-    const auto holding = Holding::read(etcd, key, patience);
+    const auto holding = Holding::read(etcd, key, deadline);
     if (!holding) return tl::unexpected(holding.error());
     // The claimant's write is on condition that neither has changed, so it will look again.
     if (!holding->is_vacant() || !holding->claim) return {};
-    patience.sleep(kPoll);
+    deadline.sleep(kPoll);
     waited += std::min<Clock::duration>(Clock::now() - asked_at, 5 * kPoll);
   }
   // A lease lives on if its key is deleted by hand.
-  return confirm_unrenewed(etcd, {key, last.address, last.lease}, 0, patience);
+  return confirm_unrenewed(etcd, {key, last.address, last.lease}, 0, deadline);
 }
 
 // Holders may have been kept from etcd for any time since it got its leader, as by a load balancer.
 // So the count begins with the first claimant to get through. That one leaves its mark a second
 // later, since etcd tells only whole seconds, and the mark must differ from the election.
-Result<std::chrono::seconds> time_in_reach(Etcd& etcd, const Patience& patience) {
+Result<std::chrono::seconds> time_in_reach(Etcd& etcd, const Deadline& deadline) {
   constexpr auto kBeforeAMark = 1s;
   for (int marks = 0; marks < kMostMarks; ++marks) {
-    const auto since_mark = etcd.time_in_reach(patience);
+    const auto since_mark = etcd.time_in_reach(deadline);
     if (!since_mark) return tl::unexpected(since_mark.error());
     if (const auto& time = *since_mark) return *time + kBeforeAMark;
-    patience.sleep(kBeforeAMark);
-    if (Status marked = etcd.mark_reached(patience); !marked) return tl::unexpected(marked.error());
+    deadline.sleep(kBeforeAMark);
+    if (Status marked = etcd.mark_reached(deadline); !marked) return tl::unexpected(marked.error());
   }
   return fail(Errc::system, "cannot use etcd: its leader keeps changing");
 }
 
 // Etcd may have just been emptied or restored, and the name's holder have yet to notice.
-Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Patience& patience) {
+Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Deadline& deadline) {
   const std::chrono::seconds enough =
       std::min<std::chrono::seconds>(time_to_look_dead(lease), kLongestWaitForTheForgotten);
   for (int election = 0; election < kMaxElections; ++election) {
-    const auto in_reach = time_in_reach(etcd, patience);
+    const auto in_reach = time_in_reach(etcd, deadline);
     if (!in_reach) return tl::unexpected(in_reach.error());
     if (*in_reach >= enough) return {};
-    patience.sleep(enough - *in_reach);
+    deadline.sleep(enough - *in_reach);
   }
   return fail(Errc::system, "cannot use etcd: its leader keeps changing");
 }
 
 // It takes two witnesses. A holder that is only cut off from us still renews its lease, and one
 // that is only cut off from etcd still answers.
-Status confirm_dead(Etcd& etcd, Node& claimant, const Holding& holding, const Patience& patience) {
+Status confirm_dead(Etcd& etcd, Node& claimant, const Holding& holding, const Deadline& deadline) {
   const Holding last = holding.with_last_entry();
   const Entry& entry = last.entry;
   const auto held = [&](std::string_view which) { return held_by(entry.key, entry.value, which); };
   if (!last.address()) return held("which is no node; use another prefix");
   const auto asked_at = Clock::now();
-  const auto answer = ask_holder(claimant, last, patience);
+  const auto answer = ask_holder(claimant, last, deadline);
   if (answer) return held("which is alive");
   const Errc code = answer.error().code();
   if (code != Errc::peer_failed && code != Errc::peer_restarted) {
     return tl::unexpected(answer.error());
   }
   if (holding.is_vacant() && last.claim) {
-    return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, patience);
+    return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, deadline);
   }
   if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
-  return confirm_unrenewed(etcd, entry, holding.term, patience);
+  return confirm_unrenewed(etcd, entry, holding.term, deadline);
 }
 
 // The holder for which we were last refused keeps the name if it answers, whatever etcd has lost.
 Status ask_the_forgotten(Etcd& etcd, Node& claimant, const Holding& holding,
-                         const Patience& patience) {
+                         const Deadline& deadline) {
   const std::string& key = holding.entry.key;
   const std::optional<Claim> known = Claim::parse(etcd.last_holders().of(key));
   const std::optional<Claim>& latest = holding.latest();
   if (!known || (latest && !known->is_later_than(*latest))) return {};
   const Holding as_it_was{{key, known->address, known->lease, Revision{1}}, {}, known};
   if (known->incarnation == claimant.incarnation()) return {};
-  if (!ask_holder(claimant, as_it_was, patience)) return {};
+  if (!ask_holder(claimant, as_it_was, deadline)) return {};
   return held_by(key, known->address, "which is alive");
 }
 
@@ -172,16 +172,16 @@ std::chrono::seconds time_to_look_dead(std::chrono::seconds lease) {
 }
 
 Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, std::chrono::seconds lease,
-                    const Patience& patience) {
-  if (Status free = ask_the_forgotten(etcd, claimant, holding, patience); !free) return free;
+                    const Deadline& deadline) {
+  if (Status free = ask_the_forgotten(etcd, claimant, holding, deadline); !free) return free;
   const Holding last = holding.with_last_entry();
   const bool has_none =
       last.is_vacant() ||
       (last.is_claimed() && last.claim &&
        (last.claim->incarnation == claimant.incarnation() || last.has_ended(*last.claim)));
-  Status free = has_none ? Status() : confirm_dead(etcd, claimant, holding, patience);
+  Status free = has_none ? Status() : confirm_dead(etcd, claimant, holding, deadline);
   // A dead holder, too, may be from a backup, and have a successor.
-  if (free) free = wait_for_the_forgotten(etcd, lease, patience);
+  if (free) free = wait_for_the_forgotten(etcd, lease, deadline);
   if (free) {
     etcd.last_holders().forget(holding.entry.key);
   } else if (holding.claim && free.error().code() == Errc::access_denied) {

@@ -12,7 +12,7 @@ namespace stile::registry {
 /// Waits until the name is free to take, or gives `access_denied` and says who keeps it. A holder
 /// that etcd has forgotten is taken to have a lease as long as the claimant's, which is `lease`.
 [[nodiscard]] Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding,
-                                  std::chrono::seconds lease, const Patience& patience);
+                                  std::chrono::seconds lease, const Deadline& deadline);
 
 /// A claimant finds no holder dead whose lease was renewed within this time.
 [[nodiscard]] std::chrono::seconds time_to_look_dead(std::chrono::seconds lease);

@@ -33,10 +33,10 @@ class Tenure {
   Tenure(std::shared_ptr<Etcd> etcd, Terms terms, std::function<Address()> address = {});
 
   /// Takes the name if it is vacant or its holder is dead.
-  [[nodiscard]] Status begin(Node& node, const Patience& patience = {});
+  [[nodiscard]] Status begin(Node& node, const Deadline& deadline = {});
   /// Keeps the name, or takes it again if it is vacant or etcd has an earlier claim. Once it has
   /// met a later one, it always gives `access_denied`.
-  [[nodiscard]] Status renew(Patience patience = {});
+  [[nodiscard]] Status renew(Deadline deadline = {});
   /// Waits for etcd no longer than one request may take.
   void end();
 
@@ -52,26 +52,26 @@ class Tenure {
   // Once it has begun, any thread may call these three.
 
   /// Asks etcd whether this is the latest claim, and has its entry.
-  [[nodiscard]] Status confirm(const Patience& patience) const;
+  [[nodiscard]] Status confirm(const Deadline& deadline) const;
   [[nodiscard]] std::chrono::nanoseconds forgotten_at() const { return standing_->forgotten_at(); }
   /// From just before a leased name was claimed.
   [[nodiscard]] Uptime first_uptime() const { return first_uptime_; }
 
  private:
-  [[nodiscard]] Status take(Node& node, const Patience& patience);
-  [[nodiscard]] Status check_transfer_lease(const Patience& patience);
-  [[nodiscard]] Status choose_generation(const Holding& holding, const Patience& patience);
-  [[nodiscard]] Status check_entry(const Patience& patience);
-  [[nodiscard]] Result<Holding> look(const Patience& patience);
-  [[nodiscard]] Result<Holding> look_in_turn(const Patience& patience);
+  [[nodiscard]] Status take(Node& node, const Deadline& deadline);
+  [[nodiscard]] Status check_transfer_lease(const Deadline& deadline);
+  [[nodiscard]] Status choose_generation(const Holding& holding, const Deadline& deadline);
+  [[nodiscard]] Status check_entry(const Deadline& deadline);
+  [[nodiscard]] Result<Holding> look(const Deadline& deadline);
+  [[nodiscard]] Result<Holding> look_in_turn(const Deadline& deadline);
   [[nodiscard]] bool is_current(const Holding& holding) const;
-  [[nodiscard]] Result<bool> write_over(const Holding& holding, const Patience& patience);
-  [[nodiscard]] Status keep_record_lease(const Patience& patience);
+  [[nodiscard]] Result<bool> write_over(const Holding& holding, const Deadline& deadline);
+  [[nodiscard]] Status keep_record_lease(const Deadline& deadline);
   [[nodiscard]] std::uint64_t date_s() const;
-  [[nodiscard]] bool leave_record(bool has_held, const Patience& patience);
-  void hold_without_writing(const Holding& holding, const Patience& patience);
-  void withdraw(const Patience& patience);
-  void answer_until_etcd_does(node::Agent& agent);
+  [[nodiscard]] bool leave_record(bool has_held, const Deadline& deadline);
+  void hold_without_writing(const Holding& holding, const Deadline& deadline);
+  void withdraw(const Deadline& deadline);
+  void answer_until_etcd_does(node::NodeCore& agent);
 
   std::shared_ptr<Etcd> etcd_;
   Terms terms_;
@@ -89,7 +89,7 @@ class Tenure {
   Rebuttal rebuttal_;
   // We choose the id, so that grants whose answers are lost do not pile up for a day.
   LeaseId record_lease_ = LeaseId::none;
-  // By values::boot_time().
+  // By os::boot_time().
   std::chrono::nanoseconds epoch_{};  // When etcd's clock read zero.
   std::chrono::nanoseconds renewed_at_{};
   std::chrono::nanoseconds looked_at_{};

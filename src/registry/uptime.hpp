@@ -6,21 +6,21 @@
 
 #include <chrono>
 
+#include "os/boot_time.hpp"
 #include "registry/etcd.hpp"
-#include "values/boot_time.hpp"
 
 namespace stile::registry {
 
-/// One answer of Etcd::uptime(). Its times are by values::boot_time().
+/// One answer of Etcd::uptime(). Its times are by os::boot_time().
 struct Uptime {
   std::chrono::nanoseconds asked_at{};
   std::chrono::nanoseconds answered_at{};
   std::chrono::seconds age{};
 
-  [[nodiscard]] static Result<Uptime> read(Etcd& etcd, const Patience& patience) {
-    const auto asked_at = values::boot_time();
-    return etcd.uptime(patience).map([&](std::chrono::seconds told) {
-      return Uptime{asked_at, values::boot_time(), told};
+  [[nodiscard]] static Result<Uptime> read(Etcd& etcd, const Deadline& deadline) {
+    const auto asked_at = os::boot_time();
+    return etcd.uptime(deadline).map([&](std::chrono::seconds told) {
+      return Uptime{asked_at, os::boot_time(), told};
     });
   }
 

@@ -8,7 +8,7 @@
 // NOLINTBEGIN(readability-convert-member-functions-to-static)
 namespace stile {
 
-class node::Agent {};
+class node::NodeCore {};
 class control::Listener {};
 
 namespace {
@@ -114,12 +114,12 @@ std::size_t CompletionQueue::poll(std::span<Completion> out) const {
   return count;
 }
 
-Node::Node(std::unique_ptr<node::Agent> agent) : agent_(std::move(agent)) {}
+Node::Node(std::unique_ptr<node::NodeCore> agent) : core_(std::move(agent)) {}
 Node::Node(Node&&) noexcept = default;
 Node::~Node() = default;
 
 Result<Node> Node::start(const Config& /*config*/) {
-  return Node(std::make_unique<node::Agent>());
+  return Node(std::make_unique<node::NodeCore>());
 }
 
 const Address& Node::address() const {

@@ -379,7 +379,7 @@ TEST_F(BoundTimed, ATargetThatSpeaksUnaskedIsHungUpOnAfter256Frames) {
   std::optional<RawPeer> origin;
   while (!honest.completions().wait(origin ? 100ms : 0ms)) {
     if (::poll(&waiting, 1, 10) <= 0) continue;
-    origin.emplace(values::File(::accept(listener.fd(), nullptr, nullptr)));
+    origin.emplace(os::File(::accept(listener.fd(), nullptr, nullptr)));
     if (origin->shake_hands(lanes::Handshake::Role::acceptor, liar)) origin->send(welcome.bytes());
   }
   const std::int64_t ticks = milliseconds_since(began) + 2;

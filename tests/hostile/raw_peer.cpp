@@ -35,7 +35,7 @@ void RawPeer::queue(Bytes& bytes) {
   const Bytes chunk = bytes.first(std::min(bytes.size(), lanes::kMaxChunkBytes));
   bytes = bytes.subspan(chunk.size());
   if (sealing_) {
-    const lanes::Seal seal = sending_.seal(chunk, seals_sent_++);
+    const lanes::RecordHeader seal = sending_.seal(chunk, seals_sent_++);
     std::ranges::copy(bytes_of(seal), std::back_inserter(unsent_));
   }
   unsent_.insert(unsent_.end(), chunk.begin(), chunk.end());
@@ -83,7 +83,7 @@ void RawPeer::finish_sending() {
 bool RawPeer::receive(MutableBytes into) {
   if (!sealing_) return receive_bare(into);
   // A target lends nothing, so each of its runs is one chunk.
-  for (lanes::Seal seal; unsealed_.size() < into.size();) {
+  for (lanes::RecordHeader seal; unsealed_.size() < into.size();) {
     if (!receive_bare(std::as_writable_bytes(std::span(&seal, 1)))) return false;
     std::vector<std::byte> chunk(seal.chunk_bytes);
     if (!receive_bare(chunk)) return false;
@@ -132,7 +132,7 @@ bool RawPeer::shake_hands(lanes::Handshake::Role role, const lanes::Credentials&
     const MutableBytes into = handshake.input();
     if (!receive(into) || !handshake.received(into.size())) return false;
   }
-  if (const auto keys = handshake.take_seal_keys()) {
+  if (const auto keys = handshake.take_record_keys()) {
     sending_.set_key(keys->sending, handshake.terms().cipher);
     receiving_.set_key(keys->receiving, handshake.terms().cipher);
   }

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
+#include "os/file.hpp"
 #include "protocol/wire.hpp"
-#include "values/file.hpp"
 
 namespace stile::test {
 
@@ -25,7 +25,7 @@ class RawPeer {
   /// Has a descriptor, but no connection yet.
   RawPeer();
   explicit RawPeer(const SocketAddress& to) : RawPeer() { connect(to); }
-  explicit RawPeer(values::File accepted) : socket_(std::move(accepted)) {}
+  explicit RawPeer(os::File accepted) : socket_(std::move(accepted)) {}
   void connect(const SocketAddress& to, const std::optional<SocketAddress>& from = {});
 
   /// Ignores a hang-up; the next receive finds it.
@@ -67,7 +67,7 @@ class RawPeer {
   /// Takes a chunk's worth off `bytes`, to be sent.
   void queue(Bytes& bytes);
 
-  values::File socket_;
+  os::File socket_;
   std::vector<std::byte> recording_;
   bool sealing_ = false;
   lanes::Signet sending_;

@@ -11,7 +11,7 @@ namespace stile::test {
 namespace {
 
 using lanes::Handshake;
-using lanes::Seal;
+using lanes::RecordHeader;
 using Record = std::vector<std::byte>;
 
 constexpr std::size_t kBlockBytes = 100'000;
@@ -34,7 +34,7 @@ Record secret_block() {
 
 /// A seal and its chunk. Whatever takes no key is put right before it is passed on.
 struct Chunk {
-  Seal seal;
+  RecordHeader seal;
   Record bytes;
 };
 
@@ -114,7 +114,7 @@ class Relay : public testing::TestWithParam<Wary> {
     for (std::uint64_t at = passage.offset; const std::byte byte : passage.bytes)
       (at++ < handshake_bytes ? out : stream.pending).push_back(byte);
 
-    for (Seal seal; stream.pending.size() >= sizeof seal;) {
+    for (RecordHeader seal; stream.pending.size() >= sizeof seal;) {
       std::memcpy(&seal, stream.pending.data(), sizeof seal);
       if (stream.pending.size() < sizeof seal + seal.chunk_bytes) return;
       const auto begin = stream.pending.begin() + sizeof seal;

@@ -46,7 +46,7 @@ class Squatter : public Victim {
           ::memmem(passage.bytes.data(), passage.bytes.size(), &kMarker, sizeof kMarker));
       if (passage.outward != outward || marker == nullptr || forged.exchange(true)) return;
       *marker = {};
-      lanes::Seal seal;
+      lanes::RecordHeader seal;
       for (MutableBytes rest = passage.bytes; rest.data() < marker;
            rest = rest.subspan(sizeof seal + seal.chunk_bytes)) {
         std::memcpy(&seal, rest.data(), sizeof seal);
@@ -67,7 +67,7 @@ class Squatter : public Victim {
       const Incarnation own{lanes::fingerprint(member.pair->public_key())};
       for (pollfd waiting{.fd = old_port.fd(), .events = POLLIN}; !stop.stop_requested();) {
         if (::poll(&waiting, 1, 10) <= 0) continue;
-        RawPeer origin(values::File(::accept(old_port.fd(), nullptr, nullptr)));
+        RawPeer origin(os::File(::accept(old_port.fd(), nullptr, nullptr)));
         if (origin.shake_hands(lanes::Handshake::Role::acceptor, member)) lie_to(origin, own);
       }
     });
@@ -105,7 +105,7 @@ class Squatter : public Victim {
 
 TEST_F(Squatter, AMemberThatRepeatsAHelloDoesNotJoinItsSession) {
   constexpr std::size_t kHelloAt =
-      sizeof(lanes::Handshake::Reply) + sizeof(lanes::Seal) + sizeof(wire::Header);
+      sizeof(lanes::Handshake::Reply) + sizeof(lanes::RecordHeader) + sizeof(wire::Header);
   std::mutex mutex;
   std::map<std::uint64_t, std::vector<std::byte>> said;  // By connection.
   const Forwarder squatter(port(), [&](const Forwarder::Passage& passage) {

@@ -44,7 +44,7 @@ class Stranger : public Victim {
     std::size_t most_bytes = 0;
     for (pollfd waiting{.fd = listener.fd(), .events = POLLIN}; !endpoint.error();) {
       if (::poll(&waiting, 1, 10) <= 0) continue;
-      RawPeer dialler(values::File(::accept(listener.fd(), nullptr, nullptr)));
+      RawPeer dialler(os::File(::accept(listener.fd(), nullptr, nullptr)));
       dialler.send(greeting);
       most_bytes = std::max(most_bytes, dialler.receive_to_end().size());
     }
@@ -129,7 +129,8 @@ TEST_F(Stranger, PosingAsATargetIsSentNoOperation) {
   const auto [error, most_bytes] = dial_impostor(greeting.bytes());
   EXPECT_EQ(error.code(), Errc::peer_failed);
   EXPECT_THAT(std::string(error.message()), HasSubstr("cluster key"));
-  EXPECT_LE(most_bytes, sizeof(Handshake::Reply) + sizeof(lanes::Seal) + wire::kHelloFrameBytes);
+  EXPECT_LE(most_bytes,
+            sizeof(Handshake::Reply) + sizeof(lanes::RecordHeader) + wire::kHelloFrameBytes);
 }
 
 TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {

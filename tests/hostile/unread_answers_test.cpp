@@ -2,7 +2,7 @@
 #include <deque>
 
 #include "hostile/victim.hpp"
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 
 namespace stile::test {
 namespace {
@@ -14,7 +14,7 @@ class UnreadAnswers : public Victim {
  protected:
   UnreadAnswers() {
     for (std::uint8_t each = 1; each <= 32; ++each) {
-      auto& hog = hogs.emplace_back(*node::Agent::of(victim).context->staging,
+      auto& hog = hogs.emplace_back(*node::NodeCore::of(victim).context->staging,
                                     SocketAddress{.port = each}, node::StagingArea::Host{each});
       for (std::size_t bytes = 1 << 30; bytes > 0; bytes /= 2)
         taken_bytes += hog.borrow_for_answers(bytes) ? bytes : 0;

@@ -1,13 +1,13 @@
 // Which flushes hear of a block's failure.
-#include "handoff/inbox/parcels.hpp"
+#include "handoff/inbox/outgoing_blocks.hpp"
 #include "inbox/boxes.hpp"
 
 namespace stile::test {
 namespace {
 
 struct Flushes : testing::Test {
-  std::shared_ptr<handoff::Parcel> send() {
-    auto parcel = std::make_shared<handoff::Parcel>();
+  std::shared_ptr<handoff::OutgoingBlock> send() {
+    auto parcel = std::make_shared<handoff::OutgoingBlock>();
     parcels.add(parcel);
     return parcel;
   }
@@ -18,7 +18,7 @@ struct Flushes : testing::Test {
   }
 
   node::Tally::Work tally;
-  handoff::Parcels parcels{tally, nullptr};
+  handoff::OutgoingBlocks parcels{tally, nullptr};
   handoff::Flush first;
   handoff::Flush second;
 };

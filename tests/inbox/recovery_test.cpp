@@ -6,7 +6,7 @@
 namespace stile::test {
 namespace {
 
-using handoff::Parcel;
+using handoff::OutgoingBlock;
 
 /// The test gives every completion, and moves the clock.
 struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
@@ -23,11 +23,11 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
   }
   [[nodiscard]] std::uint64_t peer_incarnation() const override { return 1; }
   [[nodiscard]] std::optional<Error> error() const override { return std::nullopt; }
-  [[nodiscard]] node::Aftermath aftermath() const override { return found; }
+  [[nodiscard]] node::FailureReport failure_report() const override { return found; }
   void start_afresh() override {}
 
-  std::shared_ptr<Parcel> send() {
-    auto parcel = std::make_shared<Parcel>();
+  std::shared_ptr<OutgoingBlock> send() {
+    auto parcel = std::make_shared<OutgoingBlock>();
     parcels.add(parcel);
     sender.feed(now);
     return parcel;
@@ -41,10 +41,10 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
 
   std::deque<CallResult*> issued;
   bool is_stuck = false;
-  node::Aftermath found;
+  node::FailureReport found;
   Instant now{1h};
   node::Tally::Work tally;
-  handoff::Parcels parcels{tally, nullptr};
+  handoff::OutgoingBlocks parcels{tally, nullptr};
   handoff::BlockSender sender{*this, parcels, must(Address::parse("127.0.0.1:1")), 5s};
 };
 

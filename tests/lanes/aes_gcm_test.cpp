@@ -9,9 +9,9 @@
 #include <algorithm>
 #include <random>
 
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
+#include "os/pages.hpp"
 #include "support/blocks.hpp"
-#include "values/pages.hpp"
 
 namespace stile::lanes {
 namespace {

@@ -178,11 +178,11 @@ TEST_F(InMemory, EachEndLearnsTheOthersKeyAndNobodyCanPutAnotherInItsPlace) {
 }
 
 TEST_F(InMemory, EachDirectionOfEachConnectionHasItsOwnKeyForSeals) {
-  std::set<SealKey> keys;
+  std::set<RecordKey> keys;
   for (int count = 0; count < 2; ++count) {
     shake();
-    const Handshake::SealKeys ours = dialler->handshake.take_seal_keys().value();
-    const Handshake::SealKeys theirs = acceptor->handshake.take_seal_keys().value();
+    const Handshake::RecordKeys ours = dialler->handshake.take_record_keys().value();
+    const Handshake::RecordKeys theirs = acceptor->handshake.take_record_keys().value();
     EXPECT_EQ(theirs.receiving, ours.sending);
     EXPECT_EQ(theirs.sending, ours.receiving);
     keys.insert({ours.sending, ours.receiving});
@@ -319,7 +319,7 @@ TEST_F(Ciphers, AnEndThatWantsEncryptionCannotBeTalkedOutOfIt) {
       });
       EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
       Handshake& end = (wary == Role::dialler ? dialler : acceptor)->handshake;
-      EXPECT_TRUE(!end.take_seal_keys() || end.terms().cipher == Cipher::aes_gcm);
+      EXPECT_TRUE(!end.take_record_keys() || end.terms().cipher == Cipher::aes_gcm);
     }
   }
 }

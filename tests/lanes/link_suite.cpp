@@ -58,7 +58,7 @@ struct End {
     return [this] { ::eventfd_write(woken.get(), 1); };
   }
 
-  values::File woken{::eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)};
+  os::File woken{::eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)};
   Credentials credentials;
   FaultTable faults;
   std::optional<Link> link;

@@ -25,7 +25,7 @@ struct Reader : SealedPair {
     stream = sealed.bytes;
   }
 
-  bool read_ahead() { return unsealer.read_ahead(*receiving, kShareBytes, result); }
+  bool read_ahead() { return reader.read_ahead(*receiving, kShareBytes, result); }
 
   /// The stream arrives up to there, and is read ahead. True if the reader wants more.
   bool arrive_up_to(std::size_t end) {
@@ -34,7 +34,7 @@ struct Reader : SealedPair {
       const Bytes unsent = Bytes(stream).first(end).subspan(sent_bytes);
       if (!unsent.empty()) sent_bytes += sending->write({&unsent, 1}).bytes;
       more = read_ahead();
-      return unsealer.kept_bytes() >= std::min(end, kShareBytes) || (sent_bytes == end && !more);
+      return reader.kept_bytes() >= std::min(end, kShareBytes) || (sent_bytes == end && !more);
     });
     return more;
   }
@@ -49,7 +49,7 @@ struct Reader : SealedPair {
   const Buffer share;
   Buffer stream;
   std::size_t sent_bytes = 0;
-  Transfer result;
+  IoResult result;
 };
 
 class ReadingAhead : public testing::Test {
@@ -59,12 +59,12 @@ class ReadingAhead : public testing::Test {
 TEST_F(ReadingAhead, TakesAShareAsItArrivesAndWantsNoMoreOnceItHasIt) {
   Reader reader;
   EXPECT_TRUE(reader.read_ahead());
-  EXPECT_FALSE(reader.unsealer.has_unread_bytes());
+  EXPECT_FALSE(reader.reader.has_unread_bytes());
   for (const std::size_t end : {std::size_t{1}, kMaxChunkBytes + 3, kShareBytes - 1}) {
     EXPECT_TRUE(reader.arrive_up_to(end));
-    EXPECT_TRUE(reader.unsealer.has_unread_bytes());
-    EXPECT_TRUE(reader.unsealer.take_activity());
-    reader.unsealer.trim();
+    EXPECT_TRUE(reader.reader.has_unread_bytes());
+    EXPECT_TRUE(reader.reader.take_activity());
+    reader.reader.trim();
   }
   EXPECT_FALSE(reader.arrive_up_to(reader.stream.size()));
   reader.read_to_the_end();
@@ -81,7 +81,7 @@ TEST_F(ReadingAhead, MayBeMixedWithReadsAnywhereInTheStream) {
       std::ignore = reader.read_ahead();
       Buffer room(reader.any_size(kMaxChunkBytes));
       const MutableBytes into = room;
-      room.resize(reader.unsealer.read(*reader.receiving, {&into, 1}).bytes);
+      room.resize(reader.reader.read(*reader.receiving, {&into, 1}).bytes);
       reader.received.insert(reader.received.end(), room.begin(), room.end());
     }
     reader.finish();
@@ -98,13 +98,13 @@ TEST_F(ReadingAhead, GoesOnForMoreThanTheShelfHoldsThoughThatIsNeverEmpty) {
     const std::size_t wanted = kShareBytes + 2 * kMaxChunkBytes + pair.any_size(kShareBytes / 2);
     test::await("a share and the start of the next are checked", [&] {
       if (!unsent.empty()) pair.offer(unsent, 0);
-      Transfer result;
-      std::ignore = pair.unsealer.read_ahead(*pair.receiving, wanted, result);
-      return pair.unsealer.checked_bytes() >= wanted;
+      IoResult result;
+      std::ignore = pair.reader.read_ahead(*pair.receiving, wanted, result);
+      return pair.reader.checked_bytes() >= wanted;
     });
     Buffer memory(kShareBytes);
     const MutableBytes into = memory;
-    ASSERT_EQ(pair.unsealer.read(*pair.receiving, {&into, 1}).bytes, kShareBytes);
+    ASSERT_EQ(pair.reader.read(*pair.receiving, {&into, 1}).bytes, kShareBytes);
     ASSERT_TRUE(same(memory, Bytes(train).subspan(share * kShareBytes, kShareBytes))) << share;
   }
 }
@@ -113,8 +113,8 @@ TEST_F(ReadingAhead, TakesAboutABatchAtATime) {
   Reader reader;
   reader.deposit(Bytes(reader.stream).first(2 * kMaxChunkBytes));
   EXPECT_TRUE(
-      reader.unsealer.read_ahead(*reader.receiving, kShareBytes, reader.result, kMaxChunkBytes));
-  EXPECT_EQ(reader.unsealer.checked_bytes(), kMaxChunkBytes);
+      reader.reader.read_ahead(*reader.receiving, kShareBytes, reader.result, kMaxChunkBytes));
+  EXPECT_EQ(reader.reader.checked_bytes(), kMaxChunkBytes);
   EXPECT_LT(reader.result.bytes, 3 * kMaxChunkBytes / 2);
 }
 
@@ -129,10 +129,10 @@ TEST_F(ReadingAhead, PassesOnNothingOfADamagedChunkNorOfWhatFollowsIt) {
     std::size_t count = 0;
     test::await("the damage is found", [&] {
       const MutableBytes rest = into.subspan(count);
-      count += reader.unsealer.read(*reader.receiving, {&rest, 1}).bytes;
-      return reader.unsealer.error() != 0 || count == kShareBytes;
+      count += reader.reader.read(*reader.receiving, {&rest, 1}).bytes;
+      return reader.reader.error() != 0 || count == kShareBytes;
     });
-    EXPECT_EQ(reader.unsealer.error(), Unsealer::kDamaged);
+    EXPECT_EQ(reader.reader.error(), RecordReader::kDamaged);
     EXPECT_TRUE(same(into.first(count), Bytes(reader.share).first(chunk * kMaxChunkBytes)));
     EXPECT_TRUE(test::untouched(into.subspan(count)));
     EXPECT_FALSE(reader.read_ahead());
@@ -147,7 +147,7 @@ TEST_F(ReadingAhead, IsForOneOfAThreadsConnectionsAtATime) {
 
   second.deposit(Bytes(second.stream).first(second.sent_bytes = 1000));
   EXPECT_FALSE(second.read_ahead());
-  EXPECT_EQ(second.unsealer.kept_bytes(), 0U);
+  EXPECT_EQ(second.reader.kept_bytes(), 0U);
 
   first.read_to_the_end();
   EXPECT_TRUE(same(first.received, first.share));

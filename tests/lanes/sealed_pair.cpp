@@ -55,10 +55,10 @@ std::size_t SealedPair::any_size(std::size_t most) {
 }
 
 std::size_t SealedPair::offer(std::vector<Bytes>& slices, std::size_t lendable) {
-  const Transfer sent =
-      sealer.write(*sending, slices, {std::min(lendable, slices.size()), snapshot});
+  const IoResult sent =
+      writer.write(*sending, slices, {std::min(lendable, slices.size()), snapshot});
   EXPECT_EQ(sent.error, 0);
-  if (++offers_ % 3 == 0) sealer.trim();
+  if (++offers_ % 3 == 0) writer.trim();
   for (std::size_t left = sent.bytes; left > 0;) {
     const std::size_t taken = std::min(left, slices.at(0).size());
     slices.front() = slices.front().subspan(taken);
@@ -105,7 +105,7 @@ void SealedPair::receive_some() {
     slice = MutableBytes(scratch_).subspan(at, any_size(kLongestSliceBytes));
     at += slice.size();
   }
-  const Transfer got = unsealer.read(*receiving, slices);
+  const IoResult got = reader.read(*receiving, slices);
   error = got.error;
   read_was_full_ = got.bytes == total_size<MutableBytes>(slices);
   std::size_t left = got.bytes;
@@ -114,7 +114,7 @@ void SealedPair::receive_some() {
     received.insert(received.end(), filled.begin(), filled.end());
     left -= filled.size();
   }
-  if (random() % 8 == 0) unsealer.trim();
+  if (random() % 8 == 0) reader.trim();
 }
 
 void SealedPair::receive(std::size_t bytes) {

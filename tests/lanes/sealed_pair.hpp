@@ -5,8 +5,8 @@
 #include <random>
 #include <vector>
 
-#include "lanes/sealer.hpp"
-#include "lanes/unsealer.hpp"
+#include "lanes/record_reader.hpp"
+#include "lanes/record_writer.hpp"
 
 namespace stile::lanes {
 
@@ -41,8 +41,8 @@ class SealedPair {
   FaultTable faults;
   std::optional<FaultySocket> sending;
   std::optional<FaultySocket> receiving;
-  Sealer sealer;
-  Unsealer unsealer;
+  RecordWriter writer;
+  RecordReader reader;
   bool snapshot = false;
 
   Buffer received;

@@ -10,24 +10,24 @@
 namespace stile::lanes {
 namespace {
 
-constexpr SealKey kKey = {1};
+constexpr RecordKey kKey = {1};
 constexpr std::size_t kChunkBytes = 1500;
 
 struct Chunk {
-  Seal seal;
+  RecordHeader seal;
   Buffer bytes;
 };
 
 Chunk sealed_by(Signet& signet, std::uint64_t number) {
   Buffer bytes(kChunkBytes, static_cast<std::byte>(number));
-  const Seal seal =
+  const RecordHeader seal =
       signet.encrypts() ? signet.encrypt(bytes, bytes.data(), number) : signet.seal(bytes, number);
   return {seal, bytes};
 }
 
 class Signed : public testing::TestWithParam<Cipher> {
  protected:
-  static Chunk sealed(std::uint64_t number, std::optional<SealKey> key = kKey) {
+  static Chunk sealed(std::uint64_t number, std::optional<RecordKey> key = kKey) {
     Signet signet;
     if (key) signet.set_key(*key, GetParam());
     return sealed_by(signet, number);
@@ -36,7 +36,7 @@ class Signed : public testing::TestWithParam<Cipher> {
   /// How many are passed on, once all that takes no key has been mended.
   static std::size_t passed(std::vector<Chunk> chunks) {
     SealedPair pair;
-    pair.unsealer.set_key(kKey, GetParam());
+    pair.reader.set_key(kKey, GetParam());
     for (std::uint64_t number = 0; Chunk & chunk : chunks) {
       chunk.seal.check = chunk.seal.own_check(number++);
       pair.send_raw(std::as_bytes(std::span(&chunk.seal, 1)));
@@ -58,7 +58,7 @@ TEST_P(Signed, ChunksPassOnlyInTheirOwnPlaces) {
 }
 
 TEST_P(Signed, NoChunkPassesThatWasSealedWithAnotherKeyOrNone) {
-  EXPECT_EQ(passed({sealed(0), sealed(1, SealKey{2})}), 1U);
+  EXPECT_EQ(passed({sealed(0), sealed(1, RecordKey{2})}), 1U);
   EXPECT_EQ(passed({sealed(0), sealed(1, std::nullopt)}), 1U);
 }
 
@@ -68,7 +68,7 @@ TEST_P(Signed, NeitherAChunkNorItsSealCanBeChanged) {
   EXPECT_EQ(passed({changed}), 0U);
 
   Chunk lent = sealed(0);
-  lent.seal.flags = Seal::kLent;
+  lent.seal.flags = RecordHeader::kLent;
   EXPECT_EQ(passed({lent}), 0U);
 
   Chunk longer = sealed(0);
@@ -93,7 +93,7 @@ TEST_P(Signed, EachStretchHasItsOwnKeyInWhateverOrderTheyAreUsed) {
   Signet sender;
   sender.set_key(kKey, GetParam());
   for (const std::uint64_t number :
-       {kSealsPerKey - 1, kSealsPerKey, kSealsPerKey - 2, kSealsPerKey << 33U}) {
+       {kRecordsPerKey - 1, kRecordsPerKey, kRecordsPerKey - 2, kRecordsPerKey << 33U}) {
     const std::uint64_t stretch = number >> 20U;
     const auto keys =
         std::bit_cast<std::array<AesGcm::Key, 2>>(hmac(kKey, {bytes_of('K'), bytes_of(stretch)}));
@@ -112,7 +112,7 @@ TEST_P(Signed, EachStretchHasItsOwnKeyInWhateverOrderTheyAreUsed) {
 TEST(SignedLoan, OnlyItsSenderCanExcuseAChunkAsLent) {
   const auto error_of = [](Chunk chunk) {
     SealedPair pair;
-    pair.unsealer.set_key(kKey);
+    pair.reader.set_key(kKey);
     chunk.bytes.back() ^= std::byte{1};
     pair.send_raw(std::as_bytes(std::span(&chunk.seal, 1)));
     pair.send_raw(chunk.bytes);
@@ -122,12 +122,12 @@ TEST(SignedLoan, OnlyItsSenderCanExcuseAChunkAsLent) {
   Signet sender;
   sender.set_key(kKey);
   Chunk chunk = sealed_by(sender, 0);
-  chunk.seal.flags = Seal::kLent;
+  chunk.seal.flags = RecordHeader::kLent;
   chunk.seal.check = chunk.seal.own_check(0);
-  EXPECT_EQ(error_of(chunk), Unsealer::kDamaged);
+  EXPECT_EQ(error_of(chunk), RecordReader::kDamaged);
 
-  chunk.seal = sender.seal(chunk.bytes, 0, Seal::kLent);
-  EXPECT_EQ(error_of(chunk), Unsealer::kLoanSpoilt);
+  chunk.seal = sender.seal(chunk.bytes, 0, RecordHeader::kLent);
+  EXPECT_EQ(error_of(chunk), RecordReader::kLoanSpoilt);
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include <random>
 #include <thread>
 
+#include "os/boot_time.hpp"
 #include "rig.hpp"
-#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -162,13 +162,13 @@ TEST(AnyDriverEvents, AWaitingCopyCanBeCancelledAndThenNeverLands) {
 TEST(AnyDriverExpiry, AnExpiredCopyDoesNotLandUntilItIsSubmittedWithMoreTime) {
   Rig rig;
   Copy copy = rig.fill_page(1);
-  copy.expires = values::boot_time() - 1ns;
+  copy.expires = os::boot_time() - 1ns;
   EndedCopy ended = rig.run(std::move(copy));
   ASSERT_EQ(ended.code, Errc::try_again);
   ASSERT_TRUE(rig.can_fill_page(2));
   EXPECT_EQ(rig.read_page(1), Contents(kPage));
 
-  ended.copy.expires = values::boot_time() + 1h;
+  ended.copy.expires = os::boot_time() + 1h;
   EXPECT_EQ(rig.run(std::move(ended.copy)).code, Errc::ok);
   EXPECT_EQ(rig.read_page(1), random_contents(kPage, 1));
 }

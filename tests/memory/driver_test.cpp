@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "memory/locator.hpp"
+#include "os/memory_map.hpp"
 #include "rig.hpp"
-#include "values/memory_map.hpp"
 
 namespace stile::test {
 namespace {
@@ -108,8 +108,8 @@ TEST(Pointers, ARangeMaySpanTheMappingsOfAnAllocationButNotAHole) {
 
 TEST(TheStandIn, HasMemoryThatTheProcessorCannotRead) {
   Application app;
-  const values::MemoryMap map;
-  EXPECT_EQ(map.weakest(range(app.allocate(kPage), kPage)), values::Protection::unreadable);
+  const os::MemoryMap map;
+  EXPECT_EQ(map.weakest(range(app.allocate(kPage), kPage)), os::Protection::unreadable);
 }
 
 TEST(TheStandIn, LetsALaterCopyPassOneOnAnotherStream) {

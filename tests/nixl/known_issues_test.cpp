@@ -30,7 +30,7 @@ struct Plugin {
 
 TEST(NixlKnownIssue, ThePluginsWritesLoseTheirOrderThroughTwoMappingsOfOneFile) {
   const test::Mapping pool(2);
-  const values::File file(::memfd_create("pool", 0));
+  const os::File file(::memfd_create("pool", 0));
   ASSERT_EQ(::ftruncate(file.get(), 1), 0);
   for (const std::size_t at : {0U, 1U}) {
     ASSERT_NE(::mmap(pool.pages(at, 1).data(), 1, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED,

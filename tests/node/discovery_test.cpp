@@ -1,9 +1,9 @@
 // One host:port is enough to learn a peer's lanes and what it has published.
 #include <gmock/gmock.h>
 
+#include "os/boot_time.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
-#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -41,10 +41,10 @@ TEST_F(Discovery, ANodeReadsItsClockAsItAnswersAndLetsNothingElseBeDoneThere) {
   EXPECT_EQ(outcome(endpoint.get(bytes.first(8), kNodeClock + 1, Tag{})), Errc::bad_key);
   EXPECT_EQ(outcome(endpoint.put(bytes.first(8), kNodeClock, Tag{})), Errc::bad_key);
   for (int turn = 0; turn < 2; ++turn) {
-    const std::int64_t before = values::boot_time().count();
+    const std::int64_t before = os::boot_time().count();
     EXPECT_EQ(outcome(endpoint.get(bytes.first(8), kNodeClock, Tag{})), Errc::ok);
     EXPECT_GE(words[0], before);
-    EXPECT_LE(words[0], values::boot_time().count());
+    EXPECT_LE(words[0], os::boot_time().count());
   }
 }
 

@@ -1,5 +1,5 @@
 // A forked child has a copy of every object, and must do its parent no harm with them.
-#include "values/fork.hpp"
+#include "os/fork.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
@@ -248,7 +248,7 @@ TEST(ForksBackToBack, LetWhoeverWaitsOpenOrCloseADescriptorInBetween) {
       const int seen = forks;
       await("the forks go on", [&] { return forks > seen + kForkers || forks >= 1000; });
       const int before = forks;
-      const values::ForkHeldOff hold;
+      const os::ForkHeldOff hold;
       waited_for.push_back(before < 1000 ? forks - before : before);
     }
   }

@@ -6,9 +6,9 @@
 #include <thread>
 #include <vector>
 
+#include "os/descriptors.hpp"
 #include "support/heap.hpp"
 #include "support/pair.hpp"
-#include "values/descriptors.hpp"
 
 namespace stile::test {
 namespace {
@@ -16,7 +16,7 @@ namespace {
 TEST(AnIdleFleet, CostsUnder16KiBAPeerAndAHundredthOfACore) {
   // A sanitizer would take a minute to connect them all.
   const std::size_t peers =
-      std::min<std::size_t>(heap_is_a_sanitizers() ? 255 : 4095, values::descriptor_limit() / 4);
+      std::min<std::size_t>(heap_is_a_sanitizers() ? 255 : 4095, os::descriptor_limit() / 4);
   std::vector<std::byte> memory(8);
   Node target = must(Node::start({.io_threads = 2}));
   Node origin = must(Node::start({.io_threads = 2}));

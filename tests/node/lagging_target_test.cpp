@@ -1,7 +1,7 @@
 // A node whose small work waits long for its thread (journal/one-dial-schedule.md).
 #include <gtest/gtest.h>
 
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "node/threads/io_thread.hpp"
 #include "support/checks.hpp"
 
@@ -26,7 +26,7 @@ struct Hog final : node::Task {
 TEST(ANodeThatLags, TakesADialOnlyBehindTheWorkThatCameBeforeIt) {
   std::atomic<bool> busy = true;
   std::atomic<Duration> lag{};
-  const auto target = must(node::Agent::start({.io_threads = 1}));
+  const auto target = must(node::NodeCore::start({.io_threads = 1}));
   for (int count = 0; count < 400; ++count)
     target->context->scheduler.adopt(std::make_shared<Hog>(busy, lag));
   await("it lags", [&] { return lag.load() >= 350ms; });

@@ -1,7 +1,7 @@
 // The two seconds, on a node whose only thread takes over a second for a round of its tasks.
 #include <gtest/gtest.h>
 
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
 #include "stile/node.hpp"
 #include "support/checks.hpp"
@@ -15,7 +15,7 @@ using node::Line;
 struct Hog final : node::Task {
   Hog(Line its_line, const std::atomic<bool>& its_flag, bool follows)
       : line(its_line), wanted(its_flag) {
-    set_standing({.overdue = line == Line::overdue, .follower = follows});
+    set_urgency({.overdue = line == Line::overdue, .follower = follows});
   }
   Next run(std::uint32_t /*events*/) override {
     for (const Instant until = clock_now() + 1ms; wanted && clock_now() < until;) continue;
@@ -64,7 +64,7 @@ class SaturationTimed : public testing::Test {
   Node target_ = must(Node::start({}));
   Region region_ = must(target_.register_region(memory_));
   std::shared_ptr<node::Completions> completions_ = std::make_shared<node::Completions>(nullptr);
-  std::unique_ptr<node::Agent> origin_ = must(node::Agent::start({.io_threads = 1}));
+  std::unique_ptr<node::NodeCore> origin_ = must(node::NodeCore::start({.io_threads = 1}));
   std::vector<std::shared_ptr<node::Outbound>> endpoints_;
 };
 

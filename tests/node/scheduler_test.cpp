@@ -18,7 +18,7 @@ namespace {
 using node::clock_now;
 using node::IoThread;
 using node::Scheduler;
-using values::Cores;
+using os::Cores;
 
 struct Worker final : node::Task {
   Worker(unsigned lane, bool is_busy) : busy(is_busy) { set_lane(lane); }

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "support/forwarder.hpp"
 #include "support/pair.hpp"
 
@@ -89,7 +89,7 @@ TEST_F(Succession, LearntLanesOutlastTheirEndpoint) {
   ASSERT_EQ(outcome(endpoint->ping(Tag{})), Errc::ok);
   endpoint.reset();
   await("its peer to be forgotten",
-        [&] { return node::Agent::of(origin).context->peers.size() == 0; });
+        [&] { return node::NodeCore::of(origin).context->peers.size() == 0; });
   must(peer->inject({.action = FaultAction::drop, .lane = 0}));
   endpoint = origin.connect(lone);
   EXPECT_EQ(outcome(endpoint->ping(Tag{})), Errc::ok);

@@ -5,15 +5,15 @@
 #include <fstream>
 #include <set>
 
+#include "os/cores.hpp"
 #include "support/no_stacks.hpp"
 #include "support/pair.hpp"
 #include "support/result_matchers.hpp"
-#include "values/cores.hpp"
 
 namespace stile::test {
 namespace {
 
-using values::Cores;
+using os::Cores;
 
 /// That line of each I/O thread's status.
 std::vector<std::string> of_io_threads(const std::string& field) {
@@ -111,7 +111,7 @@ TEST_F(NodeThreads, DoNotWakeAtAllOnceConnectedPeersHaveFallenIdle) {
 
 TEST(TheLimitOnThreads, IsByDefaultTheNumberOfCoresThatTheCallerMayUse) {
   const auto cores = allowed_cores();
-  const std::size_t quota = values::core_quota().value_or(SIZE_MAX);
+  const std::size_t quota = os::core_quota().value_or(SIZE_MAX);
   std::string list;
   for (std::size_t count = 1; count <= std::min<std::size_t>(cores.size(), 5); ++count) {
     list += (list.empty() ? "" : ",") + cores[count - 1];

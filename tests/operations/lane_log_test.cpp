@@ -131,8 +131,8 @@ TEST_F(Logging, ASinkThatBlocksHoldsUpNothingAndIsToldWhatItMissed) {
 TEST_F(Logging, ToAStandardErrorThatNobodyReadsCanStillBeEnded) {
   const ScratchDirectory directory;
   FullPipe pipe(directory / "log");
-  const values::File saved(::dup(STDERR_FILENO));
-  ::dup2(values::File(::open((directory / "log").c_str(), O_WRONLY)).get(), STDERR_FILENO);
+  const os::File saved(::dup(STDERR_FILENO));
+  ::dup2(os::File(::open((directory / "log").c_str(), O_WRONLY)).get(), STDERR_FILENO);
   std::optional log = must(LaneLog::start(origin, {.level = LogLevel::debug}));
   use_lanes();
   const auto ended = std::async(std::launch::async, [&] { log.reset(); });

@@ -42,7 +42,7 @@ class FlawedReceiver final : public Receiver {
   explicit FlawedReceiver(const Side& side) : ring_(side.ring), socket_(std::move(wire.second)) {}
 
   void await_change(std::uint64_t /*seen*/) override {
-    if (!socket_.await_readable(kPatience)) return;
+    if (!socket_.await_readable(kTimeout)) return;
     const auto operation = socket_.receive_value<std::uint64_t>();
     const Flaw now = operation == kFlawedOperation ? flaw : Flaw::none;
     const std::span<std::byte> slot = ring_.slot_of(operation);

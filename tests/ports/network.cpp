@@ -15,8 +15,8 @@ namespace {
 
 constexpr unsigned kSwitches = 8;
 
-values::File own_namespace() {
-  return values::File(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+os::File own_namespace() {
+  return os::File(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
 }
 
 /// The word at `column` of the last line that begins with `label`.
@@ -64,7 +64,7 @@ Namespace::Namespace() {
   }
 }
 
-Namespace::Visit::Visit(const values::File& there) : home_(own_namespace()) {
+Namespace::Visit::Visit(const os::File& there) : home_(own_namespace()) {
   if (::setns(there.get(), CLONE_NEWNET) != 0) throw std::runtime_error("cannot enter a namespace");
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::test {
 
@@ -38,16 +38,16 @@ class Namespace {
  private:
   class Visit {
    public:
-    explicit Visit(const values::File& there);
+    explicit Visit(const os::File& there);
     Visit(const Visit&) = delete;
     Visit& operator=(const Visit&) = delete;
     ~Visit();
 
    private:
-    values::File home_;
+    os::File home_;
   };
 
-  values::File file_;
+  os::File file_;
 };
 
 struct Machine : Namespace {

@@ -14,8 +14,8 @@ class Rival : public testing::Test, public NetworkRig {
   Duration wait_after_stalling(std::initializer_list<unsigned> lanes) {
     const Instant began = from.now;
     for (const unsigned index : lanes) from.lane(index).stalled = true;
-    const auto has_rival = [&](unsigned index) { return from.dials(index) > 1; };
-    while (std::ranges::none_of(lanes, has_rival) && from.now - began < kPeerDeadline)
+    const auto has_replacement = [&](unsigned index) { return from.dials(index) > 1; };
+    while (std::ranges::none_of(lanes, has_replacement) && from.now - began < kPeerDeadline)
       stream(kStep);
     return from.now - began;
   }
@@ -104,22 +104,22 @@ class FirstContact : public testing::Test, public OriginRig {
     add(1);
     send();
   }
-  OriginEnd& await_rival(unsigned index) {
+  OriginEnd& await_replacement(unsigned index) {
     while (dials(index) < 2) advance(1ms);
     return lane(index);
   }
 };
 
 TEST_F(FirstContact, RivalsAreNotAllDialledAtOneMoment) {
-  await_rival(0);
+  await_replacement(0);
   EXPECT_EQ(dials(1), 1U);
-  await_rival(1);
+  await_replacement(1);
   EXPECT_EQ(dials(2), 1U);
 }
 
 TEST_F(FirstContact, ARivalHasTimeForEachStepOfAHandshakeThatMeetsAQueue) {
   constexpr Duration kRoundTrip = 140ms;
-  OriginEnd& rival = await_rival(0);
+  OriginEnd& rival = await_replacement(0);
   advance(2 * kRoundTrip);
   challenged = true;
   run(&ends.front());  // Having said hello, the first is not overtaken.

@@ -155,7 +155,7 @@ class Stuck : public Lanes {
   bool silence_last_lane(std::uint32_t quiet_us = kLongQuietUs) {
     return report_last_lane_until(quiet_us, [&] { return state_of(2) == LaneState::silent; });
   }
-  OriginEnd& await_rival() {
+  OriginEnd& await_replacement() {
     for (int step = 0; step < 200 && dials(2) == 1; ++step) advance(1ms);
     return lane(2);
   }
@@ -233,7 +233,7 @@ TEST_F(Stuck, AndOneThatBringsPartOfAChunk) {
 }
 
 TEST_F(Stuck, AMuteConnectionGetsARivalWhichReplacesItByAnsweringFirst) {
-  OriginEnd& rival = await_rival();
+  OriginEnd& rival = await_replacement();
   EXPECT_EQ(rival.take().hellos.at(0).keep, Generation{1});
   EXPECT_FALSE(suspect.is_closed());
   tell(rival, forge::welcome());
@@ -242,14 +242,14 @@ TEST_F(Stuck, AMuteConnectionGetsARivalWhichReplacesItByAnsweringFirst) {
 }
 
 TEST_F(Stuck, TheRivalGoesIfTheOldConnectionAnswersFirst) {
-  const OriginEnd& rival = await_rival();
+  const OriginEnd& rival = await_replacement();
   tell(suspect, forge::report(1_s, {0, 0, 0}));
   EXPECT_TRUE(rival.is_closed());
   EXPECT_FALSE(suspect.is_closed());
 }
 
 TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
-  OriginEnd& rival = await_rival();
+  OriginEnd& rival = await_replacement();
   tell(rival, forge::welcome(wire::Verdict::welcome_but_busy));
   EXPECT_TRUE(rival.is_closed());
   EXPECT_FALSE(suspect.is_closed());
@@ -257,7 +257,7 @@ TEST_F(Stuck, TheRivalGoesIfTheOldConnectionIsMerelyBusy) {
 
 TEST_F(Stuck, ARivalThatHasMetAQueueIsTooEarly) {
   ASSERT_TRUE(silence_last_lane());
-  OriginEnd& rival = await_rival();
+  OriginEnd& rival = await_replacement();
   advance(10ms);
   tell(rival, forge::welcome());
   EXPECT_TRUE(rival.is_closed());
@@ -266,7 +266,7 @@ TEST_F(Stuck, ARivalThatHasMetAQueueIsTooEarly) {
 
 TEST_F(Stuck, UnlessTheOldConnectionHasEndedAtTheTarget) {
   ASSERT_TRUE(silence_last_lane());
-  OriginEnd& rival = await_rival();
+  OriginEnd& rival = await_replacement();
   advance(10ms);
   tell(rival, forge::welcome(wire::Verdict::welcome_alone));
   EXPECT_FALSE(rival.is_closed());

@@ -52,14 +52,14 @@ TEST(ABusyHost, MayHangUpOnAHelloOnlyOnceALaterOneHasLeft) {
   const OriginEnd& first = ends.front();
   EXPECT_FALSE(network.from.origin.may_be_overtaken(*first.channel));
 
-  const auto is_rival = [&](const OriginEnd& end) {
+  const auto is_replacement = [&](const OriginEnd& end) {
     return &end != &first && end.lane == first.lane;
   };
-  for (int step = 0; std::ranges::none_of(ends, is_rival); network.advance(kStep))
+  for (int step = 0; std::ranges::none_of(ends, is_replacement); network.advance(kStep))
     ASSERT_LT(++step, 1s / kStep);
   EXPECT_TRUE(network.from.origin.may_be_overtaken(*first.channel));
   EXPECT_FALSE(
-      network.from.origin.may_be_overtaken(*std::ranges::find_if(ends, is_rival)->channel));
+      network.from.origin.may_be_overtaken(*std::ranges::find_if(ends, is_replacement)->channel));
 }
 
 TEST(AnIdleHost, NamesALaneThatStaysLonger) {

@@ -17,9 +17,9 @@ namespace {
 
 /// A port of that switch, whose packets are read and written here. They keep their offloads, and
 /// so come 64 KiB at a time: otherwise the cable would be narrow as well as long.
-values::File tap(const Network& network, unsigned on_switch) {
+os::File tap(const Network& network, unsigned on_switch) {
   const std::string name = fmt::format("detour{}", on_switch);
-  values::File file(
+  os::File file(
       network.inside([] { return ::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC); }));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);

@@ -16,8 +16,8 @@ class Detour {
          std::chrono::microseconds round_trip);
 
  private:
-  values::File near_;
-  values::File far_;
+  os::File near_;
+  os::File far_;
   std::jthread there_;
   std::jthread back_;
 };

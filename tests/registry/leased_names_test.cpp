@@ -7,9 +7,9 @@
 #include <atomic>
 #include <thread>
 
+#include "os/boot_time.hpp"
 #include "registry/confirmations.hpp"
 #include "registry/names.hpp"
-#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -48,7 +48,7 @@ class Leases : public Names {
     const std::array gets{
         Get{std::span(answer).first(LeasedNames::kStandingBytes), {holder_.standing, 0}},
         Get{std::span(answer).subspan(LeasedNames::kStandingBytes), kNodeClock}};
-    const auto asked_at = values::boot_time();
+    const auto asked_at = os::boot_time();
     must(holder_.endpoint.get(gets, Tag{}));
     EXPECT_EQ(next_completion(other_.completions()).code, Errc::ok);
     return sender_.may_begin("a", holder_.standing, asked_at, answer);
@@ -139,7 +139,7 @@ TEST_F(Names, OneRequestConfirmsAllOfASendersNames) {
   registry::Confirmations confirmations(client_of(way.member()), "/stile/", 5s, 200ms);
   int at = 0;
   for (const registry::Claim& claim : claims) {
-    confirmations.add(std::to_string(at++), claim, values::boot_time() - 5s);
+    confirmations.add(std::to_string(at++), claim, os::boot_time() - 5s);
   }
   await("all to be confirmed afresh", [&] {
     at = 0;

@@ -61,7 +61,7 @@ TEST_F(SilenceTimed, AMemberThatAloneHasAnsweredIsNotLeftForBeingSlow) {
   const RegistryConfig config = config_with(2, 1h);
   registry::Etcd client(config);
   for (Member& member : members_) member.leave();
-  const values::Patience hurried{.failover = 1ms, .repeat = 100ms};
+  const os::Deadline hurried{.failover = 1ms, .repeat = 100ms};
   auto asked = std::async(std::launch::async, [&] { return client.get("/a", hurried); });
   await("both to be asked", [&] { return members_.back().connections() > 0; });
   members_.front().come_back();

@@ -6,10 +6,10 @@
 #include <future>
 #include <thread>
 
+#include "os/boot_time.hpp"
 #include "registry/names.hpp"
 #include "registry/standing.hpp"
 #include "stile/leased_names.hpp"
-#include "values/boot_time.hpp"
 
 namespace stile::test {
 namespace {
@@ -422,7 +422,7 @@ TEST_F(Succession, AnOutageShorterThanANameLeaseDoesNotLetThatRunOut) {
   Tenure holder(client_, {"/stile/", "a", 2s, 1h});
   must(holder.begin(node_));
   std::this_thread::sleep_for(2 * holder.interval());
-  auto asked_at = values::boot_time();
+  auto asked_at = os::boot_time();
   must(holder.renew());
   EXPECT_FALSE(standing_of_the_holder().is_sure());
   EXPECT_GE(standing_of_the_holder().sure_at, asked_at);

@@ -67,7 +67,7 @@ bool Forwarder::pass_on(Joint& joint, bool outward, const std::stop_token& stop)
   const std::size_t from = outward ? 0 : 1;
   std::array<std::byte, kLongestPassageBytes> buffer;
   const MutableBytes into = MutableBytes(buffer).first(passage_bytes_);
-  lanes::Transfer moved = joint.ends[from].read({&into, 1});
+  lanes::IoResult moved = joint.ends[from].read({&into, 1});
   std::optional<std::vector<std::byte>> instead;
   if (tamper_ && moved.bytes > 0) {
     tamper_({joint.number, outward, joint.read_bytes[from], into.first(moved.bytes), instead});

@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <string>
 
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::test {
 
@@ -17,7 +17,7 @@ class FullPipe {
  public:
   explicit FullPipe(const std::filesystem::path& path) {
     if (::mkfifo(path.c_str(), 0600) != 0) std::abort();
-    ends_ = values::File(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    ends_ = os::File(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
     while (::write(ends_.get(), "\n", 1) == 1) continue;
   }
 
@@ -32,7 +32,7 @@ class FullPipe {
   }
 
  private:
-  values::File ends_;
+  os::File ends_;
 };
 
 }  // namespace stile::test

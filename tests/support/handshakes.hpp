@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "lanes/handshake.hpp"
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::test {
 

@@ -12,7 +12,7 @@
 namespace stile::test {
 namespace {
 
-std::string read_to_end(const values::File& file) {
+std::string read_to_end(const os::File& file) {
   std::string text;
   std::array<char, 4096> buffer{};
   for (ssize_t count = 0; (count = ::read(file.get(), buffer.data(), buffer.size())) > 0;) {
@@ -31,8 +31,8 @@ Program::Program(const std::string& path, const Arguments& arguments)
 
   std::array<int, 2> pipe{};
   if (!err_ || ::pipe2(pipe.data(), O_CLOEXEC) != 0) std::abort();
-  out_ = values::File(pipe[0]);
-  const values::File write_end(pipe[1]);
+  out_ = os::File(pipe[0]);
+  const os::File write_end(pipe[1]);
   pid_ = ::fork();
   if (pid_ < 0) std::abort();
   if (pid_ > 0) return;
@@ -59,7 +59,7 @@ std::string Program::read_line() {
 std::string Program::err() const {
   // Opened afresh, since our descriptor shares its position with the program's.
   const std::string path = "/proc/self/fd/" + std::to_string(err_.get());
-  return read_to_end(values::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  return read_to_end(os::File(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
 void Program::signal(int number) const {

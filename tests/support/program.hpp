@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::test {
 
@@ -43,8 +43,8 @@ class Program {
 
  private:
   pid_t pid_ = 0;
-  values::File out_;
-  values::File err_;
+  os::File out_;
+  os::File err_;
 };
 
 /// Its path differs between checkouts, which could share no object whose headers held it.

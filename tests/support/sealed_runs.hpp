@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 
 namespace stile::test {
 
@@ -13,21 +13,22 @@ struct SealedRun {
                      bool lent = false) {
     for (const stile::Bytes chunk : chunks) {
       const bool last = seals.size() + 1 == chunks.size();
-      const int flags = (last ? 0 : lanes::Seal::kMoreFollow) | (lent ? lanes::Seal::kLent : 0);
+      const int flags =
+          (last ? 0 : lanes::RecordHeader::kMoreFollow) | (lent ? lanes::RecordHeader::kLent : 0);
       seals.push_back(lanes::Signet().seal(chunk, 0, static_cast<std::uint8_t>(flags),
                                            last ? padding_bytes : 0));
       contents.insert(contents.end(), chunk.begin(), chunk.end());
     }
   }
 
-  std::vector<lanes::Seal> seals;
+  std::vector<lanes::RecordHeader> seals;
   std::vector<std::byte> contents;
 };
 
 struct SealedStream {
   /// Each seal gets the check of its own that its fields and its place call for.
   void append(const SealedRun& run) {
-    for (lanes::Seal seal : run.seals) {
+    for (lanes::RecordHeader seal : run.seals) {
       seal.check = seal.own_check(seals++);
       const stile::Bytes sealed = std::as_bytes(std::span(&seal, 1));
       bytes.insert(bytes.end(), sealed.begin(), sealed.end());

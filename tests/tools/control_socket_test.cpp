@@ -20,18 +20,18 @@ using std::filesystem::perms;
 using testing::HasSubstr;
 
 /// Sends `bytes`, or as many as the server takes. Empty if it cannot connect.
-values::File connect_and_send(const std::filesystem::path& path, std::string_view bytes) {
+os::File connect_and_send(const std::filesystem::path& path, std::string_view bytes) {
   sockaddr_un address{.sun_family = AF_UNIX};
   path.native().copy(address.sun_path, sizeof address.sun_path - 1);
-  values::File socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  os::File socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
-    return values::File();
+    return os::File();
   }
   ::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   return socket;
 }
 
-bool hung_up_on(const values::File& socket) {
+bool hung_up_on(const os::File& socket) {
   char byte = 0;
   return socket && ::recv(socket.get(), &byte, 1, 0) <= 0;
 }
@@ -121,7 +121,7 @@ TEST_F(ControlSocketTimed, AnswersWhileOtherClientsAreStuck) {
   const std::size_t reply_bytes = client.status().value().size();
   ASSERT_GT(reply_bytes, 400'000U);
 
-  std::vector<values::File> stuck;
+  std::vector<os::File> stuck;
   for (std::size_t count = 0; count < 3 * control::kMaxClients; ++count) {
     stuck.push_back(connect_and_send(path, count % 24 == 23 ? "{\"status\":{}}\n" : "{\"sta"));
   }
@@ -149,7 +149,7 @@ TEST_F(ControlSocket, GoesToOneOfTwoServersThatStartTogether) {
   path.native().copy(address.sun_path, sizeof address.sun_path - 1);
   for (int round = 0; round < 1000; ++round) {
     // What a killed server leaves.
-    ASSERT_EQ(::bind(values::File(::socket(AF_UNIX, SOCK_STREAM, 0)).get(),
+    ASSERT_EQ(::bind(os::File(::socket(AF_UNIX, SOCK_STREAM, 0)).get(),
                      reinterpret_cast<sockaddr*>(&address), sizeof address),
               0);
     std::latch both(2);

@@ -32,8 +32,8 @@ Node start_node() {
   return must(Node::start({}));
 }
 
-values::File open_a_file() {
-  return values::File(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+os::File open_a_file() {
+  return os::File(::open("/dev/null", O_RDONLY | O_CLOEXEC));
 }
 
 /// Endpoints that are never idle: each has its next fetch-add as soon as the last is done.
@@ -165,7 +165,7 @@ TEST_F(OriginShortOfDescriptors, ClosesIdleConnectionsForANewOneHoweverFewThereA
   const RunningAgent other(agent_with(kPlenty, other_directory), "/bin/sh");
   Endpoint idle = node.connect(other.address);
   ASSERT_EQ(add_one(node, idle, other.handle.at(0)), Errc::ok);
-  std::vector<values::File> hoard;
+  std::vector<os::File> hoard;
   // Leftover dials are hung up within a second, and would make room by themselves.
   await("the fabric is up, and nothing else", [&] {
     const auto lanes = node.snapshot().endpoints.at(0).lanes;

@@ -10,9 +10,9 @@
 #include <fstream>
 #include <future>
 
+#include "os/file.hpp"
 #include "stile/shared_region.hpp"
 #include "support/running_agent.hpp"
-#include "values/file.hpp"
 
 namespace stile::test {
 namespace {
@@ -78,14 +78,14 @@ TEST(KeyFileThatHangs, DoesNotKeepItsNodeFromStopping) {
   Arguments command = agent_in(directory, {"--key-file", directory / "key"});
   command.insert(command.begin(), {"LSAN_OPTIONS=detect_leaks=0", stile_command()});
   RunningAgent agent(command, "/usr/bin/env");
-  const values::File gate(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
+  const os::File gate(::fanotify_init(FAN_CLASS_CONTENT | FAN_CLOEXEC, O_RDONLY));
   if (!gate || ::fanotify_mark(gate.get(), FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD,
                                (directory / "key").c_str()) != 0) {
     GTEST_SKIP() << "only root can hold up an open()";
   }
   fanotify_event_metadata opening{};
   ASSERT_EQ(::read(gate.get(), &opening, sizeof opening), sizeof opening);
-  const values::File held(opening.fd);
+  const os::File held(opening.fd);
   agent.program.signal(SIGTERM);
   EXPECT_THAT(agent.program.finish(), ExitedCleanly());
 }

@@ -70,7 +70,7 @@ class Screen {
   std::optional<Program> top;
 
  private:
-  values::File terminal_;
+  os::File terminal_;
   std::string unread_;
 };
 

@@ -1,5 +1,5 @@
 // Work goes only to its own process, and goes on for as long as that one answers.
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "support/forked_child.hpp"
 #include "transfers/sender.hpp"
 
@@ -71,7 +71,7 @@ TEST_F(ALivingPeer, ThatHasForgottenItsSenderStillGetsEverythingOnce) {
   const Transfer transfer = push(8, 8, notifying("once", 60s));
   await("the notification", [&] { return receiver.notifications().size() > 0; });
   must(receiver.inject({.action = FaultAction::kill}));
-  node::Roster& roster = node::Agent::of(receiver).context->roster;
+  node::Roster& roster = node::NodeCore::of(receiver).context->roster;
   await("the session to be forgotten", [&] {
     for (const auto& each : roster.origins()) std::ignore = roster.forget_if_gone(each, kNever);
     return roster.origins().empty();

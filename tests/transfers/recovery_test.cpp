@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "handoff/feeder.hpp"
-#include "handoff/gate.hpp"
+#include "handoff/gated_transfers.hpp"
 #include "transfers/sender.hpp"
 
 namespace stile::test {
@@ -146,8 +146,8 @@ TEST_F(ARecoveringFeeder, EndsATransferThatIsCancelledDuringAResetWithItsNotific
 
 struct AGatedTransfer : SenderAndReceiver {
   Transfer push_gated(std::chrono::nanoseconds deadline) {
-    return must(handoff::Gate::push(transfers, receiver.address(), Pages(part(0, 8)), {at(0), 8},
-                                    notifying("landed", deadline)));
+    return must(handoff::GatedTransfers::push(transfers, receiver.address(), Pages(part(0, 8)),
+                                              {at(0), 8}, notifying("landed", deadline)));
   }
 };
 
@@ -160,7 +160,7 @@ TEST_F(AGatedTransfer, SendsNothingUntilItIsOpenedEvenAfterAnOutage) {
   await_state(transfer, TransferState::held);
   ASSERT_EQ(outcome_of(push(8, 8, {.deadline = 1h})), Errc::ok);
   EXPECT_TRUE(untouched(Bytes(memory).first(8)));
-  handoff::Gate::open(transfer);
+  handoff::GatedTransfers::open(transfer);
   EXPECT_EQ(outcome_of(transfer), Errc::ok);
   EXPECT_THAT(take_notifications(), ElementsAre("landed"));
 }

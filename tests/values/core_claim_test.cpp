@@ -1,12 +1,12 @@
-#include "values/core_claim.hpp"
+#include "os/core_claim.hpp"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
-namespace stile::values {
+namespace stile::os {
 namespace {
 
 class ACoreClaim : public testing::Test {
@@ -82,4 +82,4 @@ TEST_F(ACoreClaim, OfSeveralCoresSharesNoneWithItsLikeButLeavesEachToBeClaimedAl
 }
 
 }  // namespace
-}  // namespace stile::values
+}  // namespace stile::os

@@ -1,10 +1,10 @@
-#include "values/cores.hpp"
+#include "os/cores.hpp"
 
 #include <gtest/gtest.h>
 
 #include "support/scratch_directory.hpp"
 
-namespace stile::values {
+namespace stile::os {
 namespace {
 
 TEST(AListOfCores, HasSinglesAndRangesInAnyOrder) {
@@ -103,4 +103,4 @@ TEST_F(MadeUpSystem, AContainerFindsItsLimitAtTheRootOfItsMount) {
 }
 
 }  // namespace
-}  // namespace stile::values
+}  // namespace stile::os

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "config/cluster_key.hpp"
 #include "support/result_matchers.hpp"
-#include "values/cluster_key.hpp"
 
 namespace stile::test {
 namespace {
@@ -12,7 +12,7 @@ const std::string kFirst(64, 'a');
 const std::string kSecond(64, 'B');
 
 Result<std::vector<ClusterKey>> parse(std::string_view form) {
-  return values::parse_keys(fmt::format(fmt::runtime(form), kFirst, kSecond));
+  return config::parse_keys(fmt::format(fmt::runtime(form), kFirst, kSecond));
 }
 
 TEST(KeyFile, MeansTheSameHoweverItWasSaved) {

@@ -8,10 +8,10 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "values/boot_time.hpp"
-#include "values/timely.hpp"
+#include "os/boot_time.hpp"
+#include "os/timely.hpp"
 
-namespace stile::values {
+namespace stile::os {
 namespace {
 
 using namespace std::chrono_literals;
@@ -49,4 +49,4 @@ TEST(TimelyKnownIssue, WithoutRseqAStoppedThreadFinishesItsCopyAfterTheDeadline)
 }
 
 }  // namespace
-}  // namespace stile::values
+}  // namespace stile::os

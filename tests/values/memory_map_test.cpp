@@ -1,4 +1,4 @@
-#include "values/memory_map.hpp"
+#include "os/memory_map.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -13,8 +13,8 @@
 namespace stile::test {
 namespace {
 
-using values::MemoryMap;
-using values::Protection;
+using os::MemoryMap;
+using os::Protection;
 
 class MemoryMaps : public testing::Test {
  protected:
@@ -30,7 +30,7 @@ class MemoryMaps : public testing::Test {
 TEST_F(MemoryMaps, OnlyASharedMappingNamesItsFileWhetherQueriedOrRead) {
   const Mapping memory(3);
   const std::size_t page = Mapping::page_bytes();
-  const values::File file(::memfd_create("a pool", 0));
+  const os::File file(::memfd_create("a pool", 0));
   struct stat status {};
   ASSERT_EQ(::fstat(file.get(), &status), 0);
   for (const int at : {1, 2}) {

@@ -1,5 +1,5 @@
 // Signals that reach the handler by raise(), and so without the address of a fault.
-#include "values/page_faults.hpp"
+#include "os/page_faults.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -9,7 +9,7 @@
 
 #include <csignal>
 
-namespace stile::values {
+namespace stile::os {
 namespace {
 
 using testing::ExitedWithCode;
@@ -91,4 +91,4 @@ TEST(ALaterHandlerKnownIssue, AFaultThatDoesNotRecurEndsTheProcess) {
 }
 
 }  // namespace
-}  // namespace stile::values
+}  // namespace stile::os

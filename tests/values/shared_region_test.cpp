@@ -15,9 +15,9 @@
 #include <algorithm>
 #include <array>
 
+#include "os/file.hpp"
 #include "support/result_matchers.hpp"
 #include "support/scratch_directory.hpp"
-#include "values/file.hpp"
 
 namespace stile::test {
 namespace {
@@ -259,7 +259,7 @@ TEST_F(SharedRegions, AreNotBelievedIfAnotherUserMayHavePlantedADirectoryOnTheWa
 
 TEST_F(SharedRegions, ThatHaveLostTheirNameAreOpenedByADescriptor) {
   const auto region = SharedRegion::create(path, 8).value();
-  const values::File file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const os::File file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   std::filesystem::remove(path);
   for (const std::string descriptors : {"/proc/self/fd/", "/dev/fd/"}) {
     EXPECT_THAT(SharedRegion::open(descriptors + std::to_string(file.get())), Succeeds());

@@ -1,4 +1,4 @@
-#include "values/timely.hpp"
+#include "os/timely.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -14,7 +14,7 @@
 #include <utility>
 #include <vector>
 
-#include "values/boot_time.hpp"
+#include "os/boot_time.hpp"
 
 namespace {
 thread_local bool stops_in_next_reading = false;
@@ -29,7 +29,7 @@ extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
 }
 // NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 
-namespace stile::values {
+namespace stile::os {
 namespace {
 
 using namespace std::chrono_literals;
@@ -134,4 +134,4 @@ TEST(Timely, AProcessThatWakesAfterTheDeadlineWritesNothing) {
 }
 
 }  // namespace
-}  // namespace stile::values
+}  // namespace stile::os

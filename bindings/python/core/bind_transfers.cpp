@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "bindings.hpp"
-#include "handoff/gate.hpp"
+#include "handoff/gated_transfers.hpp"
 #include "memory.hpp"
 #include "stile/transfers.hpp"
 
@@ -172,8 +172,8 @@ void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& tra
     Pages& from = pull ? pairs.remote : pairs.local;
     Pages& to = pull ? pairs.local : pairs.remote;
     if (is_own_event) {
-      return handoff::Gate::after_own_event(transfers, address, pull, std::move(from),
-                                            std::move(to), options);
+      return handoff::GatedTransfers::after_own_event(transfers, address, pull, std::move(from),
+                                                      std::move(to), options);
     }
     return pull ? transfers.pull(address, std::move(from), std::move(to), options)
                 : transfers.push(address, std::move(from), std::move(to), options);

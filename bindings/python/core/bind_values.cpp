@@ -6,9 +6,9 @@
 
 #include "batch.hpp"
 #include "bindings.hpp"
+#include "config/cluster_key.hpp"
 #include "stile/device.hpp"
 #include "storage_lock.hpp"
-#include "values/cluster_key.hpp"
 
 namespace stile::python {
 namespace {
@@ -67,7 +67,7 @@ void bind_config(py::module_& module) {
       .def_readwrite("cards", &Config::cards)
       .def("note_key_is_from_file",
            [](const Config& self) {
-             if (self.key) values::note_read(*self.key, self.key_file);
+             if (self.key) config::note_read(*self.key, self.key_file);
            })
       .def_property(
           "key_file",

@@ -7,7 +7,7 @@
 
 #include "failure.hpp"
 #include "interpreter.hpp"
-#include "node/outbound/aftermath.hpp"
+#include "node/outbound/failure_report.hpp"
 
 namespace stile::python {
 
@@ -105,7 +105,7 @@ SharedOutcome Stream::last_outstanding() {
 
 std::optional<std::uint64_t> Stream::held_at() {
   collect();
-  if (pending_.empty() || !node::Aftermath::of(endpoint_).is_held) return std::nullopt;
+  if (pending_.empty() || !node::FailureReport::of(endpoint_).is_held) return std::nullopt;
   return pending_.front().outcome->number;
 }
 

@@ -156,9 +156,9 @@ class Inbox(Closing):
 
         Raises Timeout after `timeout` seconds, and Closed once the inbox is and none is left.
         """
-        patience = _waiting.Patience(timeout)
+        deadline = _waiting.Deadline(timeout)
         while (block := self.poll()) is None:
-            if not patience.block(self._wait):
+            if not deadline.block(self._wait):
                 why = f"; {self._about_views()}" if self._core.kept_by_views() else ""
                 raise Timeout(f"no block came in {timeout} s{why}")
         return block

@@ -61,9 +61,9 @@ class Notifications(Owner):
 
         Raises Timeout after `timeout` seconds, and Closed once the node is and none is left.
         """
-        patience = _waiting.Patience(timeout)
+        deadline = _waiting.Deadline(timeout)
         while (note := self.poll()) is None:
-            if not patience.block(self._core.wait):
+            if not deadline.block(self._core.wait):
                 raise Timeout(f"no notification came in {timeout} s")
         return note
 

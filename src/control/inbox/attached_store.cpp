@@ -11,7 +11,7 @@
 #include "control/inbox/slots_file.hpp"
 #include "control/socket.hpp"
 #include "handoff/inbox/block_store.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace control {
@@ -22,7 +22,7 @@ using Kind = LoanRequest::Kind;
 
 class AttachedStore final : public handoff::BlockStore {
  public:
-  AttachedStore(values::File socket, SlotsFile file)
+  AttachedStore(os::File socket, SlotsFile file)
       : socket_(std::move(socket)), file_(std::move(file)) {}
 
   [[nodiscard]] Status greet() {
@@ -79,7 +79,7 @@ class AttachedStore final : public handoff::BlockStore {
 
   /// Releases leave room for these few. If the agent has gone, the next answer says so.
   void tell(const LoanRequest& request) noexcept {
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     ::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL);
   }
 
@@ -93,7 +93,7 @@ class AttachedStore final : public handoff::BlockStore {
   }
 
   [[nodiscard]] Result<LoanAnswer> hear(Instant deadline) {
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     LoanAnswer answer;
     ssize_t count = 0;
     do {
@@ -109,7 +109,7 @@ class AttachedStore final : public handoff::BlockStore {
     return answer;
   }
 
-  const values::File socket_;
+  const os::File socket_;
   const SlotsFile file_;
   ReleaseQueue releases_{socket_};
   std::mutex asking_;
@@ -120,7 +120,7 @@ class AttachedStore final : public handoff::BlockStore {
 };
 
 /// SharedRegion::open() judges the file's owner, and nobody else may say what its slots hold.
-bool is_owner_of(const values::File& connection, const std::filesystem::path& path) {
+bool is_owner_of(const os::File& connection, const std::filesystem::path& path) {
   ucred peer{};
   socklen_t size = sizeof peer;
   struct stat file {};
@@ -133,7 +133,7 @@ bool is_owner_of(const values::File& connection, const std::filesystem::path& pa
 
 // The server answers after the file was opened, so the file is that server's and no successor's.
 Result<Inbox> Inbox::attach(const std::filesystem::path& socket) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   auto connection = control::dial_and_send(socket, {});
   if (!connection) return tl::unexpected(connection.error());
   auto file = control::SlotsFile::open(control::slots_file(socket));

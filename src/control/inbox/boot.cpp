@@ -9,8 +9,8 @@
 
 #include <chrono>
 
-#include "values/boot_time.hpp"
-#include "values/file.hpp"
+#include "os/boot_time.hpp"
+#include "os/file.hpp"
 
 namespace stile::control {
 namespace {
@@ -25,9 +25,9 @@ constexpr int kMostReadings = 100;
 // on a machine whose wall clock begins in 1970 at every boot.
 nanoseconds kernels_start() {
   for (int reading = 0; reading < kMostReadings; ++reading) {
-    const nanoseconds before = values::boot_time();
+    const nanoseconds before = os::boot_time();
     const nanoseconds start = std::chrono::system_clock::now().time_since_epoch() - before;
-    if (values::boot_time() - before >= kPrecision) continue;
+    if (os::boot_time() - before >= kPrecision) continue;
     return start > std::chrono::years(1) ? start : 0ns;
   }
   return 0ns;
@@ -37,7 +37,7 @@ nanoseconds kernels_start() {
 // inode can change its other two times. Zero unless the kernel knew the date by then, since a clock
 // that begins anew may show the same at every boot.
 nanoseconds kernels_stamp(nanoseconds start) {
-  const values::File any(::eventfd(0, EFD_CLOEXEC));
+  const os::File any(::eventfd(0, EFD_CLOEXEC));
   struct stat inode {};
   if (start == 0ns || !any || ::fstat(any.get(), &inode) != 0) return 0ns;
   const auto stamp =
@@ -56,7 +56,7 @@ bool ends_with_its_boot(const std::filesystem::path& file) {
 
 Boot Boot::current() {
   Boot boot;
-  const values::File file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
+  const os::File file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
   if (!file || ::read(file.get(), boot.id.data(), sizeof boot.id) != sizeof boot.id) return {};
   const nanoseconds start = kernels_start();
   boot.stamp_ns = kernels_stamp(start).count();

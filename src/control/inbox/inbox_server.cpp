@@ -12,13 +12,13 @@
 #include "control/inbox/slots_file.hpp"
 #include "control/socket.hpp"
 #include "node/calls/services.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace control {
 
-using values::File;
+using os::File;
 
 class BlockLender {
  public:
@@ -28,7 +28,7 @@ class BlockLender {
   BlockLender& operator=(const BlockLender&) = delete;
 
   ~BlockLender() {
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     if (store_) store_->close();
     if (thread_.joinable()) {
       ::eventfd_write(stop_.get(), 1);
@@ -48,7 +48,7 @@ class BlockLender {
     watched_.reserve(kMostPrograms + 2);
     stop_ = File(::eventfd(0, EFD_CLOEXEC));
     if (!stop_) throw std::system_error(errno, std::generic_category());
-    return listener_.listen().map([this] { thread_ = values::start_thread([this] { run(); }); });
+    return listener_.listen().map([this] { thread_ = os::start_thread([this] { run(); }); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start an inbox's thread: {}", error.what()));
   }

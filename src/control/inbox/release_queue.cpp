@@ -4,8 +4,8 @@
 #include <sys/socket.h>
 
 #include "control/inbox/loans.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::control {
 namespace {
@@ -13,7 +13,7 @@ namespace {
 constexpr int kBetweenLooksMs = 20;
 
 /// A Unix socket says so only while three quarters of it are free. That is left for other requests.
-bool has_room(const values::File& socket, int timeout_ms) {
+bool has_room(const os::File& socket, int timeout_ms) {
   pollfd room{socket.get(), POLLOUT, 0};
   return ::poll(&room, 1, timeout_ms) > 0;
 }
@@ -21,12 +21,12 @@ bool has_room(const values::File& socket, int timeout_ms) {
 }  // namespace
 
 void ReleaseQueue::add(std::size_t offset) noexcept try {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const std::lock_guard lock(mutex_);
   offsets_.push_back(offset);
   if (has_thread_ || send_some()) return;
-  thread_ = values::start_thread<std::jthread>(
-      [this](const std::stop_token& stop) { send_the_rest(stop); });
+  thread_ =
+      os::start_thread<std::jthread>([this](const std::stop_token& stop) { send_the_rest(stop); });
   has_thread_ = true;
 } catch (const std::exception&) {
   return;  // The next release tries again, and the end of the connection releases them all.

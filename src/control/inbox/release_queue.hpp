@@ -6,14 +6,14 @@
 #include <thread>
 #include <vector>
 
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::control {
 
 /// Any thread may use it. It has one of its own only while the socket is full.
 class ReleaseQueue {
  public:
-  explicit ReleaseQueue(const values::File& socket) : socket_(socket) {}
+  explicit ReleaseQueue(const os::File& socket) : socket_(socket) {}
 
   /// After this, add() needs no memory.
   void reserve(std::size_t slots) { offsets_.reserve(slots); }
@@ -24,7 +24,7 @@ class ReleaseQueue {
   [[nodiscard]] bool send_some();
   void send_the_rest(const std::stop_token& stop);
 
-  const values::File& socket_;
+  const os::File& socket_;
   std::mutex mutex_;
   std::vector<std::size_t> offsets_;
   bool has_thread_ = false;

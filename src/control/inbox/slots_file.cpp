@@ -12,19 +12,19 @@
 #include <tuple>
 
 #include "control/inbox/boot.hpp"
+#include "os/file.hpp"
+#include "os/page_faults.hpp"
+#include "os/region_label.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/endpoint.hpp"
-#include "values/file.hpp"
-#include "values/page_faults.hpp"
-#include "values/region_label.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile::control {
 namespace {
 
 using handoff::Arrival;
-using values::cannot;
-using values::File;
-using values::RegionLabel;
+using os::cannot;
+using os::File;
+using os::RegionLabel;
 using Word = std::atomic<std::uint64_t>;
 
 constexpr std::array<char, 8> kMagic = {'S', 'T', 'I', 'L', 'E', 'I', 'N', 'B'};
@@ -162,7 +162,7 @@ Result<std::optional<SlotsFile>> SlotsFile::predecessor(const std::filesystem::p
 // The old file has the blocks until the rename, and the new one from then on.
 Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size_t slots,
                                     std::size_t block_bytes) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   std::error_code error;
   const std::filesystem::path whole = std::filesystem::absolute(path, error);
   if (error) return cannot("create", path, error.value());
@@ -233,7 +233,7 @@ Result<std::vector<Arrival>> SlotsFile::inherited() const {
 bool SlotsFile::add(const Arrival& arrival) const {
   const std::string sender = arrival.sender->to_string();
   const std::size_t slot = arrival.offset / block_bytes_;
-  return values::try_access(region_.memory(), [&] {
+  return os::try_access(region_.memory(), [&] {
     const std::uint64_t ordinal = header().arrived;
     Record& record = records()[slot];
     record.id = arrival.id;
@@ -276,7 +276,7 @@ Result<Arrival> SlotsFile::take(std::uint64_t program) const {
 
 std::uint64_t SlotsFile::taker_of(std::uint64_t ordinal) const {
   std::uint64_t seen = state(Phase::empty, 0);
-  std::ignore = values::try_access(region_.memory(), [&] {
+  std::ignore = os::try_access(region_.memory(), [&] {
     if (ordinal < header().arrived) seen = records()[slot_of(ordinal)].state;
   });
   return phase_of(seen) == Phase::taken ? number_of(seen) : 0;
@@ -284,7 +284,7 @@ std::uint64_t SlotsFile::taker_of(std::uint64_t ordinal) const {
 
 void SlotsFile::clear(std::size_t slot) const {
   std::ignore =
-      values::try_access(region_.memory(), [&] { records()[slot].state = state(Phase::empty, 0); });
+      os::try_access(region_.memory(), [&] { records()[slot].state = state(Phase::empty, 0); });
 }
 
 bool SlotsFile::may_have_lost_pages() const {
@@ -292,12 +292,12 @@ bool SlotsFile::may_have_lost_pages() const {
   const auto read_boot = [&] {
     boot = {header().boot, header().boot_began_at_ns, header().boot_stamp_ns};
   };
-  return values::try_access(region_.memory(), read_boot) && !boot.vouches_for(path_);
+  return os::try_access(region_.memory(), read_boot) && !boot.vouches_for(path_);
 }
 
 bool SlotsFile::seal() const {
   bool any_waits = false;
-  const bool is_whole = values::try_access(region_.memory(), [&] {
+  const bool is_whole = os::try_access(region_.memory(), [&] {
     for (Record& record : records()) {
       if (std::uint64_t seen = record.state; phase_of(seen) == Phase::ready) {
         record.state.compare_exchange_strong(seen, state(Phase::sealed, number_of(seen)));
@@ -309,7 +309,7 @@ bool SlotsFile::seal() const {
 }
 
 void SlotsFile::retire() const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const bool any_waits = seal();
   if (inode_at(path_) != inode_) return;
   if (!any_waits) {
@@ -318,7 +318,7 @@ void SlotsFile::retire() const {
   }
   const File file(::open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
   if (!file || ::fsync(file.get()) != 0) return;
-  if (values::try_access(region_.memory(), [&] { header().boot = {}; })) ::fsync(file.get());
+  if (os::try_access(region_.memory(), [&] { header().boot = {}; })) ::fsync(file.get());
 }
 
 }  // namespace stile::control

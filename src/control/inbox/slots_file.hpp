@@ -17,7 +17,7 @@ namespace stile::control {
 ///
 /// Each step is one atomic write, so any process may be killed anywhere. Programs take, and the
 /// server does the rest. No server uses another's file, since programs may still hold its blocks.
-/// A server outlives the truncation of its file, so its steps go through values::try_access().
+/// A server outlives the truncation of its file, so its steps go through os::try_access().
 class SlotsFile {
  public:
   /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.

@@ -41,10 +41,10 @@ std::string_view meaning(Errc code) {
 
 }  // namespace
 
-BlockSender::BlockSender(InboxEndpoint& endpoint, Parcels& parcels, const Address& peer,
+BlockSender::BlockSender(InboxEndpoint& endpoint, OutgoingBlocks& blocks, const Address& peer,
                          Duration deadline)
     : endpoint_(endpoint),
-      parcels_(parcels),
+      blocks_(blocks),
       peer_name_(peer.lanes.front().socket.to_string()),
       named_process_(peer.incarnation),
       deadline_(deadline) {
@@ -55,7 +55,7 @@ void BlockSender::feed(Instant now) noexcept {
   count_silence(now);
   do {
     if (must_recover_ && issued_.empty()) recover();
-    if (parcels_.empty() || must_recover_) break;
+    if (blocks_.empty() || must_recover_) break;
     try {
       if (must_reset_) {
         if (issued_.empty()) issue({}, [this](CallResult& /*none*/) { return endpoint_.reset(); });
@@ -81,8 +81,8 @@ void BlockSender::send_blocks(Instant now) {
     }
   }
   claim_ahead();
-  while (is_resumed_ && !must_recover_ && !parcels_.waiting().empty()) {
-    Parcel& next = *parcels_.waiting().front();
+  while (is_resumed_ && !must_recover_ && !blocks_.waiting().empty()) {
+    OutgoingBlock& next = *blocks_.waiting().front();
     const std::size_t size_bytes = next.bytes.size();
     if (size_bytes > block_bytes_) {
       // The inbox may have been replaced by a larger one since it last answered.
@@ -91,26 +91,26 @@ void BlockSender::send_blocks(Instant now) {
         return;
       }
       const auto sizes = fmt::format(": it has {} bytes, and a slot {}", size_bytes, block_bytes_);
-      parcels_.fail(next, explain(Errc::invalid_argument, sizes));
+      blocks_.fail(next, explain(Errc::invalid_argument, sizes));
       continue;
     }
-    if (slots_.empty() || ventured_bytes_left_ == 0 || parcels_.sent().size() >= window()) return;
+    if (slots_.empty() || ventured_bytes_left_ == 0 || blocks_.sent().size() >= window()) return;
     const Put put{next.bytes, slots_.front()};
     const InboxRequest commit{.kind = Kind::commit,
                               .size_bytes = static_cast<std::uint32_t>(size_bytes),
-                              .serial = arrived_ + parcels_.sent().size() + 1,
+                              .serial = arrived_ + blocks_.sent().size() + 1,
                               .id = next.id,
                               .key = put.to.key};
-    if (const std::size_t before = parcels_.size();
+    if (const std::size_t before = blocks_.size();
         !call(commit, {&put, size_bytes > 0 ? 1U : 0U})) {
-      if (parcels_.size() == before) return;
+      if (blocks_.size() == before) return;
       continue;
     }
     has_committed_ = true;
     ++commits_in_flight_;
     ventured_bytes_left_ -= std::min(ventured_bytes_left_, size_bytes);
     slots_.pop_front();
-    parcels_.mark_next_sent();
+    blocks_.mark_next_sent();
   }
 }
 
@@ -119,7 +119,7 @@ void BlockSender::send_blocks(Instant now) {
 void BlockSender::claim_ahead() {
   while (!ask_again_at_ && !must_recover_) {
     const std::size_t claims = issued_.size() - commits_in_flight_;
-    const std::size_t have = parcels_.sent().size() + slots_.size();
+    const std::size_t have = blocks_.sent().size() + slots_.size();
     const bool is_asked_for =
         wanted_ >= arrived_ + window() && have + claims * InboxAnswer::kKeys >= window();
     if (have >= window() || is_asked_for || claims >= kMostClaimsInFlight) return;
@@ -140,7 +140,7 @@ bool BlockSender::call(InboxRequest request, std::span<const Put> puts) {
 /// False if the endpoint will take nothing more for now.
 template <typename Issue>
 bool BlockSender::issue(std::optional<Kind> kind, const Issue& make_call) {
-  CallResult& result = issued_.emplace_back(Issued{kind, parcels_.added()}).result;
+  CallResult& result = issued_.emplace_back(Issued{kind, blocks_.added()}).result;
   Errc refusal = Errc::origin_failed;
   try {
     const Status accepted = make_call(result);
@@ -148,7 +148,7 @@ bool BlockSender::issue(std::optional<Kind> kind, const Issue& make_call) {
     refusal = accepted.error().code();
     if (refusal == Errc::invalid_argument && kind == Kind::commit) {
       issued_.pop_back();
-      parcels_.fail(*parcels_.waiting().front(), accepted.error());  // It is this block's memory.
+      blocks_.fail(*blocks_.waiting().front(), accepted.error());  // It is this block's memory.
       return false;
     }
   } catch (const std::bad_alloc&) {
@@ -194,13 +194,13 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
   if (!answer) return handle_refusal(Errc::invalid_argument, now);
   // No answer may end a block whose memory the endpoint still has.
   const std::uint64_t news = answer->arrived - arrived_;
-  if (kind == Kind::resume ? news > parcels_.sent().size()
+  if (kind == Kind::resume ? news > blocks_.sent().size()
                            : news != (kind == Kind::commit ? 1 : 0)) {
     return handle_refusal(Errc::invalid_argument, now);
   }
-  for (; arrived_ < answer->arrived; ++arrived_) parcels_.confirm_oldest();
+  for (; arrived_ < answer->arrived; ++arrived_) blocks_.confirm_oldest();
   if (kind <= Kind::resume) {
-    parcels_.mark_all_waiting();
+    blocks_.mark_all_waiting();
     is_in_doubt_ = false;
     is_resumed_ = true;
     if (process_ == 0) process_ = endpoint_.peer_incarnation();
@@ -253,9 +253,9 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
 // None has been sent. For those that came after the question left, an inbox may have opened.
 void BlockSender::handle_no_inbox(std::uint64_t added) {
   const Error error = explain(Errc::not_found);
-  const ParcelList& waiting = parcels_.waiting();
+  const OutgoingBlockList& waiting = blocks_.waiting();
   while (!waiting.empty() && waiting.front()->ordinal < added)
-    parcels_.fail(*waiting.front(), error);
+    blocks_.fail(*waiting.front(), error);
   recovery_.end_outage();
   silence_ = {};
   process_ = named_process_;
@@ -265,26 +265,26 @@ void BlockSender::handle_failure(Errc code, Instant now) {
   must_recover_ = must_reset_ = true;
   if (std::exchange(has_failed_, true)) return;
   if (code == Errc::bad_key) code = Errc::peer_restarted;  // The keys are of another process.
-  const Recovery::Setback setback = recovery_.assess(code, endpoint_.aftermath());
+  const Recovery::Failure failure = recovery_.assess(code, endpoint_.failure_report());
   const std::optional<Error> stuck = endpoint_.error();
   std::string_view story = stuck ? stuck->message() : "";
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
-  failure_ = explain(setback.code, setback.detail.empty() ? story : setback.detail);
+  failure_ = explain(failure.code, failure.detail.empty() ? story : failure.detail);
   // After peer_restarted a reset shows who is there.
   if (code != Errc::peer_failed && code != Errc::peer_restarted) verdict_ = failure_;
   try {
-    if (setback.starts_afresh) endpoint_.start_afresh();
+    if (failure.starts_afresh) endpoint_.start_afresh();
   } catch (const std::bad_alloc&) {
     verdict_ = explain(Errc::origin_failed);
   }
   if (recovery_.is_in_outage()) return;
   recovery_.begin_outage(now);
-  if (setback.has_moved) silence_ = {};
-  silence_ += std::min(setback.silence, now - busy_since_.value_or(now));
+  if (failure.has_moved) silence_ = {};
+  silence_ += std::min(failure.silence, now - busy_since_.value_or(now));
 }
 
 void BlockSender::count_silence(Instant now) {
-  if (parcels_.empty()) {
+  if (blocks_.empty()) {
     busy_since_.reset();
     recovery_.end_outage();
     silence_ = {};
@@ -304,15 +304,15 @@ void BlockSender::recover() {
   if (verdict_) {
     give_up(*verdict_);
   } else if (is_unknown_ && !is_in_doubt_) {
-    parcels_.mark_all_waiting();
+    blocks_.mark_all_waiting();
     begin_stream();
   }
 }
 
 // Later blocks have a new stream. If a commit is in doubt they follow a reset, which shuts it out.
 void BlockSender::give_up(const Error& error) {
-  for (const ParcelList* list : {&parcels_.sent(), &parcels_.waiting()}) {
-    while (!list->empty()) parcels_.fail(*list->front(), error);
+  for (const OutgoingBlockList* list : {&blocks_.sent(), &blocks_.waiting()}) {
+    while (!list->empty()) blocks_.fail(*list->front(), error);
   }
   verdict_.reset();
   busy_since_.reset();
@@ -333,27 +333,26 @@ void BlockSender::begin_stream() {
 }
 
 void BlockSender::close() noexcept {
-  if (!parcels_.empty()) give_up(explain(Errc::cancelled));
+  if (!blocks_.empty()) give_up(explain(Errc::cancelled));
 }
 
 Instant BlockSender::due_at() const {
-  if (parcels_.empty()) return kNever;
+  if (blocks_.empty()) return kNever;
   if (recovery_.is_in_outage()) return recovery_.counted_to() + Recovery::kTick;
   return issued_.empty() ? ask_again_at_.value_or(kNever) : kNever;
 }
 
 TransferState BlockSender::state() const {
-  if (parcels_.empty()) return TransferState::done;
+  if (blocks_.empty()) return TransferState::done;
   if (recovery_.is_in_outage()) return TransferState::retrying;
-  return ask_again_at_ && parcels_.sent().empty() ? TransferState::held : TransferState::moving;
+  return ask_again_at_ && blocks_.sent().empty() ? TransferState::held : TransferState::moving;
 }
 
 /// How many of the blocks should have slots now.
 std::size_t BlockSender::window() const {
-  const std::uint64_t mean_bytes =
-      parcels_.size_bytes() / std::max<std::size_t>(parcels_.size(), 1);
+  const std::uint64_t mean_bytes = blocks_.size_bytes() / std::max<std::size_t>(blocks_.size(), 1);
   const std::uint64_t most = kWindowBytes / std::max<std::uint64_t>(mean_bytes, 1);
-  return std::min(parcels_.size(), std::clamp<std::size_t>(most, 2, kMostClaimed));
+  return std::min(blocks_.size(), std::clamp<std::size_t>(most, 2, kMostClaimed));
 }
 
 bool BlockSender::is_replaced() const {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "handoff/inbox/messages.hpp"
-#include "handoff/inbox/parcels.hpp"
+#include "handoff/inbox/outgoing_blocks.hpp"
 #include "handoff/recovery.hpp"
 #include "stile/endpoint.hpp"
 
@@ -20,8 +20,8 @@ class InboxEndpoint {
   [[nodiscard]] virtual Status reset() = 0;
   [[nodiscard]] virtual std::uint64_t peer_incarnation() const = 0;
   [[nodiscard]] virtual std::optional<Error> error() const = 0;
-  [[nodiscard]] virtual node::Aftermath aftermath() const = 0;
-  /// As in Recovery::Setback.
+  [[nodiscard]] virtual node::FailureReport failure_report() const = 0;
+  /// As in Recovery::Failure.
   virtual void start_afresh() = 0;
 
  protected:
@@ -35,10 +35,11 @@ class InboxEndpoint {
 /// It has no lock, thread or clock of its own, and needs no memory to end a block.
 class BlockSender {
  public:
-  BlockSender(InboxEndpoint& endpoint, Parcels& parcels, const Address& peer, Duration deadline);
+  BlockSender(InboxEndpoint& endpoint, OutgoingBlocks& blocks, const Address& peer,
+              Duration deadline);
 
   void handle_completion(const Completion& completion, Instant now) noexcept;
-  /// Issues what it can. Call it after completions, after a change in the parcels, and when due.
+  /// Issues what it can. Call it after completions, after a change in the blocks, and when due.
   void feed(Instant now) noexcept;
   [[nodiscard]] Instant due_at() const;
 
@@ -52,7 +53,7 @@ class BlockSender {
 
   struct Issued {
     std::optional<Kind> kind;  ///< A reset has none.
-    std::uint64_t added = 0;   ///< Parcels::added() at the time.
+    std::uint64_t added = 0;   ///< OutgoingBlocks::added() at the time.
     CallResult result{};
   };
 
@@ -76,7 +77,7 @@ class BlockSender {
   [[nodiscard]] Error explain(Errc code, std::string_view detail = {}) const noexcept;
 
   InboxEndpoint& endpoint_;
-  Parcels& parcels_;
+  OutgoingBlocks& blocks_;
   const std::string peer_name_;
   const std::uint64_t named_process_;
   const Duration deadline_;

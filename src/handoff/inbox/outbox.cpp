@@ -4,37 +4,37 @@
 
 #include "handoff/inbox/outbox_driver.hpp"
 #include "handoff/inbox/sleep.hpp"
-#include "node/agent.hpp"
+#include "node/node_core.hpp"
 #include "stile/inbox.hpp"
 
 namespace stile {
 
-Delivery::Delivery(std::shared_ptr<handoff::Parcel> parcel) : parcel_(std::move(parcel)) {}
+Delivery::Delivery(std::shared_ptr<handoff::OutgoingBlock> block) : block_(std::move(block)) {}
 
 bool Delivery::done() const {
-  return parcel_.inherited() || parcel_->done;
+  return block_.inherited() || block_->done;
 }
 
 Status Delivery::wait(std::chrono::nanoseconds timeout) const {
-  if (parcel_.inherited()) return Birth::refusal();
+  if (block_.inherited()) return Birth::refusal();
   if (!done() && timeout.count() > 0) {
-    const auto driver = parcel_->driver.lock();
-    if (driver && driver->drive(*parcel_, timeout)) timeout = {};
+    const auto driver = block_->driver.lock();
+    if (driver && driver->drive(*block_, timeout)) timeout = {};
   }
-  return handoff::sleep_on(parcel_->doorbell, timeout, [this]() -> Status {
-    if (!parcel_->done) return fail(Errc::try_again);
-    const std::optional<Error>& error = parcel_->error;
+  return handoff::sleep_on(block_->doorbell, timeout, [this]() -> Status {
+    if (!block_->done) return fail(Errc::try_again);
+    const std::optional<Error>& error = block_->error;
     return error ? Status(tl::unexpected(*error)) : Status();
   });
 }
 
 void Delivery::cancel() const {
   if (done()) return;
-  if (const auto driver = parcel_->driver.lock()) driver->cancel(*parcel_);
+  if (const auto driver = block_->driver.lock()) driver->cancel(*block_);
 }
 
 Result<Outbox> Outbox::open(Node& node, const Address& peer, const OutboxOptions& options) {
-  if (node::Agent::birth_of(node).inherited()) return Birth::refusal();
+  if (node::NodeCore::birth_of(node).inherited()) return Birth::refusal();
   if (const Status valid = peer.validate(); !valid) return tl::unexpected(valid.error());
   if (options.deadline < TransferOptions::kLeastDeadline) {
     return fail(Errc::invalid_argument,
@@ -66,11 +66,11 @@ Result<Delivery> Outbox::send(std::span<const std::byte> block, std::uint64_t id
   if (block.data() == nullptr && !block.empty()) {
     return fail(Errc::invalid_argument, "a block is a null pointer, but its size is not 0");
   }
-  auto parcel = std::make_shared<handoff::Parcel>();
-  parcel->driver = driver_.share();
-  parcel->bytes = block;
-  parcel->id = id;
-  return driver_->send(parcel).map([&] { return Delivery(std::move(parcel)); });
+  auto outgoing = std::make_shared<handoff::OutgoingBlock>();
+  outgoing->driver = driver_.share();
+  outgoing->bytes = block;
+  outgoing->id = id;
+  return driver_->send(outgoing).map([&] { return Delivery(std::move(outgoing)); });
 }
 
 Status Outbox::flush(std::chrono::nanoseconds timeout) {

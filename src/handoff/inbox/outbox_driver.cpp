@@ -1,7 +1,7 @@
 #include "handoff/inbox/outbox_driver.hpp"
 
 #include "handoff/inbox/sleep.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::handoff {
 
@@ -17,40 +17,40 @@ Result<std::shared_ptr<OutboxDriver>> OutboxDriver::open(Node& node, const Addre
 OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& node,
                            const Address& peer, const OutboxOptions& options)
     : tally_(node::Tally::of(node)),
-      parcels_(tally_->blocks, options.doorbell),
-      sender_(*this, parcels_, peer, options.deadline),
+      blocks_(tally_->blocks, options.doorbell),
+      sender_(*this, blocks_, peer, options.deadline),
       link_(new Link{thread, thread->new_tag(),
                      node.connect_to_process(peer, thread->completions())}) {}
 
-Status OutboxDriver::send(const std::shared_ptr<Parcel>& parcel) {
+Status OutboxDriver::send(const std::shared_ptr<OutgoingBlock>& block) {
   const std::lock_guard lock(mutex_);
   if (!link_) return fail(Errc::closed, "the outbox has been closed");
-  parcels_.add(parcel);
+  blocks_.add(block);
   feed(Instant::clock::now());
   return {};
 }
 
-void OutboxDriver::cancel(Parcel& parcel) {
+void OutboxDriver::cancel(OutgoingBlock& block) {
   const std::lock_guard lock(mutex_);
   if (!link_) return;
-  parcels_.cancel(parcel);
+  blocks_.cancel(block);
   feed(Instant::clock::now());
 }
 
-bool OutboxDriver::drive(Parcel& parcel, Duration timeout) {
-  const values::Uncancellable uncancellable;  // It may be the last to let go of the thread.
+bool OutboxDriver::drive(OutgoingBlock& block, Duration timeout) {
+  const os::Uncancellable uncancellable;  // It may be the last to let go of the thread.
   std::unique_lock lock(mutex_);
   const std::shared_ptr<OutboxThread> thread = link_ ? link_->thread : nullptr;
   Doorbell* const doorbell = thread ? thread->take_over() : nullptr;
   if (doorbell == nullptr) return false;
-  parcel.also_rung = doorbell;
+  block.also_rung = doorbell;
   lock.unlock();
   std::ignore = sleep_on(*doorbell, timeout, [&] {
     thread->handle_completions();
-    return parcel.done ? Status() : fail(Errc::try_again);
+    return block.done ? Status() : fail(Errc::try_again);
   });
   lock.lock();
-  parcel.also_rung = nullptr;
+  block.also_rung = nullptr;
   lock.unlock();
   thread->hand_back();
   return true;
@@ -60,16 +60,16 @@ Status OutboxDriver::flush(Duration timeout) {
   Flush flush;
   {
     const std::lock_guard lock(mutex_);
-    parcels_.begin(flush);
+    blocks_.begin(flush);
   }
   const auto forget = [this](Flush* begun) {
     const std::lock_guard lock(mutex_);
-    parcels_.forget(*begun);
+    blocks_.forget(*begun);
   };
   const std::unique_ptr<Flush, decltype(forget)> listed(&flush, forget);
-  return sleep_on(parcels_.doorbell(), timeout, [&] {
+  return sleep_on(blocks_.doorbell(), timeout, [&] {
     const std::lock_guard lock(mutex_);
-    return parcels_.report_to(flush);
+    return blocks_.report_to(flush);
   });
 }
 
@@ -80,11 +80,11 @@ TransferState OutboxDriver::state() {
 
 std::size_t OutboxDriver::pending() {
   const std::lock_guard lock(mutex_);
-  return parcels_.size();
+  return blocks_.size();
 }
 
 void OutboxDriver::close() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   const std::lock_guard closing(closing_);
   std::unique_lock lock(mutex_);
   const std::unique_ptr<Link> link = std::move(link_);
@@ -116,7 +116,7 @@ void OutboxDriver::feed(Instant now) {
 
 void OutboxDriver::update_tally() {
   tally_->blocks.add(tallied_.first, -tallied_.second);
-  tallied_ = {sender_.state(), parcels_.size()};
+  tallied_ = {sender_.state(), blocks_.size()};
   tally_->blocks.add(tallied_.first, tallied_.second);
 }
 

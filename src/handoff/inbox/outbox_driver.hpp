@@ -18,10 +18,10 @@ class OutboxDriver final : private InboxEndpoint {
   OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& node, const Address& peer,
                const OutboxOptions& options);
 
-  [[nodiscard]] Status send(const std::shared_ptr<Parcel>& parcel);
-  void cancel(Parcel& parcel);
-  /// Waits for the parcel in the thread's place. False, at once, if another caller does so.
-  [[nodiscard]] bool drive(Parcel& parcel, Duration timeout);
+  [[nodiscard]] Status send(const std::shared_ptr<OutgoingBlock>& block);
+  void cancel(OutgoingBlock& block);
+  /// Waits for the block in the thread's place. False, at once, if another caller does so.
+  [[nodiscard]] bool drive(OutgoingBlock& block, Duration timeout);
   [[nodiscard]] Status flush(Duration timeout);
   [[nodiscard]] TransferState state();
   [[nodiscard]] std::size_t pending();
@@ -45,8 +45,8 @@ class OutboxDriver final : private InboxEndpoint {
     return link_->endpoint.peer_incarnation();
   }
   [[nodiscard]] std::optional<Error> error() const override { return link_->endpoint.error(); }
-  [[nodiscard]] node::Aftermath aftermath() const override {
-    return node::Aftermath::of(link_->endpoint);
+  [[nodiscard]] node::FailureReport failure_report() const override {
+    return node::FailureReport::of(link_->endpoint);
   }
   void start_afresh() override { std::ignore = link_->endpoint.redirect(link_->endpoint.peer()); }
 
@@ -57,7 +57,7 @@ class OutboxDriver final : private InboxEndpoint {
   std::mutex mutex_;
   const std::shared_ptr<node::Tally> tally_;
   std::pair<TransferState, std::int64_t> tallied_{};
-  Parcels parcels_;
+  OutgoingBlocks blocks_;
   BlockSender sender_;
   std::unique_ptr<Link> link_;  // Until it is closed.
   std::atomic<Instant> due_at_{kNever};

@@ -7,7 +7,7 @@
 #include <array>
 
 #include "handoff/inbox/outbox_driver.hpp"
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::handoff {
 namespace {
@@ -41,7 +41,7 @@ Result<std::shared_ptr<OutboxThread>> OutboxThread::share() try {
   return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
 }
 
-OutboxThread::OutboxThread() : thread_(values::start_thread([this] { run(); })) {
+OutboxThread::OutboxThread() : thread_(os::start_thread([this] { run(); })) {
   completions_.also_ring(doorbell_);
 }
 

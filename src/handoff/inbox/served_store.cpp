@@ -7,8 +7,8 @@
 #include "handoff/inbox/slot_table.hpp"
 #include "node/mutex.hpp"
 #include "node/tally.hpp"
+#include "os/pages.hpp"
 #include "stile/node.hpp"
-#include "values/pages.hpp"
 
 namespace stile {
 namespace handoff {

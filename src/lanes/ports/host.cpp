@@ -136,7 +136,7 @@ std::vector<Route> read_routes() {
 
 /// Before Linux 5.7 it takes CAP_NET_RAW.
 bool may_bind_to_a_device() {
-  const values::File probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const os::File probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   return !probe || ::setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) == 0;
 }
 
@@ -144,7 +144,7 @@ bool may_bind_to_a_device() {
 
 Result<Host> Host::read() {
   ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) return values::cannot("list", "the network interfaces");
+  if (::getifaddrs(&first) != 0) return os::cannot("list", "the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, ::freeifaddrs);
 
   std::map<std::string, Interface> found;
@@ -212,7 +212,7 @@ bool has_local_ipv6_route(const SocketAddress& address) {
 }
 
 Result<HostChanges> HostChanges::open() {
-  auto socket = values::File::closed_on_fork(
+  auto socket = os::File::closed_on_fork(
       [] { return ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE); });
   const sockaddr_nl groups{.nl_family = AF_NETLINK,
                            .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
@@ -220,7 +220,7 @@ Result<HostChanges> HostChanges::open() {
                                         1U << (RTNLGRP_IPV6_RULE - 1U)};
   if (!socket ||
       ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups) != 0) {
-    return values::cannot("open", "a netlink socket");
+    return os::cannot("open", "a netlink socket");
   }
   return HostChanges(std::move(socket));
 }

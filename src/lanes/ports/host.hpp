@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "lanes/ports/subnet.hpp"
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::ports {
 
@@ -73,8 +73,8 @@ class HostChanges {
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:
-  explicit HostChanges(values::File socket) : socket_(std::move(socket)) {}
-  values::File socket_;
+  explicit HostChanges(os::File socket) : socket_(std::move(socket)) {}
+  os::File socket_;
 };
 
 }  // namespace stile::ports

@@ -10,8 +10,8 @@
 #include <bit>
 #include <cstring>
 
+#include "os/file.hpp"
 #include "values/bytes.hpp"
-#include "values/file.hpp"
 
 namespace stile::ports {
 namespace {
@@ -49,7 +49,7 @@ bool is_nearly_full(const NeighbourTable& table) {
 }  // namespace
 
 std::optional<NeighbourTable> NeighbourTable::read(bool ipv4) {
-  const values::File socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const os::File socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   Message request{};
   request.header.nlmsg_len = sizeof request;
   request.header.nlmsg_type = RTM_GETNEIGHTBL;

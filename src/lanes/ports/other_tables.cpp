@@ -40,7 +40,7 @@ Bytes attribute(Bytes all, unsigned type) {
 /// each part of its answer ready when it is asked.
 template <typename Item, typename Take>
 bool list(std::uint16_t request, const Take& take) {
-  const values::File socket(
+  const os::File socket(
       ::socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   struct Message {
     nlmsghdr header;

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "lanes/socket.hpp"
+#include "os/thread.hpp"
 #include "values/errno_text.hpp"
 #include "values/text.hpp"
-#include "values/thread.hpp"
 #include "values/time.hpp"
 
 namespace stile::lanes::rdma {
@@ -143,12 +143,12 @@ Status Device::start(std::function<void()> on_loss) {
   const std::string attempt = fmt::format("use {}", name());
   domain_.reset(verbs().alloc_pd(context()));
   if (domain_) channel_.reset(verbs().create_comp_channel(context()));
-  if (channel_) stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
+  if (channel_) stop_signal_ = os::File(::eventfd(0, EFD_CLOEXEC));
   if (!stop_signal_) return system_failure(attempt);
   for (const int fd : {channel_->fd, context_->async_fd}) ::fcntl(fd, F_SETFL, O_NONBLOCK);
   entry_ = entry_of(*context());
   try {
-    thread_ = values::start_thread([this, on_loss = std::move(on_loss)] {
+    thread_ = os::start_thread([this, on_loss = std::move(on_loss)] {
       if (pass_on_events()) return;
       lost_ = true;
       on_loss();

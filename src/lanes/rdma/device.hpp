@@ -11,9 +11,9 @@
 #include <thread>
 
 #include "lanes/rdma/verbs.hpp"
+#include "os/file.hpp"
+#include "os/pages.hpp"
 #include "stile/address.hpp"
-#include "values/file.hpp"
-#include "values/pages.hpp"
 
 namespace stile::lanes::rdma {
 
@@ -103,7 +103,7 @@ class Device {
   std::mutex listeners_mutex_;  // For the queues' contexts. It is held while one is called.
   std::atomic<bool> lost_{false};
   std::optional<ino_t> entry_;  // In sysfs, if that is mounted.
-  values::File stop_signal_;
+  os::File stop_signal_;
   std::thread thread_;
 };
 

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::lanes::rdma {
 
 Joiners::Joiners() {
   const std::lock_guard lock(mutex_);
   threads_.reserve(kMostThreads);
-  threads_.push_back(values::start_thread([this] { work(); }));
+  threads_.push_back(os::start_thread([this] { work(); }));
 }
 
 Joiners::~Joiners() {
@@ -65,7 +65,7 @@ void Joiners::work() {
 void Joiners::keep_a_thread_free() noexcept {
   if (running_.size() < threads_.size() || threads_.size() == kMostThreads) return;
   try {
-    threads_.push_back(values::start_thread([this] { work(); }));
+    threads_.push_back(os::start_thread([this] { work(); }));
   } catch (const std::exception&) {
     return;  // Those that there are get to every job in time.
   }

@@ -10,7 +10,7 @@
 #include <mutex>
 
 #include "lanes/rdma/stream.hpp"
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::lanes::rdma {
 namespace {
@@ -36,7 +36,7 @@ class VerbsPort final : public Port, public std::enable_shared_from_this<VerbsPo
   VerbsPort(DeviceName name, PortSettings settings)
       : name_(std::move(name)),
         settings_(std::move(settings)),
-        thread_(values::start_thread([this] { work(); })) {}
+        thread_(os::start_thread([this] { work(); })) {}
   ~VerbsPort() override;
 
   std::unique_ptr<Carrier> open(const SocketAddress& local,
@@ -144,10 +144,10 @@ class VerbsPort::Handle final : public Carrier {
     return outcome() ? stream().failure() : std::string(outcome().error().message());
   }
 
-  Transfer read(std::span<const MutableBytes> into, std::size_t limit) override {
+  IoResult read(std::span<const MutableBytes> into, std::size_t limit) override {
     return counted(stream().read(into, limit), port_->received_bytes_);
   }
-  Transfer write(std::span<const Bytes> from, std::size_t limit) override {
+  IoResult write(std::span<const Bytes> from, std::size_t limit) override {
     return counted(stream().write(from, limit), port_->sent_bytes_);
   }
   std::size_t unread_bytes() override {
@@ -170,7 +170,7 @@ class VerbsPort::Handle final : public Carrier {
   }
 
  private:
-  static Transfer counted(Transfer transfer, std::atomic<std::uint64_t>& total) {
+  static IoResult counted(IoResult transfer, std::atomic<std::uint64_t>& total) {
     if (transfer.bytes > 0) total.fetch_add(transfer.bytes, std::memory_order_relaxed);
     return transfer;
   }

@@ -36,7 +36,7 @@ const char* meaning_of(ibv_wc_status status) {
 
 static_assert(std::has_single_bit(kWindow), "a count that wraps must keep its place in the ring");
 
-Transfer Stream::read(std::span<const MutableBytes> into, std::size_t limit) {
+IoResult Stream::read(std::span<const MutableBytes> into, std::size_t limit) {
   SliceCursor<MutableBytes> cursor(into);
   const std::size_t wanted = std::min(total_size(into), limit);
   std::size_t done = 0;
@@ -59,7 +59,7 @@ Transfer Stream::read(std::span<const MutableBytes> into, std::size_t limit) {
   return {done, done == 0 && failed() ? Carrier::kFailed : 0};
 }
 
-Transfer Stream::write(std::span<const Bytes> from, std::size_t limit) {
+IoResult Stream::write(std::span<const Bytes> from, std::size_t limit) {
   SliceCursor<Bytes> cursor(from);
   const std::size_t offered = std::min(total_size(from), limit);
   std::size_t done = 0;

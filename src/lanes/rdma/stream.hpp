@@ -22,8 +22,8 @@ class Stream {
 
   [[nodiscard]] QueuePair& pair() const { return *pair_; }
 
-  [[nodiscard]] Transfer read(std::span<const MutableBytes> into, std::size_t limit);
-  [[nodiscard]] Transfer write(std::span<const Bytes> from, std::size_t limit);
+  [[nodiscard]] IoResult read(std::span<const MutableBytes> into, std::size_t limit);
+  [[nodiscard]] IoResult write(std::span<const Bytes> from, std::size_t limit);
   [[nodiscard]] std::size_t unread_bytes();
   [[nodiscard]] std::chrono::milliseconds quiet_for();
   [[nodiscard]] std::string failure();

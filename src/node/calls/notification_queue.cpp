@@ -8,8 +8,8 @@
 
 #include "lanes/socket.hpp"
 #include "node/threads/task.hpp"
+#include "os/uncancellable.hpp"
 #include "protocol/credit.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile {
 namespace node {
@@ -116,7 +116,7 @@ void NotificationQueue::changed() {
   size_ = entries_.size() + repeats_;
   const bool readable = !entries_.empty() || closed_;
   if (!event_ || std::exchange(event_is_readable_, readable) == readable) return;
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   eventfd_t value = 1;
   readable ? eventfd_write(event_.get(), value) : eventfd_read(event_.get(), &value);
 }
@@ -136,7 +136,7 @@ Result<bool> NotificationQueue::wait(std::chrono::nanoseconds timeout) {
 
 Result<int> NotificationQueue::descriptor() {
   const std::lock_guard lock(mutex_);
-  if (!event_) event_ = values::File(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!event_) event_ = os::File(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!event_) return lanes::system_failure("make a descriptor for notifications");
   changed();
   return event_.get();

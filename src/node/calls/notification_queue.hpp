@@ -12,11 +12,11 @@
 
 #include "node/calls/notification_ledger.hpp"
 #include "node/mutex.hpp"
+#include "os/file.hpp"
 #include "protocol/calls.hpp"
 #include "stile/doorbell.hpp"
 #include "stile/notifications.hpp"
 #include "values/bytes.hpp"
-#include "values/file.hpp"
 
 namespace stile::node {
 
@@ -80,7 +80,7 @@ class NotificationQueue {
   std::shared_ptr<NotificationQueue> aside_;
   bool folds_repeats_ = false;
   std::map<std::uint64_t, Entry*> latest_;  // If it does: by the sender's incarnation, or null.
-  values::File event_;                      // Made on demand: keeping it true costs system calls.
+  os::File event_;                          // Made on demand: keeping it true costs system calls.
   bool event_is_readable_ = false;
   Doorbell doorbell_;
   // These change under the lock, and are read without it.

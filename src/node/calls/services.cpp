@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "node/regions/ring.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 namespace node {
@@ -42,7 +42,7 @@ bool Services::add(Service service, CallHandler& handler) {
 }
 
 void Services::remove(Service& service) {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
     const std::lock_guard lock(mutex_);
     const auto found = entries_.find(service);

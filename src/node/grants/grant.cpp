@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "node/grants/granted_ranges.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile {
 
@@ -12,7 +12,7 @@ bool Region::is_revoked() const {
 }
 
 Result<Grant> Region::grant(std::span<const ByteRange> ranges, std::optional<Rights> rights) const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   if (registration_.inherited()) return Birth::refusal();
   const node::Registration& region = *registration_;
   if (region.is_revoked()) return fail(Errc::closed, "the region has been revoked");

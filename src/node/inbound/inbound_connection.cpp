@@ -6,10 +6,10 @@
 #include <utility>
 
 #include "lanes/prefetch.hpp"
+#include "os/boot_time.hpp"
+#include "os/page_faults.hpp"
 #include "protocol/dialer/target_lag.hpp"
-#include "values/boot_time.hpp"
 #include "values/check.hpp"
-#include "values/page_faults.hpp"
 
 namespace stile::node {
 namespace {
@@ -26,7 +26,8 @@ constexpr std::size_t kUnchargedBytes = 16 << 10;
 
 // Bytes that the node is too busy to read wait in the kernel, a whole window for every sender,
 // until TCP runs short of memory. So they share a budget, at three connections a sender.
-// Senders of blocks have their own, or a crowd with a few bytes each would leave them part of one.
+// Senders of blocks have their own, or an incast with a few bytes each would leave them part of
+// one.
 protocol::wire::Room room_for_each(std::size_t waiting, std::size_t connected) {
   constexpr std::size_t kBudgetBytes = 256 << 20;
   const auto share_among = [](std::size_t connections) {
@@ -279,8 +280,7 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   end_read(target, now);
   if (channel_->is_waiting()) return Step::unwanted;
   // A read that expired has left bytes in the link, of which its socket will not tell.
-  if (count < wanted && expires != Duration::max() && values::boot_time() >= expires)
-    return Step::all;
+  if (count < wanted && expires != Duration::max() && os::boot_time() >= expires) return Step::all;
   if (count == 0) return Step::nothing;
   return count == wanted ? Step::all : Step::some;
 }
@@ -325,7 +325,7 @@ void InboundConnection::fill_replies(std::span<protocol::Copy> copies) {
     const Bytes later = ahead < copies.size() ? copies[ahead].from : Bytes();
     protocol::Copy& copy = copies[at];
     copy.faulted =
-        !values::try_access(copy.from, [&] { lanes::copy_cold_page(copy.from, copy.to, later); });
+        !os::try_access(copy.from, [&] { lanes::copy_cold_page(copy.from, copy.to, later); });
   }
   channel_->pins.release();
   untold_ = Untold::copy;

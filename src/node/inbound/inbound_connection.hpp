@@ -23,7 +23,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool is_stranger() const { return stranger_; }
   [[nodiscard]] bool is_vouched_for() const { return vouched_for_; }
   [[nodiscard]] bool has_said_hello() const { return said_hello_; }
-  [[nodiscard]] protocol::Crowd& crowd() const { return context_.crowds.at(first_on_link_); }
+  [[nodiscard]] protocol::Incast& incast() const { return context_.incasts.at(first_on_link_); }
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.

@@ -47,7 +47,7 @@ void InboundHealth::note_closed(unsigned lane, const protocol::Greeting& hello, 
   Lane& closed = lanes_[lane];
   const bool same_era = hello.era == era_;
   if (--closed.connections > 0) {
-    // A rival that lost, or one of several lanes of the origin's that came in by this one.
+    // A replacement that lost, or one of several lanes of the origin's that came in by this one.
     if (hello.generation != closed.generation || closed.newest <= closed.generation) return;
     closed.generation = closed.newest;
     if (std::exchange(closed.down, false)) {

@@ -37,7 +37,7 @@ class InboundHealth {
   void note_closed(unsigned lane, const protocol::Greeting& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.
   void note_broken(unsigned lane, std::string_view reason);
-  /// Lent pages that were still wanted have broken their seal. An origin that has given up may
+  /// Lent pages that were still wanted have broken their header. An origin that has given up may
   /// change them, so it is damage only once the origin proves to have been in this era after `now`.
   void suspect_damage(unsigned lane, Instant now) {
     lanes_[lane].spoilt_at = std::min(lanes_[lane].spoilt_at, now);
@@ -51,7 +51,7 @@ class InboundHealth {
     Instant lost_at = kNever;    // While it is not known whether the origin meant that.
     Instant spoilt_at = kNever;  // While it is not known whether that was damage.
     protocol::Generation generation{};
-    protocol::Generation newest{};  // A rival's, while there is one.
+    protocol::Generation newest{};  // A replacement's, while there is one.
     unsigned connections = 0;
     bool fallback = false;
     bool down = false;

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// One turn serves every peer that is dialling, so it is a long one. A backlog that is
-/// not cleared fills with the rivals that the wait provokes.
+/// not cleared fills with the replacements that the wait provokes.
 constexpr int kAcceptsPerTurn = 256;
 /// But a thread that is far behind serves the connections that it has first.
 constexpr int kAcceptsWhileLagging = 16;
@@ -35,7 +35,7 @@ constexpr std::size_t kTurnedAwayPerHello = 32;
 /// An address with no more places than this is not the flood's: an endpoint has two a lane.
 constexpr std::size_t kFewPlaces = 4;
 /// In a flood, and for this long after, all that have a voucher are spared for a long round trip.
-constexpr Duration kAftermath = 2s;
+constexpr Duration kFailureReport = 2s;
 constexpr Duration kLongChance = 500ms;
 /// A replay can use that to stop the backlog. So time for which they take all the places in vain
 /// brings this much doubt. Members waste some too, since they hang up the dials that they can
@@ -192,7 +192,7 @@ bool Listener::turn_away_oldest(std::size_t count, Duration chance, std::size_t 
   }
   if (chance < kFairChance && modest > safe_places) safe_places = 0;
   std::size_t vouched_places = places > 1 ? std::max<std::size_t>(places / 4, 1) : 0;
-  if (futility_ >= flood_level(places)) flooded_until_ = now + kAftermath;
+  if (futility_ >= flood_level(places)) flooded_until_ = now + kFailureReport;
   const bool generous = now < flooded_until_ && doubted_until_ < now + kTolerableDoubt;
   bool told_any = false;
   for (Stranger& each : strangers_) {

@@ -2,8 +2,8 @@
 
 #include "node/devices/landing_copies.hpp"
 #include "node/inbound/inbound_connection.hpp"
-#include "values/boot_time.hpp"
-#include "values/timely.hpp"
+#include "os/boot_time.hpp"
+#include "os/timely.hpp"
 
 namespace stile::node {
 namespace {
@@ -11,7 +11,8 @@ namespace {
 /// Many times what any work under the lock takes, unless it has met a page that is slow to come.
 constexpr std::chrono::milliseconds kLongestWait{20};
 
-/// Longer than a holder is kept from its core. A rival that is put off replaces no dead connection.
+/// Longer than a holder is kept from its core. A replacement that is put off replaces no dead
+/// connection.
 constexpr std::chrono::milliseconds kPleadAfter{250};
 
 /// What a session's lanes take, and its entries in the node's tables.
@@ -109,22 +110,22 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->thread()->is_stuck(clock_now());
 }
 
-protocol::Crowd* Session::crowd(const protocol::TargetChannel& channel) {
+protocol::Incast* Session::incast(const protocol::TargetChannel& channel) {
   const auto* connection = static_cast<const InboundConnection*>(channel.driver);
-  return connection != nullptr ? &connection->crowd() : nullptr;
+  return connection != nullptr ? &connection->incast() : nullptr;
 }
 
 Duration Session::boot_time() {
-  return values::boot_time();
+  return os::boot_time();
 }
 
 std::size_t Session::copy_before(Duration deadline, Bytes from, std::byte* to) {
-  return values::copy_before(deadline, from, to);
+  return os::copy_before(deadline, from, to);
 }
 
 std::optional<std::uint64_t> Session::update_before(Duration deadline, MutableBytes word,
-                                                    const values::Update& change) {
-  return values::update_before(deadline, word, change);
+                                                    const os::Update& change) {
+  return os::update_before(deadline, word, change);
 }
 
 std::shared_ptr<CopyClient> Session::share() {
@@ -178,7 +179,7 @@ std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire:
       .session = id_,
       .verdict = protocol::wire::Verdict::welcome_but_busy,
       .put_off = is_new ? protocol::wire::kPutOffUnwelcomed : std::uint8_t{1},
-      .clock = values::boot_time()};
+      .clock = os::boot_time()};
 }
 
 Instant Session::last_hangup() const {

@@ -110,11 +110,11 @@ class Session final : public std::enable_shared_from_this<Session>,
 
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
-  protocol::Crowd* crowd(const protocol::TargetChannel& channel) override;
+  protocol::Incast* incast(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
   std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
-                                             const values::Update& change) override;
+                                             const os::Update& change) override;
   std::shared_ptr<CopyClient> share() override;
   void handle_copy(memory::EndedCopy& ended) override;
   void handle_free_buffer() override;

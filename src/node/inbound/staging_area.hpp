@@ -20,9 +20,9 @@
 
 #include "node/mutex.hpp"
 #include "node/threads/task.hpp"
+#include "os/pages.hpp"
 #include "protocol/held_operations.hpp"
 #include "stile/address.hpp"
-#include "values/pages.hpp"
 
 namespace stile::node {
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "node/inbound/session.hpp"
-#include "values/heap.hpp"
+#include "os/heap.hpp"
 
 namespace stile::node {
 namespace {
@@ -97,7 +97,7 @@ void Sweeper::let_go(std::shared_ptr<Session> session) {
   session.reset();
   if (freed_bytes_ < kWorthTrimmingBytes) return;
   freed_bytes_ = 0;
-  values::trim_heap();
+  os::trim_heap();
 }
 
 }  // namespace stile::node

@@ -7,9 +7,9 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "config/cluster_key.hpp"
 #include "node/context.hpp"
-#include "values/cluster_key.hpp"
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::node {
 namespace {
@@ -43,13 +43,13 @@ Result<std::vector<ClusterKey>> settle_keys(Config& config) {
       config.key || !config.key_file.empty() ? nullptr : ::secure_getenv(kVariable);
   if (named != nullptr) config.key_file = named;
   if (!config.key_file.empty()) {
-    auto keys = values::load_keys(config.key_file);
+    auto keys = config::load_keys(config.key_file);
     if (!keys && !config.key) {
       if (named == nullptr) return keys;
       return fail(keys.error().code(), fmt::format("{}: {}", kVariable, keys.error().message()));
     }
     // Settings that were read before a rotation have a copy of a key that is now withdrawn.
-    if (!config.key || values::was_read_from(*config.key, config.key_file)) {
+    if (!config.key || config::was_read_from(*config.key, config.key_file)) {
       if (!keys) keys = std::vector{*config.key};  // Until the file can be read.
       std::error_code ignored;
       config.key_file = absolute(config.key_file, ignored);
@@ -73,7 +73,7 @@ class KeyKeeper::Follower {
                                                    [&] { return keeper_ == nullptr; });) {
       try {
         lock.unlock();
-        auto keys = values::load_keys(file_);
+        auto keys = config::load_keys(file_);
         lock.lock();
         if (keeper_ == nullptr) break;
         const Result<bool> result = adopt(std::move(keys));
@@ -132,7 +132,7 @@ Status KeyKeeper::start(std::vector<ClusterKey> keys, const std::filesystem::pat
   if (file.empty()) return {};
   follower_ = std::make_shared<Follower>(*this, file, std::move(keys));
   try {
-    thread_ = values::start_thread([follower = follower_] { follower->run(); });
+    thread_ = os::start_thread([follower = follower_] { follower->run(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot follow the key file: {}", error.what()));
   }

@@ -10,7 +10,7 @@
 #include "node/devices/stager.hpp"
 #include "node/directory.hpp"
 #include "node/outbound/outbound_connection.hpp"
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -30,7 +30,7 @@ constexpr std::size_t kMostClosingEndpoints = 256;
 constexpr std::chrono::milliseconds kLongestWaitToBeFreed{100};
 
 protocol::EndpointId random_id() {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   protocol::EndpointId id{};
   randombytes_buf(&id, sizeof id);
   return id;
@@ -74,7 +74,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
   origin_.expect(lanes_.expected());
   origin_.dedicate_to(lanes_.sole_owner());
   if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
-  set_standing({.timed = true});
+  set_urgency({.timed = true});
 }
 
 Outbound::~Outbound() = default;
@@ -99,7 +99,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     if (more && pages < kMostPagesPerTurn && (untold || now < until)) continue;
 
     keep_time(now);
-    set_standing(origin.standing(now));
+    set_urgency(origin.urgency(now));
     const bool batch = taken >= kBatchCommands;
     if (untold || origin->is_in_doubt(now))
       return {.batch = batch, .line = Line::urgent, .at = timer_};
@@ -375,14 +375,14 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
   } else if (channel.driver != nullptr) {
     auto& connection = *static_cast<OutboundConnection*>(channel.driver);
     if (channel.invited) outbound_.last_woken_ = connection.thread();
-    connection.set_standing(standing(clock_now()));
+    connection.set_urgency(urgency(clock_now()));
     connection.wake(&signals);
   } else if (channel.is_closed()) {
     outbound_.origin_.handle_closed(channel, clock_now());
   } else {
     const auto connection =
         std::make_shared<OutboundConnection>(outbound_.shared_from_this(), channel);
-    connection->set_standing(standing(clock_now()));
+    connection->set_urgency(urgency(clock_now()));
     const Line usual = outbound_.origin_.has_backlog() ? Line::bulk : Line::small;
     outbound_.context_->scheduler.adopt(connection, channel.dial.is_urgent() ? Line::urgent : usual,
                                         &signals);
@@ -428,7 +428,7 @@ bool Outbound::wind_up() {
 }
 
 void Outbound::close() noexcept {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   submissions_.close(Error(Errc::closed));
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
     try {

@@ -12,7 +12,7 @@
 
 #include "node/completions.hpp"
 #include "node/context.hpp"
-#include "node/outbound/aftermath.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "node/outbound/issue_times.hpp"
 #include "node/outbound/key_witness.hpp"
 #include "node/outbound/outbound_health.hpp"
@@ -63,7 +63,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
       return std::exchange(outbound_.knocked_in_, period) != period;
     }
     [[nodiscard]] Peer& peer() const { return *outbound_.peer_; }
-    [[nodiscard]] Standing standing(Instant now) const {
+    [[nodiscard]] Urgency urgency(Instant now) const {
       const protocol::Origin& origin = outbound_.origin_;
       return {
           .timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.part_.follows};
@@ -140,7 +140,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
-  [[nodiscard]] Aftermath aftermath() const;
+  [[nodiscard]] FailureReport failure_report() const;
   /// The one that it works with, unless that may be only a neighbour of the peer. Else unknown.
   [[nodiscard]] protocol::Incarnation sure_process() const;
   [[nodiscard]] Context& context() const { return *context_; }

@@ -58,9 +58,9 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
   if (slices.empty()) return Step::nothing;
 
   const std::size_t offered = total_size(slices);
-  // A caller that changes a buffer too soon breaks its seal, and would every time.
+  // A caller that changes a buffer too soon breaks its header, and would every time.
   const lanes::Handling handling{.lendable = channel_.output.lendable_slices(),
-                                 .snapshot = channel_.output.is_reissue()};
+                                 .snapshot = channel_.output.is_retransmission()};
   const std::size_t count = bursts_.write(*link_, slices, handling, rate,
                                           context_.trains.load(std::memory_order_relaxed));
   turn.bytes += count;
@@ -70,7 +70,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
   const auto origin = access();
   origin->end_write(channel_, count, now);
   turn.must_knock |= channel_.is_up() && channel_.route != 0 && origin.is_time_to_knock(now);
-  set_standing(origin.standing(now));
+  set_urgency(origin.urgency(now));
   for_replies = room_for_replies(origin);
   return !blocked_ && origin->has_more_to_write(channel_) ? Step::all : Step::some;
 }
@@ -107,7 +107,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
         was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
     if (active || count > 0) note_heard(origin, is_answer, silent_since, now);
     if (count > 0) origin.seeker().share_proof(dialled_);
-    set_standing(origin.standing(now));
+    set_urgency(origin.urgency(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();

@@ -1,5 +1,5 @@
 // Turns what happens to an endpoint's connections into changes of its lanes. A dead
-// lane is dialled many times a second, and rivals come and go; none of that is news.
+// lane is dialled many times a second, and replacements come and go; none of that is news.
 #pragma once
 
 #include <string_view>

@@ -47,7 +47,7 @@ protocol::Incarnation Outbound::sure_process() const {
   return is_sure ? origin_.last_met() : protocol::Incarnation::unknown;
 }
 
-Aftermath Outbound::aftermath() const {
+FailureReport Outbound::failure_report() const {
   const std::lock_guard lock(mutex_);
   const auto failure = origin_.failure().value_or(protocol::Origin::Failure());
   const bool is_presumed = failure.code == Errc::peer_restarted && failure.unsent &&

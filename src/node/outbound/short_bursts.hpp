@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "lanes/sealer.hpp"
+#include "lanes/record_writer.hpp"
 #include "protocol/rate.hpp"
 
 namespace stile::node {

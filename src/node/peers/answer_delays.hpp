@@ -9,7 +9,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "lanes/seal.hpp"
+#include "lanes/record.hpp"
 #include "node/mutex.hpp"
 #include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"

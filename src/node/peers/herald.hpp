@@ -13,7 +13,7 @@ namespace stile::node {
 
 class Herald final : public Task {
  public:
-  explicit Herald(const Roster& roster) : roster_(roster) { set_standing({.overdue = true}); }
+  explicit Herald(const Roster& roster) : roster_(roster) { set_urgency({.overdue = true}); }
 
   /// From any thread. An endpoint has found its peer failed.
   void handle_failure(Instant now);

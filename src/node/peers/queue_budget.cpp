@@ -1,6 +1,6 @@
 #include "node/peers/queue_budget.hpp"
 
-#include "values/heap.hpp"
+#include "os/heap.hpp"
 
 namespace stile::node {
 namespace {
@@ -54,7 +54,7 @@ void QueueBudget::call_for_trim() {
 Task::Next QueueBudget::run(std::uint32_t /*events*/) {
   Instant at = trim_at_;
   if (clock_now() < at || !trim_at_.compare_exchange_strong(at, kNever)) return {.at = at};
-  values::trim_heap();
+  os::trim_heap();
   return {};
 }
 

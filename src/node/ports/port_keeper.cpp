@@ -12,8 +12,8 @@
 
 #include "lanes/ports/main_address.hpp"
 #include "memory/current_gpu.hpp"
+#include "os/thread.hpp"
 #include "values/errno_text.hpp"
-#include "values/thread.hpp"
 
 namespace stile::node {
 namespace {
@@ -74,10 +74,10 @@ Result<std::unique_ptr<PortKeeper>> PortKeeper::start(Context& context, Director
   // A wildcard never moves, but which addresses are its own does.
   if (std::ranges::all_of(keeper->names_, &PortName::is_loopback)) return keeper;
 
-  keeper->stop_signal_ = values::File(::eventfd(0, EFD_CLOEXEC));
+  keeper->stop_signal_ = os::File(::eventfd(0, EFD_CLOEXEC));
   if (!keeper->stop_signal_) return lanes::system_failure("follow the ports");
   try {
-    keeper->thread_ = values::start_thread([self = keeper.get()] { self->follow(); });
+    keeper->thread_ = os::start_thread([self = keeper.get()] { self->follow(); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot follow the ports: {}", error.what()));
   }

@@ -67,7 +67,7 @@ class PortKeeper {
   std::vector<std::shared_ptr<Listener>> unadopted_;  // Until the address has their lanes.
   std::optional<ports::HostChanges> changes_;         // Empty in a sandbox without netlink.
   std::array<std::optional<ports::NeighbourTable>, 2> neighbours_;  // IPv6's and IPv4's.
-  values::File stop_signal_;
+  os::File stop_signal_;
   std::thread thread_;
 };
 

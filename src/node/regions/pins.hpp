@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <thread>
 
-#include "values/uncancellable.hpp"
+#include "os/uncancellable.hpp"
 
 namespace stile::node {
 
@@ -33,7 +33,7 @@ class Pins {
   /// wait for bytes.
   void await_unpinned() const {
     if (!is_pinned()) return;
-    const values::Uncancellable uncancellable;
+    const os::Uncancellable uncancellable;
     while (is_pinned()) std::this_thread::sleep_for(std::chrono::microseconds(10));
   }
 

@@ -10,7 +10,7 @@
 #include "node/grants/granted_ranges.hpp"
 #include "node/regions/ring.hpp"
 #include "node/tickets/ticketed_view.hpp"
-#include "values/boot_time.hpp"
+#include "os/boot_time.hpp"
 
 namespace stile::node {
 namespace {
@@ -238,7 +238,7 @@ bool SessionRegions::is_in_doubt(const protocol::Device& device) const {
 }
 
 std::optional<std::int64_t> SessionRegions::read_clock() {
-  return values::boot_time().count();
+  return os::boot_time().count();
 }
 
 }  // namespace stile::node

@@ -73,7 +73,7 @@ class Registration : public protocol::RegionView,
 
 /// A registration as another key shows it, through a gate. Whoever has it pinned has the
 /// registration pinned too.
-class GatedView : public protocol::RegionView, public protocol::Gate {
+class GatedView : public protocol::RegionView, public protocol::AccessCheck {
  public:
   GatedView(const GatedView&) = delete;
   GatedView& operator=(const GatedView&) = delete;

@@ -22,11 +22,11 @@
 #include "lanes/socket.hpp"
 #include "node/threads/scheduler.hpp"
 #include "node/threads/work_log.hpp"
+#include "os/core_claim.hpp"
+#include "os/spin.hpp"
+#include "os/thread.hpp"
+#include "os/uncancellable.hpp"
 #include "values/check.hpp"
-#include "values/core_claim.hpp"
-#include "values/spin.hpp"
-#include "values/thread.hpp"
-#include "values/uncancellable.hpp"
 
 namespace stile::node {
 namespace {
@@ -64,8 +64,8 @@ constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 struct Figures {
   Survey survey;
   WorkLog work_log;
-  values::CoreClaim claim;
-  std::size_t cores = values::Cores::allowed().size();
+  os::CoreClaim claim;
+  std::size_t cores = os::Cores::allowed().size();
 };
 thread_local Figures* figures = nullptr;
 
@@ -78,11 +78,11 @@ Duration thread_cpu_time() {
 }  // namespace
 
 Status IoThread::start() {
-  values::File epoll(epoll_create1(EPOLL_CLOEXEC));
-  values::File clock(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
-  values::File bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  os::File epoll(epoll_create1(EPOLL_CLOEXEC));
+  os::File clock(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  os::File bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // An edge needs no read.
-  const auto add = [&](const values::File& file, values::File* known_as) {
+  const auto add = [&](const os::File& file, os::File* known_as) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = known_as}};
     return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, file.get(), &event) == 0;
   };
@@ -96,7 +96,7 @@ Status IoThread::start() {
   };
   trade();
   try {
-    thread_ = values::start_thread([this] {
+    thread_ = os::start_thread([this] {
       work();
       first_has_ended_ = true;
     });
@@ -131,7 +131,7 @@ void IoThread::deliver(Task& task, Signals* signals) {
 }
 
 void IoThread::signal() const {
-  const values::Uncancellable uncancellable;
+  const os::Uncancellable uncancellable;
   eventfd_write(bell_.get(), 1);
 }
 
@@ -150,7 +150,7 @@ Duration IoThread::worked_since(Instant then) {
 bool IoThread::is_runnable() const {
   std::array<char, 64> path{};
   fmt::format_to_n(path.data(), path.size() - 1, "/proc/self/task/{}/stat", system_id_.load());
-  const values::File file(::open(path.data(), O_RDONLY | O_CLOEXEC));
+  const os::File file(::open(path.data(), O_RDONLY | O_CLOEXEC));
   std::array<char, 64> text{};
   if (!file || ::read(file.get(), text.data(), text.size() - 1) <= 0) return false;
   // "4711 (stile-io) R 1 ...".
@@ -221,9 +221,9 @@ void IoThread::take_mail() {
 void IoThread::make_ready(Task& task) {
   if (task.away_ || task.is_queued()) return;
   task.queued_at_ = Task::stamp(std::max(polled_at_, worked_at_));
-  const Standing standing = task.standing_.load(std::memory_order_relaxed);
-  if (standing.overdue) task.join(Line::overdue);
-  task.set_follower(standing.follower);
+  const Urgency urgency = task.urgency_.load(std::memory_order_relaxed);
+  if (urgency.overdue) task.join(Line::overdue);
+  task.set_follower(urgency.follower);
   const bool first = task.line_ == Line::overdue && task.in_handshake_ && task.events_ != 0;
   first ? ready_.push_first(task, task.line_) : ready_.push(task, task.line_);
   ready_with_lanes_ += task.has_lane() ? 1 : 0;
@@ -237,10 +237,10 @@ void IoThread::promote_those_kept_waiting() {
   const auto promote = [&](Line line, Duration longest) {
     ready_.promote(line, [&](Queued& item) {
       auto& task = static_cast<Task&>(item);
-      const Standing standing = task.standing_.load(std::memory_order_relaxed);
-      if (!standing.timed || task.waited(now) < longest) return false;
+      const Urgency urgency = task.urgency_.load(std::memory_order_relaxed);
+      if (!urgency.timed || task.waited(now) < longest) return false;
       task.join(Line::overdue);
-      task.set_follower(standing.follower);
+      task.set_follower(urgency.follower);
       return true;
     });
   };
@@ -398,7 +398,7 @@ std::size_t IoThread::cores_to_claim(Instant now) const {
 
 // A claim is given up if another process turns out to want those cores.
 void IoThread::keep_to_own_cores(Instant now) {
-  values::CoreClaim& claim = figures->claim;
+  os::CoreClaim& claim = figures->claim;
   const std::size_t width = cores_to_claim(now);
   const bool contested = core_wait_.share() > kContestedShare;
   if (claim.width() != width) claim.release();
@@ -437,7 +437,7 @@ void IoThread::wait_for_work() {
     } else if (now - polled_at_ >= kPollEvery || scheduler_.busy_poll() > Duration()) {
       poll(false);
     } else {
-      values::spin_politely();
+      os::spin_politely();
     }
   }
   if (now - worked_at_ >= kLongSleep) rested_at_ = now;

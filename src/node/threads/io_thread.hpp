@@ -17,9 +17,9 @@
 
 #include "node/threads/load.hpp"
 #include "node/threads/task.hpp"
+#include "os/cores.hpp"
+#include "os/file.hpp"
 #include "stile/error.hpp"
-#include "values/cores.hpp"
-#include "values/file.hpp"
 
 namespace stile::node {
 
@@ -125,10 +125,10 @@ class IoThread {
 
   // Fixed before it starts.
   Scheduler& scheduler_;
-  values::Cores cores_;  // Empty if it runs wherever its maker may.
-  values::File epoll_;
-  values::File clock_;
-  values::File bell_;
+  os::Cores cores_;  // Empty if it runs wherever its maker may.
+  os::File epoll_;
+  os::File clock_;
+  os::File bell_;
   std::thread thread_;
   std::atomic<bool> first_has_ended_ = false;
   std::atomic<bool> started_{false};

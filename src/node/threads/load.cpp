@@ -5,7 +5,7 @@
 #include <array>
 #include <charconv>
 
-#include "values/file.hpp"
+#include "os/file.hpp"
 
 namespace stile::node {
 namespace {
@@ -26,7 +26,7 @@ void CoreWait::look(Instant now, float load) {
   passed_over_ = 0;
   looked_at_ = now;
   // Nanoseconds on a core, and waiting for one: "156417 70037 2".
-  const values::File file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  const os::File file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   std::array<char, 64> text{};
   if (!file || ::read(file.get(), text.data(), text.size() - 1) <= 0) return;
   std::array<Duration::rep, 2> times{};

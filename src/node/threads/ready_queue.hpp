@@ -27,7 +27,7 @@ namespace stile::node {
 
 enum class Line : std::uint8_t {
   /// What deadlines hang on: timers and handshakes. From half the time down to a quarter.
-  /// With more, the rivals that slow answers provoke would keep the answers slow for ever.
+  /// With more, the replacements that slow answers provoke would keep the answers slow for ever.
   urgent,
   /// The tasks of an endpoint that has waited long for progress. Up to three quarters of the rest.
   /// A failover is a dozen short turns, and on a full thread each would wait for everyone's work.

@@ -6,7 +6,7 @@
 #include <new>
 #include <utility>
 
-#include "values/descriptors.hpp"
+#include "os/descriptors.hpp"
 
 namespace stile::node {
 namespace {
@@ -27,7 +27,7 @@ Scheduler::Scheduler() {
 }
 
 Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Duration busy_poll) {
-  values::grow_descriptor_table(8192);  // Better now than when a thousand peers connect.
+  os::grow_descriptor_table(8192);  // Better now than when a thousand peers connect.
   {
     const std::lock_guard lock(mutex_);
     most_threads_ = most_threads;
@@ -68,7 +68,7 @@ void Scheduler::assign_homes(std::span<const Lane> lanes) {
   }
 }
 
-IoThread& Scheduler::add_thread(const values::Cores& cores) {
+IoThread& Scheduler::add_thread(const os::Cores& cores) {
   IoThread& thread = *(threads_[count_] = std::make_unique<IoThread>(*this));
   thread.cores_ = cores;
   ++count_;
@@ -135,7 +135,7 @@ IoThread* Scheduler::home(unsigned lane) {
 // Only copying gets threads beyond the homes. Small work gets cheaper by waiting, so a crowd of
 // chatty peers would fill any number, and take the cores from whoever has blocks to move.
 IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now) {
-  const values::Cores& cores = homes_[lane]->cores_;
+  const os::Cores& cores = homes_[lane]->cores_;
   const auto is_open = [&](const IoThread& thread) {
     return thread.cores_ == cores &&
            (line == Line::bulk || std::ranges::count(homes_, &thread) > 0);
@@ -162,7 +162,7 @@ IoThread* Scheduler::find_room(unsigned lane, Line line, float load, Instant now
   return best;
 }
 
-IoThread* Scheduler::recruit(const values::Cores& cores) noexcept try {
+IoThread* Scheduler::recruit(const os::Cores& cores) noexcept try {
   std::size_t there = 0;
   for (const auto& thread : threads()) {
     if (thread->cores_ != cores) continue;

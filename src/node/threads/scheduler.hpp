@@ -17,9 +17,9 @@
 #include "node/threads/io_thread.hpp"
 #include "node/threads/task.hpp"
 #include "node/threads/watchdog.hpp"
+#include "os/cores.hpp"
 #include "stile/address.hpp"
 #include "stile/error.hpp"
-#include "values/cores.hpp"
 
 namespace stile::node {
 
@@ -28,7 +28,7 @@ class Scheduler {
   static constexpr unsigned kMaxThreads = 256;
 
   struct Lane {
-    values::Cores cores{};  ///< Empty for any.
+    os::Cores cores{};  ///< Empty for any.
     bool fallback = false;
   };
 
@@ -77,8 +77,8 @@ class Scheduler {
 
   // With the lock held.
   void assign_homes(std::span<const Lane> lanes);
-  IoThread& add_thread(const values::Cores& cores);
-  [[nodiscard]] IoThread* recruit(const values::Cores& cores) noexcept;
+  IoThread& add_thread(const os::Cores& cores);
+  [[nodiscard]] IoThread* recruit(const os::Cores& cores) noexcept;
   [[nodiscard]] bool is_running(IoThread& thread) noexcept;
 
   [[nodiscard]] std::span<const std::unique_ptr<IoThread>> threads() const {

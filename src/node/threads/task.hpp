@@ -33,7 +33,7 @@ inline Instant trim_time(Instant now) {
 struct HeldUp : std::exception {};
 
 /// Of an endpoint's tasks, on which its two seconds hang.
-struct Standing {
+struct Urgency {
   /// If the task is long kept in the small or the bulk line, it counts as overdue.
   bool timed : 1 = false;
   bool overdue : 1 = false;   ///< It joins that line whenever it is woken.
@@ -82,7 +82,7 @@ class Task : public Queued {
   void wake(Signals* signals = nullptr) { post(kRun, signals); }
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Instant at, Signals* signals = nullptr);
-  void set_standing(Standing standing) { standing_.store(standing, std::memory_order_relaxed); }
+  void set_urgency(Urgency urgency) { urgency_.store(urgency, std::memory_order_relaxed); }
   [[nodiscard]] IoThread* thread() const { return thread_.load(std::memory_order_acquire); }
 
  protected:
@@ -131,7 +131,7 @@ class Task : public Queued {
   Task* next_in_inbox_ = nullptr;
   std::atomic<Instant> wanted_at_{kNever};
   std::atomic<std::uint8_t> mail_{kPosted};
-  std::atomic<Standing> standing_{};
+  std::atomic<Urgency> urgency_{};
 
   // Its own thread's.
   bool finished_ : 1 = false;

@@ -9,7 +9,7 @@
 #include <system_error>
 
 #include "node/threads/scheduler.hpp"
-#include "values/thread.hpp"
+#include "os/thread.hpp"
 
 namespace stile::node {
 namespace {
@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 /// A run is seen twice before it is taken for blocked, at least so far apart.
 constexpr Duration kTick = 25ms;
 /// Longer than a wait for a lock whose holder has lost its core.
-constexpr Duration kPatience = 75ms;
+constexpr Duration kTimeout = 75ms;
 /// Where one run is blocked a crowd may follow, and each must not cost the others that long.
 constexpr Duration kHurriedTick = 1ms;
 /// By then a stand-in has begun its first run, which may be the next of that crowd.
@@ -33,7 +33,7 @@ constexpr Duration kRetryStartAfter = 200ms;
 }  // namespace
 
 Status Watchdog::start() try {
-  thread_ = values::start_thread([this] { watch(); });
+  thread_ = os::start_thread([this] { watch(); });
   return {};
 } catch (const std::system_error& error) {
   return fail(Errc::system, std::string("cannot start a thread: ") + error.what());
@@ -67,13 +67,13 @@ void Watchdog::watch() {
     if (quiet_for >= kDormantAfter) dormant_ = true;
     const unsigned surplus_before = surplus_;
     const std::optional<Duration> longest_run =
-        look(sightings, tick, surplus_ > 0 ? kHurriedTick : kPatience);
+        look(sightings, tick, surplus_ > 0 ? kHurriedTick : kTimeout);
     if (longest_run) {
       dormant_ = false;
       quiet_for = {};
     }
     // Each wakeup costs as much as a small operation, so it sleeps until a run could be overdue.
-    tick = surplus_ > 0 ? kHurriedTick : std::max(kPatience - longest_run.value_or(0ms), kTick);
+    tick = surplus_ > 0 ? kHurriedTick : std::max(kTimeout - longest_run.value_or(0ms), kTick);
     if (surplus_ > surplus_before) tick = kTimeToStandIn;
     quiet_for += tick;
     std::erase_if(stand_ins_, [](StandIn& each) {
@@ -93,7 +93,7 @@ void Watchdog::watch() {
 }
 
 std::optional<Duration> Watchdog::look(std::span<Sighting> sightings, Duration tick,
-                                       Duration patience) {
+                                       Duration timeout) {
   bool active = false;
   Duration longest{};
   const auto threads = scheduler_.threads();
@@ -105,13 +105,13 @@ std::optional<Duration> Watchdog::look(std::span<Sighting> sightings, Duration t
     active |= turn != seen.turn || IoThread::is_a_run(turn);
     if (turn != seen.turn) {
       seen = {.turn = turn};
-      if (IoThread::is_a_run(turn) && patience > kTick) {
-        seen.unchanged_for = std::min(thread.time_in_run(clock_now()), patience - kTick);
+      if (IoThread::is_a_run(turn) && timeout > kTick) {
+        seen.unchanged_for = std::min(thread.time_in_run(clock_now()), timeout - kTick);
       }
     } else if (IoThread::is_a_run(turn) && !seen.relieved) {
       seen.unchanged_for += tick;
       // One that only lacks a core would be joined in the queue by its stand-in.
-      seen.relieved = seen.unchanged_for >= patience && surplus_ < kMostBlockedRuns &&
+      seen.relieved = seen.unchanged_for >= timeout && surplus_ < kMostBlockedRuns &&
                       !thread.is_runnable() && relieve(thread, turn);
     }
     longest = std::max(longest, seen.unchanged_for);
@@ -125,7 +125,7 @@ bool Watchdog::relieve(IoThread& thread, std::uint64_t turn) noexcept {
   ++surplus_;
   try {
     std::list<StandIn> one(1);
-    one.front().thread = values::start_thread([&thread, turn, &ended = one.front().ended] {
+    one.front().thread = os::start_thread([&thread, turn, &ended = one.front().ended] {
       thread.stand_in(turn);
       ended = true;
     });

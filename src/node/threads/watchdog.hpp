@@ -53,7 +53,7 @@ class Watchdog {
   void rouse();
   void watch();
   /// How long the longest run has lasted. Nothing if there has been none since the last look.
-  std::optional<Duration> look(std::span<Sighting> sightings, Duration tick, Duration patience);
+  std::optional<Duration> look(std::span<Sighting> sightings, Duration tick, Duration timeout);
   [[nodiscard]] bool relieve(IoThread& thread, std::uint64_t turn) noexcept;
 
   Scheduler& scheduler_;

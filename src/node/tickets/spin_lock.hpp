@@ -5,7 +5,7 @@
 #include <chrono>
 #include <thread>
 
-#include "values/spin.hpp"
+#include "os/spin.hpp"
 
 namespace stile::node {
 
@@ -14,7 +14,7 @@ class SpinLock {
   void lock() {
     for (unsigned spins = 0; is_locked_.exchange(true, std::memory_order_acquire); ++spins) {
       // The holder has then lost its core, which a yield need not give back.
-      spins < kMostSpins ? values::spin_politely() : std::this_thread::sleep_for(kNap);
+      spins < kMostSpins ? os::spin_politely() : std::this_thread::sleep_for(kNap);
     }
   }
   void unlock() { is_locked_.store(false, std::memory_order_release); }

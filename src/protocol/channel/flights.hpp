@@ -17,7 +17,7 @@ enum class Direction : std::uint8_t { out, in };
 /// A bundle that a channel has taken and the target has not acknowledged.
 struct Flight {
   Range range;
-  bool reissue = false;
+  bool retransmit = false;
   std::size_t bytes = 0;
   std::size_t reply_bytes = 0;    ///< Those of them that are for gets, unless they are few.
   std::size_t backlog_bytes = 0;  ///< What the channel owed in its direction, with it.

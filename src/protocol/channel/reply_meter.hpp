@@ -6,7 +6,7 @@
 
 namespace stile::protocol {
 
-/// Replies that a twin has overtaken are no goodput, and are not counted.
+/// Replies that a duplicate has overtaken are no goodput, and are not counted.
 class ReplyMeter {
  public:
   void note_reply(bool is_duplicate) { brings_duplicates_ = is_duplicate; }

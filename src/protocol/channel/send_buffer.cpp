@@ -24,7 +24,7 @@ std::span<const Bytes> SendBuffer::gather(Sequence floor, BufferUse& in_use) {
   for (auto at = payloads_.head(); at != payloads_.tail(); ++at) {
     const auto& [sequence, unsent] = payloads_[at];
     if (sequence < floor) {
-      // A twin got there first, so the target discards the rest of this one.
+      // A duplicate got there first, so the target discards the rest of this one.
       STILE_RARE("origin: frame finished with filler");
       slices_.push_back(Bytes(kFiller).first(unsent.size()));
     } else {

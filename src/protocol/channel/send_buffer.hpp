@@ -21,8 +21,8 @@ class SendBuffer {
   [[nodiscard]] bool is_blocked() const { return blocked_; }
 
   [[nodiscard]] ByteQueue& frames() { return frames_; }
-  void begin_bundle(bool reissue, bool lend) {
-    reissue_ = reissue;
+  void begin_bundle(bool retransmit, bool lend) {
+    retransmit_ = retransmit;
     lends_ = lend;
   }
   void add_payload(Sequence sequence, Bytes bytes) { payloads_.push({sequence, bytes}); }
@@ -31,7 +31,7 @@ class SendBuffer {
   /// The driver need not copy the last so many slices.
   [[nodiscard]] std::size_t lendable_slices() const { return lends_ ? payloads_.size() : 0; }
   /// The payloads have been sent before.
-  [[nodiscard]] bool is_reissue() const { return reissue_; }
+  [[nodiscard]] bool is_retransmission() const { return retransmit_; }
 
   /// Until uncork(), only the probe at its front is offered.
   void cork_behind(std::size_t probe_bytes) {
@@ -62,7 +62,7 @@ class SendBuffer {
   std::uint8_t uncorked_bytes_ = 0;
   // The driver reads these without the lock, so only its own calls may write their byte.
   bool lends_ : 1 = false;
-  bool reissue_ : 1 = false;
+  bool retransmit_ : 1 = false;
   Ring<Payload> payloads_;
   std::vector<Bytes> slices_;
 };

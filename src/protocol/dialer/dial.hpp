@@ -29,7 +29,7 @@ class Dial {
   /// No lane has been heard from lately, so the deadline may hang on it.
   [[nodiscard]] bool is_urgent() const { return urgent_; }
   /// Its lane had a connection when it began.
-  [[nodiscard]] bool is_rival() const { return rival_; }
+  [[nodiscard]] bool is_replacement() const { return replacement_; }
   /// The only other lane has fallen silent, and it takes an answer by this one to move its work.
   [[nodiscard]] bool is_relief() const { return relief_; }
   /// It only takes a later deadline to the target, which hangs up on reading its hello.
@@ -81,7 +81,7 @@ class Dial {
   Turn turn_ = Turn::none;
   bool spare_ : 1 = false;
   bool urgent_ : 1 = false;
-  bool rival_ : 1 = false;
+  bool replacement_ : 1 = false;
   bool renewal_ : 1 = false;
   // The driver reads those without the lock, so these must not share their byte.
   bool : 0;

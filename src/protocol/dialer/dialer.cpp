@@ -18,14 +18,14 @@ constexpr std::uint8_t kSteadyUse = 64;
 Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
   if (!lane.is_up()) return {};
   return std::min(now, lane.current->mute_since()) +
-         std::min(kTimeoutsPerRival * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
+         std::min(kTimeoutsPerReplacement * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
 }
 
-/// Whether a rival that has run out of time is the better one to keep. Otherwise a
+/// Whether a replacement that has run out of time is the better one to keep. Otherwise a
 /// connection from before an outage would stay, and between slow nodes none of its
-/// rivals would live long enough to finish a handshake.
-bool has_overtaken(const OriginChannel& rival, const OriginChannel& current, Instant now) {
-  if (rival.state != State::greeting) return false;
+/// replacements would live long enough to finish a handshake.
+bool has_overtaken(const OriginChannel& replacement, const OriginChannel& current, Instant now) {
+  if (replacement.state != State::greeting) return false;
   if (current.state == State::dialling) return true;
   return (current.is_up() ? current.mute_since() : current.dial.greeted_at()) <=
          now - kPeerDeadline / 2;
@@ -46,7 +46,7 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
     while (lane.gone && lane.current != nullptr) paths_.hang_up(*lane.current);
   }
   for (const auto& channel : paths_.channels()) {
-    if (is_scout(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
+    if (is_parallel_dial(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
   }
   STILE_RARE_IF(led_by_fallback_, "lanes: the lane given is a fallback");
   choose_carriers(now);
@@ -57,9 +57,9 @@ Instant Dialer::tend(const Times& times) {
   if (!next) {
     if (tend_while_saturated(times)) return kNever;
     tend_freely(times);
-    next = send_scouts(times.now);
+    next = send_parallel_dials(times.now);
   }
-  recall_scouts(times.now);
+  recall_parallel_dials(times.now);
   return *next;
 }
 
@@ -73,7 +73,7 @@ void Dialer::tend_freely(const Times& times) {
   }
   const bool fell_silent = !is_wide() && fabric_works();
   search();
-  // Behind a queue only one goes, and a crowd must not all choose the same.
+  // Behind a queue only one goes, and an incast must not all choose the same.
   if (Path* const first = first_lane(); first != nullptr && is_behind_a_queue())
     tend_lane(*first, now);
   for (Path& lane : paths_.lanes()) {
@@ -107,7 +107,7 @@ bool Dialer::one_lane_will_do(const Times& times) const {
     since =
         std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
   }
-  return times.now - since < std::max({times.probe_timeout, own_wait, patience()});
+  return times.now - since < std::max({times.probe_timeout, own_wait, handshake_timeout()});
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
@@ -130,19 +130,19 @@ void Dialer::tend_lane(Path& lane, Instant now) {
     lane.current = dial(lane, now);
     return;
   }
-  if (!is_time_for_a_rival(lane, now)) return;
-  if (lane.rival != nullptr && has_overtaken(*lane.rival, *lane.current, now)) {
-    give_way_to_rival(lane, now);
-  } else if (lane.rival != nullptr && lane.rival->state != State::dialling) {
-    paths_.hang_up(*lane.rival);
+  if (!is_time_for_a_replacement(lane, now)) return;
+  if (lane.replacement != nullptr && has_overtaken(*lane.replacement, *lane.current, now)) {
+    give_way_to_replacement(lane, now);
+  } else if (lane.replacement != nullptr && lane.replacement->state != State::dialling) {
+    paths_.hang_up(*lane.replacement);
   }
-  // One that has not said hello goes on as a scout.
-  lane.rival = dial(lane, now);
+  // One that has not said hello goes on as a parallel dial.
+  lane.replacement = dial(lane, now);
 }
 
 // A fabric that has passed no data has had its try, or each new connection would take the work
 // back.
-void Dialer::give_way_to_rival(Path& lane, Instant now) {
+void Dialer::give_way_to_replacement(Path& lane, Instant now) {
   lane.redials.lost_connection_ |= lane.is_up();
   if (fabric_on_probation_ && !lane.current->flights.empty()) lane.lost_work_at = now;
   paths_.hang_up(*lane.current);
@@ -156,7 +156,7 @@ Duration Dialer::longest_timeout() const {
   return timeout;
 }
 
-bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
+bool Dialer::is_time_for_a_replacement(const Path& lane, Instant now) const {
   const Instant since = lane.current->mute_since();
   if (since == kNever || waits_in_backlog(lane) || now < advances_until(lane)) return false;
   const bool heard = hears_the_peer(now);
@@ -171,23 +171,24 @@ bool Dialer::is_time_for_a_rival(const Path& lane, Instant now) const {
   Duration pause = heard ? std::clamp((now - since) / 32, kSlowestTick, kAskAgain) : kAskAgain;
   pause = std::max(pause, own_delay());
   const Duration handshake = kRoundTripsPerDial * paths_.min_rtt();
-  if (lane.rival == nullptr) {
+  if (lane.replacement == nullptr) {
     // A full queue drops all the dials that come at one moment, so the next ones are spread out.
     const Duration stagger = kAskAgain * raw(lane.current->lane) / std::ssize(paths_.lanes());
     return now - since >= std::max(pause, handshake) + (heard || lane.is_up() ? 0ns : stagger);
   }
-  // Rivals that were replaced in mid-handshake would never win. A peer that has not been met may
-  // be behind any queue.
+  // Replacements that were replaced in mid-handshake would never win. A peer that has not been met
+  // may be behind any queue.
   const Duration queued = std::max(handshake, timeout == 0ns ? kLongestTimeout : timeout);
-  const OriginChannel& rival = *lane.rival;
-  const Duration trip =
-      rival.state == State::dialling ? 0ns : rival.last_step() - rival.dial.began_at_;
+  const OriginChannel& replacement = *lane.replacement;
+  const Duration trip = replacement.state == State::dialling
+                            ? 0ns
+                            : replacement.last_step() - replacement.dial.began_at_;
   // Our own stops are no round trip. But they may have come before this dial.
   const Duration stopped = clock_.since() - clock_.since_but_for_stops();
   const Duration guess = std::min(trip / 2, std::max((trip - stopped) / 2, kLongestDial));
   const Duration welcome =
       with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : guess);
-  return now - std::max(since, rival.last_step()) >= std::max({pause, welcome, queued});
+  return now - std::max(since, replacement.last_step()) >= std::max({pause, welcome, queued});
 }
 
 OriginChannel* Dialer::dial(Path& lane, Instant now) {
@@ -196,7 +197,7 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   OriginChannel& channel = paths_.add_channel(id, lane.generation, now);
   channel.dial.spare_ =
       !lane.fallback && lane.redials.failures_ > 0 && lane.current == nullptr && fabric_works();
-  channel.dial.rival_ = lane.current != nullptr;
+  channel.dial.replacement_ = lane.current != nullptr;
   channel.dial.returning_ = std::exchange(lane.redials.beckons_, false);
   note_dials(lane).dialled_at = now;
   channel.dial.urgent_ = !hears_the_peer(now);
@@ -221,7 +222,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
   const wire::Verdict verdict = welcome.verdict;
   Path& path = paths_[channel];
   paths_.observe_rtt(path, now - std::min(now, channel.dial.greeted_at_));
-  if (&channel == path.rival && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
+  if (&channel == path.replacement && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
     path.current->heard.note(/*is_answer=*/true, now);
@@ -235,30 +236,30 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
     paths_.hang_up(channel);
     return;
   }
-  if (&channel == path.rival && verdict != wire::Verdict::welcome_alone) {
+  if (&channel == path.replacement && verdict != wire::Verdict::welcome_alone) {
     // The old connection's bytes may be in the same queues that the handshake has met.
     const Duration rtt = std::max(longest_timeout(), channel.dial.took_);
     const Instant until = may_recover_until(path, rtt, now);
     if (now < until &&
         (hears_the_peer(now) || path.current->mute_since() > channel.dial.began_at_)) {
-      STILE_RARE("lanes: a rival is too early");
+      STILE_RARE("lanes: a replacement is too early");
       path.redials.retry_at_ = std::min(now + kAskAgain, until);
       paths_.hang_up(channel);
       return;
     }
   }
-  if (&channel == path.rival) {
-    STILE_RARE("lanes: rival wins");
-    give_way_to_rival(path, now);
-  } else if (path.rival != nullptr) {
-    // The rival's handshake would have been waited for, and this one is further on.
-    if (const OriginChannel& rival = *path.rival;
-        rival.has_connected() && rival.state == State::dialling) {
-      const Instant at = rival.heard.at();
-      const Duration trip = std::min(at - rival.dial.began_at_, path.rtt.least_ever());
-      wait_for(rival, at + with_margin(2 * trip), trip, at);
+  if (&channel == path.replacement) {
+    STILE_RARE("lanes: replacement wins");
+    give_way_to_replacement(path, now);
+  } else if (path.replacement != nullptr) {
+    // The replacement's handshake would have been waited for, and this one is further on.
+    if (const OriginChannel& replacement = *path.replacement;
+        replacement.has_connected() && replacement.state == State::dialling) {
+      const Instant at = replacement.heard.at();
+      const Duration trip = std::min(at - replacement.dial.began_at_, path.rtt.least_ever());
+      wait_for(replacement, at + with_margin(2 * trip), trip, at);
     }
-    paths_.hang_up(*path.rival);
+    paths_.hang_up(*path.replacement);
   }
   note_step(channel, now - std::min(now, channel.last_step()), false, now);
   channel.state = State::up;
@@ -272,7 +273,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
 
 void Dialer::lose(OriginChannel& channel, Instant now) {
   if (channel.is_closed()) return;
-  if (channel.is_extra() || is_scout(channel)) return paths_.hang_up(channel);
+  if (channel.is_extra() || is_parallel_dial(channel)) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
   search();
   if (!channel.flights.empty()) lane.lost_work_at = now;
@@ -308,18 +309,18 @@ void Dialer::yield(Instant now) {
 void Dialer::trim() {
   history_.reset();
   for (const auto& channel : paths_.channels()) {
-    if (is_scout(*channel)) paths_.hang_up(*channel);
+    if (is_parallel_dial(*channel)) paths_.hang_up(*channel);
   }
   for (Path& lane : paths_.lanes()) {
-    if (lane.rival != nullptr) paths_.hang_up(*lane.rival);
+    if (lane.replacement != nullptr) paths_.hang_up(*lane.replacement);
     if (lane.current != nullptr && !lane.is_up()) paths_.hang_up(*lane.current);
   }
   release_fallbacks();
 }
 
-bool Dialer::is_scout(const OriginChannel& channel) const {
+bool Dialer::is_parallel_dial(const OriginChannel& channel) const {
   const Path& path = paths_[channel];
-  return !channel.is_closed() && &channel != path.current && &channel != path.rival;
+  return !channel.is_closed() && &channel != path.current && &channel != path.replacement;
 }
 
 bool Dialer::waits_in_backlog(const Path& lane) const {

@@ -3,9 +3,9 @@
 // An endpoint begins with one fabric lane, and *widens* to all of them for bulk, for a silence or a
 // failure, or once it is in steady use (journal/one-lane-first.md).
 //
-// A lane has a current connection and, while that one is mute, a rival. Whichever answers first
-// stays. So a slow peer is never hung up on for being slow, and a dead path is still tried afresh
-// several times a second.
+// A lane has a current connection and, while that one is mute, a replacement. Whichever answers
+// first stays. So a slow peer is never hung up on for being slow, and a dead path is still tried
+// afresh several times a second.
 #pragma once
 
 #include <array>
@@ -19,7 +19,7 @@
 #include "protocol/dialer/saturation.hpp"
 #include "protocol/dialer/target_lag.hpp"
 #include "protocol/multipath/path_set.hpp"
-#include "protocol/peer_clock.hpp"
+#include "protocol/silence_clock.hpp"
 #include "protocol/usage.hpp"
 #include "protocol/wire.hpp"
 
@@ -28,7 +28,7 @@ namespace stile::protocol {
 class Dialer {
  public:
   /// `seed` chooses the lane that it prefers, so that many endpoints spread over all.
-  Dialer(PathSet& paths, PeerClock& clock, Counters& counters, std::uint64_t seed)
+  Dialer(PathSet& paths, SilenceClock& clock, Counters& counters, std::uint64_t seed)
       : paths_(paths),
         clock_(clock),
         counters_(counters),
@@ -109,7 +109,7 @@ class Dialer {
   void start_afresh();
   /// Hangs up, so that another endpoint may have the descriptors.
   void yield(Instant now);
-  /// For an idle endpoint, whose lanes nobody tends: gives up rivals, connections
+  /// For an idle endpoint, whose lanes nobody tends: gives up replacements, connections
   /// that are half made, and a fallback that is not needed.
   void trim();
 
@@ -142,14 +142,15 @@ class Dialer {
   void tend_freely(const Times& times);
   [[nodiscard]] bool one_lane_will_do(const Times& times) const;
   void tend_lane(Path& lane, Instant now);
-  [[nodiscard]] bool is_time_for_a_rival(const Path& lane, Instant now) const;
-  void give_way_to_rival(Path& lane, Instant now);
+  [[nodiscard]] bool is_time_for_a_replacement(const Path& lane, Instant now) const;
+  void give_way_to_replacement(Path& lane, Instant now);
   [[nodiscard]] Duration longest_timeout() const;
-  /// It is a scout, unless the caller makes it the lane's current connection or its rival.
+  /// It is a parallel dial, unless the caller makes it the lane's current connection or its
+  /// replacement.
   [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
   [[nodiscard]] Dials dials(const Path& lane) const;
   [[nodiscard]] Dials& note_dials(const Path& lane);
-  [[nodiscard]] bool is_scout(const OriginChannel& channel) const;
+  [[nodiscard]] bool is_parallel_dial(const OriginChannel& channel) const;
   [[nodiscard]] bool waits_in_backlog(const Path& lane) const;
   [[nodiscard]] bool hears_the_peer(Instant now) const;
 
@@ -160,7 +161,7 @@ class Dialer {
   [[nodiscard]] Duration queue_delay() const;
   [[nodiscard]] bool is_behind_a_queue() const { return queue_delay() > 0ns; }
   /// The least that any answer is waited for.
-  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration handshake_timeout() const;
   /// What a handshake needs of our own thread.
   [[nodiscard]] Duration own_delay() const { return kLagsPerDial * own_lag_; }
   /// When the search for the peer last got further. Zero if it has no connection.
@@ -199,13 +200,13 @@ class Dialer {
   [[nodiscard]] bool fabric_works() const;
   [[nodiscard]] bool fabric_is_in_doubt(Instant waiting_since, Instant quiet_before) const;
 
-  // scouts.cpp: while the two seconds run out.
+  // parallel_dials.cpp: while the two seconds run out.
   /// Those that are due. Returns when the next will be, or never.
-  [[nodiscard]] Instant send_scouts(Instant now);
-  void recall_scouts(Instant now);
+  [[nodiscard]] Instant send_parallel_dials(Instant now);
+  void recall_parallel_dials(Instant now);
   [[nodiscard]] bool is_first_sign(const Path& lane, Instant now) const;
   [[nodiscard]] bool any_beckons() const;
-  [[nodiscard]] bool find_place(OriginChannel& scout);
+  [[nodiscard]] bool find_place(OriginChannel& parallel_dial);
   void wait_for(const OriginChannel& channel, Instant until, Duration round_trip, Instant now);
 
   // saturated.cpp: short of thread time.
@@ -253,7 +254,7 @@ class Dialer {
   OriginChannel* dial(Path& lane, Turn turn, Instant now);
 
   PathSet& paths_;
-  PeerClock& clock_;
+  SilenceClock& clock_;
   Counters& counters_;
   std::unique_ptr<History> history_;  // Apart, since most endpoints are idle.
   std::minstd_rand jitter_;

@@ -52,8 +52,8 @@ void Dialer::choose_carriers(Instant now) {
     if (lane.fallback || lane.current == nullptr) return false;
     if (lane.is_up()) return lane.works();
     // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
-    // A dial that has been given a rival is not worth waiting for.
-    return lane.redials.failures_ == 0 && lane.rival == nullptr &&
+    // A dial that has been given a replacement is not worth waiting for.
+    return lane.redials.failures_ == 0 && lane.replacement == nullptr &&
            now - lane.current->dial.began_at_ < grace;
   });
   paths_.use_fallback(!fabric_will_do || now < fabric_distrusted_until_);

@@ -46,7 +46,7 @@ Duration Dialer::least_time_to_connect(const Path& lane) {
 
 // It has no dial under way, and is not resting after a failure.
 bool Dialer::may_dial(const Path& lane, Instant now) {
-  const bool dialling = lane.rival != nullptr || (lane.current != nullptr && !lane.is_up());
+  const bool dialling = lane.replacement != nullptr || (lane.current != nullptr && !lane.is_up());
   return !lane.gone && !dialling && now >= lane.redials.retry_at_;
 }
 
@@ -73,7 +73,7 @@ Instant Dialer::unheard_from(Instant quiet_since) const {
   return quiet_since + (wait == Duration::max() ? kLongestDoubt : wait);
 }
 
-// Otherwise each of a crowd that has one operation to make would go on dialling all its lanes.
+// Otherwise each of an incast that has one operation to make would go on dialling all its lanes.
 void Dialer::handle_idle(Instant now) {
   set_saturation({});
   if (!keeps_to_one_lane()) return;
@@ -182,7 +182,7 @@ void Dialer::keep_to(const Path& lane, Instant now) {
   const Path* better = best_lane(lane.fallback ? Kind::fallback : Kind::fabric,
                                  [&](const Path& each) { return is_promising(each, now); });
   for (Path& other : paths_.lanes()) {
-    if (other.rival != nullptr) paths_.hang_up(*other.rival);
+    if (other.replacement != nullptr) paths_.hang_up(*other.replacement);
     if (&other == &lane || other.current == nullptr) continue;
     if (&other == better) {
       paths_.probe(*other.current, now);
@@ -366,7 +366,8 @@ void Dialer::begin_round(std::size_t from_lane) {
 
 // A round of glances, one for each lane, and then one full turn. Every third of those is a
 // fallback's, and so is the first, since it is the likeliest to be long. In the first round the
-// fallbacks come last. After that their place varies, so that a crowd is always trying every port.
+// fallbacks come last. After that their place varies, so that an incast is always trying every
+// port.
 OriginChannel* Dialer::dial_any(Instant now) {
   if (OriginChannel* const channel = dial_for_news(now)) return channel;
   const auto lanes = static_cast<std::uint8_t>(paths_.lanes().size());
@@ -404,7 +405,7 @@ OriginChannel* Dialer::dial_next(Kind kind, std::uint8_t& next, Instant now) {
 
 OriginChannel* Dialer::dial(Path& lane, Turn turn, Instant now) {
   OriginChannel* const channel = dial(lane, now);
-  (lane.current == nullptr ? lane.current : lane.rival) = channel;
+  (lane.current == nullptr ? lane.current : lane.replacement) = channel;
   channel->dial.turn_ = turn;
   return channel;
 }

@@ -34,7 +34,7 @@ bool Dialer::has_yet_to_look(Duration late, Instant now) {
   if (!is_saturated() || history_->spoke_at > clock_.since()) return false;
   const auto is_unread = [](const auto& channel) { return channel->dial.unread_; };
   if (std::ranges::any_of(paths_.channels(), is_unread)) return true;
-  // It has missed the moment for its last scouts.
+  // It has missed the moment for its last parallel dials.
   if (late <= kLapse || history_->saturation.others_are_asking) return false;
   clock_.begin_slow_return(now);
   if (now >= clock_.expires_at()) return false;
@@ -65,7 +65,8 @@ bool Dialer::tend_while_saturated(const Times& times) {
   for (const auto& channel : paths_.channels()) {
     if (channel->is_closed()) continue;
     const bool too_old = now - channel->last_step() >= kPeerDeadline + kLagsPerStep * lag;
-    if (channel->dial.held_back_ || (is_scout(*channel) && too_old && !channel->dial.unread_))
+    if (channel->dial.held_back_ ||
+        (is_parallel_dial(*channel) && too_old && !channel->dial.unread_))
       paths_.hang_up(*channel);
   }
   const auto is_hopeful = [&](const auto& channel) { return may_yet_answer(*channel, times); };
@@ -104,9 +105,9 @@ bool Dialer::dial_one(const Times& times) {
            times.now >= each.redials.retry_at_;
   });
   if (lane == nullptr) return false;
-  // One that has not said hello goes on as a scout.
-  if (lane->rival != nullptr && lane->rival->state != OriginChannel::State::dialling)
-    paths_.hang_up(*lane->rival);
+  // One that has not said hello goes on as a parallel dial.
+  if (lane->replacement != nullptr && lane->replacement->state != OriginChannel::State::dialling)
+    paths_.hang_up(*lane->replacement);
   dial(*lane, Turn::promising, times.now);
   return true;
 }

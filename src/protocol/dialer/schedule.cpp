@@ -46,7 +46,7 @@ Instant stepped_at(const OriginChannel& channel) {
 Instant Dialer::next_dial_at(const Path& lane, Instant now) const {
   Instant at = std::max({is_queued_until(lane, now), is_led_until(lane), next_turn_at(lane, now)});
   if ((awaited_lanes() >> (&lane - paths_.lanes().data()) & 1U) != 0)
-    at = std::min(at, dials(lane).dialled_at + std::max(kAskAgain, patience()));
+    at = std::min(at, dials(lane).dialled_at + std::max(kAskAgain, handshake_timeout()));
   return std::max(lane.redials.retry_at_, at);
 }
 
@@ -83,7 +83,7 @@ Duration Dialer::queue_delay() const {
   return std::max<Duration>(network_delay_, target_lag_.delay());
 }
 
-Duration Dialer::patience() const {
+Duration Dialer::handshake_timeout() const {
   return kTimeoutPerStep * queue_delay();
 }
 
@@ -111,10 +111,11 @@ Instant Dialer::last_advance() const {
 Instant Dialer::next_advance_due(Instant advanced_at) const {
   const bool has_connected =
       std::ranges::any_of(paths_.lanes(), [&](const Path& lane) { return led_nowhere(lane); });
-  if (has_connected) return advanced_at + patience();
+  if (has_connected) return advanced_at + handshake_timeout();
   const Duration to_connect = std::max<Duration>(kTimeoutPerStep * network_delay_, kSlowestTick);
-  return std::clamp(clock_.since() + patience(), advanced_at + std::min(to_connect, patience()),
-                    advanced_at + patience());
+  return std::clamp(clock_.since() + handshake_timeout(),
+                    advanced_at + std::min(to_connect, handshake_timeout()),
+                    advanced_at + handshake_timeout());
 }
 
 Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
@@ -125,7 +126,7 @@ Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
   const bool is_wanted =
       hears_the_peer(now) &&
       (lane.fallback ? now < fabric_distrusted_until_ : needs_every_lane() || !fabric_works());
-  const Instant at = std::max(dials(lane).dialled_at + patience(),
+  const Instant at = std::max(dials(lane).dialled_at + handshake_timeout(),
                               is_wanted ? Instant{} : next_advance_due(advanced_at));
   return is_too_late(at) ? kNever : at;
 }
@@ -150,7 +151,7 @@ void Dialer::note_step(OriginChannel& channel, Duration took, bool is_first, Ins
   // once.
   if (is_behind_a_queue() && channel.state == State::dialling && !led_nowhere(paths_[channel]))
     is_first = true;
-  const bool can_keep_pace = took < std::max(kLongestTimeout, patience());
+  const bool can_keep_pace = took < std::max(kLongestTimeout, handshake_timeout());
   if (!is_first || !is_late || !can_keep_pace || !may_lead(channel)) return;
   if (!history_) history_ = std::make_unique<History>();
   // Should it stall, the other lanes must have time to start again. That TCP has connected says
@@ -179,7 +180,7 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
 bool Dialer::may_lead(const OriginChannel& channel) const {
   return (width_ == Width::searching || is_behind_a_queue()) && ration_ == Ration{} &&
          !target_crowded_ && !is_saturated() && awaited_lanes() == 0 &&
-         (!paths_[channel].fallback || channel.dial.rival_);
+         (!paths_[channel].fallback || channel.dial.replacement_);
 }
 
 OriginChannel* Dialer::leader() const {
@@ -190,7 +191,7 @@ OriginChannel* Dialer::leader() const {
 }
 
 Instant Dialer::next_step_due(const OriginChannel& channel) const {
-  const Duration timeout = std::max<Duration>(channel.dial.step_timeout_, patience());
+  const Duration timeout = std::max<Duration>(channel.dial.step_timeout_, handshake_timeout());
   return timeout == 0ns ? Instant{} : stepped_at(channel) + timeout;
 }
 
@@ -273,7 +274,8 @@ Instant Dialer::last_call_behind_a_queue(const Path& lane) const {
   const Dials own = dials(lane);
   const bool is_settled = queue_is_fresh_ && own.dialled_at >= clock_.since();
   const Instant again_at = is_settled ? kNever : last_moment(lane) - kCloseEnough / 2;
-  if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - patience()) return again_at;
+  if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - handshake_timeout())
+    return again_at;
   const Instant at = std::max(in_time, last_advance() + with_margin(trip) + kSlowestTick);
   return is_too_late(at) ? again_at : std::min(at, again_at);
 }

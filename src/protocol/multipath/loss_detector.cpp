@@ -65,7 +65,7 @@ Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
                        !sibling[its_way].is_measured() && sibling.current->is_idle();
   const Duration jitter =
       poor || stalled ? 0ns : std::min(path.rtt.jitter(), sibling.rtt.timeout());
-  copy = std::max({copy, sibling.rtt.smoothed(), tuning_.reissue_after});
+  copy = std::max({copy, sibling.rtt.smoothed(), tuning_.retransmit_after});
   return std::min((path.rtt.minimum() + jitter + copy) * backoff_, kLongestTimeout);
 }
 
@@ -206,7 +206,7 @@ void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
   observe_rtt(path, now - asked_at, channel.flights.reply_bytes() == 0);
   STILE_RARE_IF(channel.is_silent(), "lanes: silent lane recovers");
   channel.suspicion.note_answer();
-  if (path.rival != nullptr) paths_.hang_up(*path.rival);
+  if (path.replacement != nullptr) paths_.hang_up(*path.replacement);
   // Whatever the target's clock says, it had the question before it answered.
   reported_at_ = std::max(reported_at_, asked_at);
 }
@@ -252,7 +252,7 @@ void LossDetector::bound_reply_rate(Path& path, Instant now) const {
   if (!path.works() || outruns_threads(*path.current)) return;
   const Instant due = now - path.rtt.minimum();
   const Flight* oldest = path.current->oldest_pull();
-  if (oldest == nullptr || oldest->sent_at > due - tuning_.reissue_after) return;
+  if (oldest == nullptr || oldest->sent_at > due - tuning_.retransmit_after) return;
   path[Direction::in].observe_at_most(Rate::of(oldest->backlog_bytes, due - oldest->sent_at));
 }
 
@@ -267,7 +267,7 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
   }
   if (way == Direction::in) {
     const Duration queued = took - path.rtt.minimum();
-    if (queued < tuning_.reissue_after || outruns_threads(channel)) {
+    if (queued < tuning_.retransmit_after || outruns_threads(channel)) {
       path[way].observe_kept_up(flight.backlog_bytes, took, memory_bytes());
     } else {
       STILE_RARE("lanes: replies show a lane's rate");
@@ -285,7 +285,7 @@ void LossDetector::observe_rtt(Path& path, Duration sample, bool behind_puts) {
   // Streams that were set stay though an end is starved, which only its slow answers then show.
   const bool has_cores = is_wide() && tuning_.streams == 0;
   if (behind_puts && has_cores && !path[Direction::out].is_measured() && path.rtt.minimum() > 0ns)
-    sample = std::min(sample, 2 * path.rtt.minimum() + tuning_.reissue_after);
+    sample = std::min(sample, 2 * path.rtt.minimum() + tuning_.retransmit_after);
   paths_.observe_rtt(path, sample);
 }
 
@@ -302,9 +302,9 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   channel.progress.note_arrived(arrived);
   if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
-  // A path that goes far faster than the crowd is not behind the same queue.
+  // A path that goes far faster than the incast is not behind the same queue.
   const bool apart = path[Direction::out].proven().time_for(tuning_.piece_bytes) < kTrickleTime / 4;
-  path.pacer.set_rest(apart ? 0ms : 1ms * entry.rest_ms);
+  path.pacer.set_pacing_delay(apart ? 0ms : 1ms * entry.pacing_delay_ms);
   // A busy target holds a lane back only by leaving its socket full. One that was behind, and has
   // gone on trickling, has room there: the report has merely caught it being read.
   const bool trickles = channel.progress.is_behind() && delivered < tuning_.piece_bytes &&
@@ -323,8 +323,9 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   // It shows its rate only if it cannot have run dry between two reports.
   // A fast path that is less than a piece short has no queue: the end of a chunk awaits our thread.
-  const bool loose_end = due < arrived + tuning_.piece_bytes && !estimator.is_measured() &&
-                         estimator.proven().time_for(tuning_.piece_bytes) < tuning_.reissue_after;
+  const bool loose_end =
+      due < arrived + tuning_.piece_bytes && !estimator.is_measured() &&
+      estimator.proven().time_for(tuning_.piece_bytes) < tuning_.retransmit_after;
   if (behind && was_due > arrived && !loose_end) {
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());

@@ -32,8 +32,8 @@ OriginChannel& PathSet::add_channel(LaneId lane, Generation generation, Instant 
 
 void PathSet::hang_up(OriginChannel& channel) {
   Path& path = (*this)[channel];
-  if (&channel == path.current) path.current = std::exchange(path.rival, nullptr);
-  if (&channel == path.rival) path.rival = nullptr;
+  if (&channel == path.current) path.current = std::exchange(path.replacement, nullptr);
+  if (&channel == path.replacement) path.replacement = nullptr;
   channel.state = OriginChannel::State::closed;
   wake(channel);
   orphan_flights(channel);
@@ -68,7 +68,7 @@ std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
 
 const OriginChannel* PathSet::other(const OriginChannel& channel) const {
   const Path& path = (*this)[channel];
-  return &channel == path.current ? path.rival : path.current;
+  return &channel == path.current ? path.replacement : path.current;
 }
 
 bool PathSet::any_up() const {

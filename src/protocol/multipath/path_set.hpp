@@ -25,7 +25,8 @@ namespace stile::protocol {
 /// It outlives its connections: a slow path stays slow.
 struct Path {
   OriginChannel* current = nullptr;
-  OriginChannel* rival = nullptr;  ///< Dialled while `current` is mute. The first to answer stays.
+  OriginChannel* replacement =
+      nullptr;  ///< Dialled while `current` is mute. The first to answer stays.
   RttEstimator rtt{};
   std::array<RateEstimator, 2> rates{};
   Pacer pacer{};
@@ -84,7 +85,7 @@ class PathSet {
 
   // Connections.
   [[nodiscard]] OriginChannel& add_channel(LaneId lane, Generation generation, Instant now);
-  /// Its rival, if any, takes its place, and its work becomes orphans.
+  /// Its replacement, if any, takes its place, and its work becomes orphans.
   void hang_up(OriginChannel& channel);
   /// Forgets their work too. It takes no memory.
   void hang_up_all();

@@ -22,7 +22,7 @@ class RateEstimator {
   [[nodiscard]] bool queues() const { return rate_ < kFastestLane / 2; }
   /// What it has lately been seen to do, with nothing presumed.
   [[nodiscard]] Rate proven() const { return proven_; }
-  /// rate(), but no more than it has proved if that is slow enough to be behind a crowd's queue.
+  /// rate(), but no more than it has proved if that is slow enough to be behind an incast's queue.
   [[nodiscard]] Rate sober_rate(std::size_t piece_bytes) const {
     const bool slow = proven_ > Rate(0) && proven_.time_for(piece_bytes) > kTrickleTime / 4;
     return slow ? std::min(rate_, proven_) : rate_;

@@ -57,8 +57,9 @@ Striper::Striper(const PathSet& paths, const Tuning& tuning, Direction way)
     ceiling_ = best * 2;
 }
 
-// Beside a slow path it may be slower still, so it shows what it can do with one piece. Reissues
-// and small puts may prove nothing however many arrive, and must not keep it to that.
+// Beside a slow path it may be slower still, so it shows what it can do with one piece.
+// Retransmissions and small puts may prove nothing however many arrive, and must not keep it to
+// that.
 bool Striper::is_untried(const Path& path) const {
   return puts_queue_ && path[way_].proven() == Rate(0) &&
          path.current->progress.arrived_bytes() < tuning_.piece_bytes;
@@ -70,7 +71,7 @@ bool Striper::is_untried(const Path& path) const {
 Duration Striper::detour(const Path& path) const {
   const Duration longer = path.rtt.minimum() - paths_.min_rtt();
   const Duration queueing = path.rtt.smoothed() - path.rtt.minimum();
-  return longer < std::max(tuning_.reissue_after, queueing / 2) ? 0ns : longer;
+  return longer < std::max(tuning_.retransmit_after, queueing / 2) ? 0ns : longer;
 }
 
 /// What a path is compared by, worked out once for all the comparisons.
@@ -88,7 +89,8 @@ struct Striper::Outlook {
   Duration detour{};
   Duration rest{};
   Duration queue{};
-  /// A round trip that is longer, or a rest, counts as the bytes that could be sent meanwhile.
+  /// A round trip that is longer, or a pacing delay, counts as the bytes that could be sent
+  /// meanwhile.
   std::uint64_t ahead_bytes = 0;
   Duration finish{};  ///< Of one more piece.
 };
@@ -109,7 +111,7 @@ Striper::Outlook Striper::outlook(const Path& path) const {
   Outlook its{.place = paths_.place(*path.current),
               .rate = rate(path),
               .detour = detour(path),
-              .rest = rest(path)};
+              .rest = pacing_delay(path)};
   const std::size_t owed_bytes = path.current->owed_bytes(way_);
   if (path[way_].is_measured()) its.queue = its.rate.time_for(owed_bytes);
   its.ahead_bytes = owed_bytes + its.rate.bytes_in(its.detour + its.rest);
@@ -123,7 +125,7 @@ bool Striper::are_even() const {
     if (!paths_.carries(path)) return true;
     const Outlook its = outlook(path);
     if (!first) first = its;
-    return first->is_like(its, tuning_.reissue_after);
+    return first->is_like(its, tuning_.retransmit_after);
   });
 }
 
@@ -241,7 +243,7 @@ std::size_t Striper::allotment(const Outlook& taker, std::size_t bytes,
   Duration own_finish = Duration::max();
   Duration others_finish = Duration::max();
   for (const Outlook& each : able.all()) {
-    if (each.is_like(taker, tuning_.reissue_after)) {
+    if (each.is_like(taker, tuning_.retransmit_after)) {
       pooled_rate = pooled_rate + each.rate;
       pooled_bytes += each.ahead_bytes;
       own_finish = std::min(own_finish, each.finish);

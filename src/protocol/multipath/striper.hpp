@@ -43,8 +43,8 @@ class Striper {
   struct Outlooks;
 
   [[nodiscard]] Rate rate(const Path& path) const { return std::min(path[way_].rate(), ceiling_); }
-  [[nodiscard]] Duration rest(const Path& path) const {
-    return way_ == Direction::out ? path.pacer.rest_left() : 0ns;
+  [[nodiscard]] Duration pacing_delay(const Path& path) const {
+    return way_ == Direction::out ? path.pacer.delay_left() : 0ns;
   }
   [[nodiscard]] bool is_untried(const Path& path) const;
   [[nodiscard]] Outlook outlook(const Path& path) const;

@@ -9,7 +9,7 @@
 namespace stile::protocol {
 namespace {
 
-/// As close together as one endpoint's last scouts are.
+/// As close together as one endpoint's last parallel dials are.
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(4);
 
 }  // namespace

@@ -80,7 +80,7 @@ bool Seeker::is_bound_by(Instant verdict, Instant issued_at, Instant now) const 
 }
 
 bool Seeker::admit(OriginChannel& channel, Instant now) const {
-  const bool paced = channel.dial.is_rival() || channel.dial.need() == Dial::Need::long_shot;
+  const bool paced = channel.dial.is_replacement() || channel.dial.need() == Dial::Need::long_shot;
   const SocketAddress& to = socket(channel.lane);
   const bool goes = paced ? search_.ports.admit(to, now) : search_.ports.admit_first(to, now);
   // It may be long since the dial was made.

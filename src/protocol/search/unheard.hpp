@@ -10,7 +10,7 @@ namespace stile::protocol {
 class Unheard {
  public:
   void add(const Usage& usage) {
-    // With rivals and a fallback, and perhaps with scouts.
+    // With replacements and a fallback, and perhaps with parallel dials.
     const std::size_t whole_search = 2 * (usage.lanes + 1);
     ++count_;
     connections_ += usage.connections;

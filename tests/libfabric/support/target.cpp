@@ -12,7 +12,7 @@ namespace stile::test {
 
 Target::Target(int mr_mode) : mr_mode_(mr_mode) {
   std::filesystem::resize_file(scratch_.write("memory", ""), kBytes);
-  const values::File file(open((scratch_ / "memory").c_str(), O_RDWR | O_CLOEXEC));
+  const os::File file(open((scratch_ / "memory").c_str(), O_RDWR | O_CLOEXEC));
   void* const mapping = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (mapping == MAP_FAILED) ok(-FI_ENOMEM);
   memory = {static_cast<std::byte*>(mapping), kBytes};

@@ -1,0 +1,32 @@
+// What an endpoint knows of its failure beyond the error, for the layers that recover it.
+#pragma once
+
+#include <cstdint>
+
+#include "stile/endpoint.hpp"
+#include "values/time.hpp"
+
+namespace stile::node {
+
+struct FailureReport {
+  [[nodiscard]] static FailureReport of(const Endpoint& endpoint);
+
+  /// Its `peer_restarted` came from the same process, which no longer has the session.
+  bool is_forgotten = false;
+  /// Its `peer_failed` came from a peer that answered, while none of the work got any further.
+  bool has_stalled = false;
+  /// Since the process last spoke, every lane has refused a connection, or led to another node.
+  bool is_absent = false;
+  /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.
+  std::uint64_t presumed = 0;
+  /// How often payload has been acknowledged in order. It wraps.
+  std::uint32_t advances = 0;
+  /// Before a failure: for how long its work has had no answer.
+  Duration silence{};
+  /// Before a failure: it waits for nothing but room for a notification.
+  bool is_held = false;
+  /// From then on no write that has failed can begin to land, even without a reset.
+  Instant writes_expire_at{};
+};
+
+}  // namespace stile::node
