@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. 26 are open, 79 fixed in part and 658 fixed.
-[Known issues](../../README.md#known-issues) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
+[Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 

@@ -66,7 +66,7 @@ const char* stile_last_error(void);
 /// Frees a text that came back through a `char**`.
 void stile_text_free(char* text);
 
-/// The library's version, such as "0.3.0".
+/// The library's version, such as "0.4.0".
 const char* stile_version(void);
 
 STILE_END_C
