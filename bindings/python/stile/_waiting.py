@@ -34,7 +34,7 @@ def block(wait: Callable[[float], bool], timeout: float | None) -> bool:
     return True
 
 
-class Patience:
+class Deadline:
     """One timeout for several waits, as when other threads take what this one was woken for."""
 
     __slots__ = ("_deadline",)
