@@ -164,6 +164,9 @@ void IoThread::stand_in(std::uint64_t turn) {
   running_->away_ = true;
   running_since_.store(kNever, std::memory_order_relaxed);
   core_wait_.restart();
+  // A crowd may be waiting to block as that run did, each at the cost of a thread's start. So
+  // stand-ins take the lines from alternate ends, and later work does not wait for all of them.
+  ready_.reverse();
   work();
 }
 

@@ -81,6 +81,13 @@ class ReadyQueue {
     followers_.items.clear();
   }
 
+  /// Within each line, the last are first.
+  void reverse() {
+    for (auto& line : lines_) line.reverse();
+    batches_.items.reverse();
+    followers_.items.reverse();
+  }
+
   void push(Queued& item, Line line) { place(item, line).push_back(item); }
   void push_first(Queued& item, Line line) { place(item, line).push_front(item); }
   /// For one that has just run, and has more to do. If it is copying, it keeps its place to the end
