@@ -75,7 +75,7 @@ TEST_F(SaturationTimed, ALoneEndpointFailsOnTimeThoughSmallWorkFillsTheThread) {
   const Instant issued = issue(0);
   EXPECT_EQ(next().code, Errc::peer_failed);
   EXPECT_GE(clock_now() - issued, 2s);
-  EXPECT_LE(clock_now() - issued, 2500ms);
+  EXPECT_LE(clock_now() - issued, 2250ms);
 }
 
 TEST_F(SaturationTimed, AllThatHaveWaitedAsLongFailWithTheFirstAndNoOthers) {
@@ -92,7 +92,7 @@ TEST_F(SaturationTimed, AllThatHaveWaitedAsLongFailWithTheFirstAndNoOthers) {
     EXPECT_EQ(failed.code, Errc::peer_failed);
     EXPECT_GE(clock_now() - issued.at(failed.tag), 2s);
     if (failed.tag < kEarly) {
-      EXPECT_LE(clock_now() - issued[failed.tag], 2500ms);
+      EXPECT_LE(clock_now() - issued[failed.tag], 2250ms);
     }
   }
 }
