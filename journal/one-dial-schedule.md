@@ -14,7 +14,7 @@ Independent tests showed it four ways, on real processes:
 
 A queue gives late answers, and an outage gives none. So the dialer waits as long as answers are *known* to take, and a silence never counts as such knowledge. There are two sources:
 
-- **The network** (`QueueGauge`): the least recent round trip of the node's TCP handshakes with other machines, if it is 10 ms and twice the least ever. One prompt handshake clears it. It holds for the machines that showed it, and for all [once three have](bugs/far-peer-shortens-near-peers-deadline.md).
+- **The network** (`QueueGauge`): the least recent round trip of the node's TCP handshakes with other machines, if it is 10 ms and twice the least ever. One prompt handshake clears it. It has since been [split by lane](delay-for-each-lane.md). It holds for the machines that showed it, and for all [once three have](bugs/far-peer-shortens-near-peers-deadline.md).
 - **The target** (`TargetLag`): how long small work is waiting for its thread. Each acknowledgement says so, as a count of spare threads below -1. An older origin reads that as "short of cores", so the wire needs no feature bit.
 
 `schedule.cpp` turns that into one answer to "when may this lane be dialled?", for first contacts, resets and bulk alike.

@@ -78,6 +78,16 @@ if(NOT STILE_SANITIZE)
   add_weather_test(SlicesLandInTheirPlacesAndGrantsOpenNothingElse slices 10000)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
+  # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue
+  # may drop every packet of one for two seconds: about one seed in 850, which no sender can help.
+  add_test(NAME sim.NoPeerFailsOnALinkThatCreeps COMMAND bash -c [[
+      said=$("$0" --weather creep --seeds 1200 --threads 1 2>&1)
+      grep -E '^seed .*peer_failed|seeds failed' <<<"$said"
+      grep -q 'of 1200 seeds failed' <<<"$said" &&
+        test "$(grep -c '^seed .*beside other machines' <<<"$said")" -le 12 &&
+        ! grep -E '^(seed|FAILED) ' <<<"$said" |
+          grep -qvE 'the work stands still, though|beside other machines']] $<TARGET_FILE:stile-sim>)
+
   # Without rests, work stands still in a third of these seeds. With them it does in about one of
   # 60, which is a known issue. Nothing else may go wrong.
   add_test(NAME sim.ATargetSharesOutACrowdedLink COMMAND bash -c [[

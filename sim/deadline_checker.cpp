@@ -66,14 +66,6 @@ Duration time_to_come_back(const Scenario& scenario, std::size_t lane) {
   return time;
 }
 
-// In a crawl TCP alone can take that long, and no lane would do better: one timeout is about three
-// times the wait in a full queue, and the copy then has that wait too.
-Duration time_to_retransmit(const Scenario& scenario) {
-  if (scenario.weather != Weather::crawl && scenario.weather != Weather::creep) return 0ns;
-  const Links& links = *scenario.links;
-  return 4 * (links.queue + protocol::Rate(links.target_bytes_per_second).time_for(kBurstBytes));
-}
-
 Duration longest_standstill(const World& world, Instant moved_at) {
   const Scenario& scenario = world.scenario;
   // What is staged, or inline in a table that is still arriving, touches no memory.
@@ -191,6 +183,12 @@ void DeadlineChecker::perhaps_answered() {
   asked_ = false;
 }
 
+// Only where a link's queue is made to be that deep. In any other weather it is no excuse.
+void DeadlineChecker::delivered(Duration ago) {
+  if (world_.scenario.weather != Weather::creep) return;
+  not_after_ = std::max(not_after_, clock_.now() - ago + kDeadline);
+}
+
 void DeadlineChecker::greeted() {
   greeted_at_ = clock_.now();
   if (shared_ != nullptr) shared_->greeted_at = greeted_at_;
@@ -220,7 +218,8 @@ void DeadlineChecker::still_waiting(Duration late) {
 
 void DeadlineChecker::peer_failed(Instant last_progress) {
   const Instant now = clock_.now();
-  world_.require(world_.scenario.has_faults(), Checker::deadline, "peer_failed without a fault");
+  world_.require(world_.scenario.has_faults(), Checker::deadline, "peer_failed without a fault{}",
+                 world_.scenario.hosts > 1 ? ", beside other machines" : "");
   world_.require(now >= not_before_ || now - clock_.at(last_progress) >= kProgressDeadline,
                  Checker::deadline, "peer_failed came {} ms early", (not_before_ - now) / 1ms);
   if (shared_ != nullptr) {

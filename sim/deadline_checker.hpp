@@ -44,6 +44,8 @@ class DeadlineChecker {
   void heard(const Arrival& arrival);
   /// The target said that it is busy, which may count as an answer and need not.
   void perhaps_answered();
+  /// The target's kernel acknowledged something so long `ago`, on a connection that is up.
+  void delivered(Duration ago);
   /// The target has spoken in a handshake.
   void greeted();
   void welcomed(std::size_t lane);

@@ -118,6 +118,7 @@ void Flow::receive(const Packet& packet) {
 // A path keeps its packets in order, so whatever left before this one and has not arrived is lost.
 void Flow::handle_ack(const Packet& ack) {
   if (stopped_) return;
+  acknowledged_at_ = world_.now();
   if (ack.transmission < in_flight_.head()) {
     window_ = std::max(window_, std::exchange(window_before_timeout_, 0));
   } else {

@@ -34,6 +34,9 @@ class Flow final : public Actor {
   /// What has left may still arrive, and then a reset does.
   void abort();
 
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] Instant acknowledged_at() const { return acknowledged_at_; }
+
   // At the receiver.
   /// It has room for the stream up to here. The sender knows at once.
   void allow(std::uint64_t end);
@@ -95,6 +98,7 @@ class Flow final : public Actor {
   Duration round_trip_{};
   Duration variation_{};
   Instant sent_at_{};
+  Instant acknowledged_at_{};
   Instant timer_at_ = kNever;
   bool tail_probed_ = false;
   unsigned timeouts_ = 0;  // In a row.

@@ -65,6 +65,8 @@ class Socket final : public Actor, Flow::Ends {
   /// Ends a stall now. False if there is none.
   bool unstall();
 
+  /// That which carries what is written here. Null where there are no links.
+  [[nodiscard]] const Flow* outflow() const { return peer_.flow_.get(); }
   [[nodiscard]] std::size_t lane() const { return lane_; }
   [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }

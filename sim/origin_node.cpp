@@ -52,6 +52,15 @@ class OriginNode::Outbound final : public Task {
            (far_end_.task != nullptr && far_end_.task->due() != kNever);
   }
 
+  [[nodiscard]] static protocol::TcpState tcp_state(const protocol::OriginChannel& channel) {
+    const auto& self = *static_cast<const Outbound*>(channel.driver);
+    const Flow* const flow = self.socket_->outflow();
+    if (flow == nullptr) return {};
+    const Duration age = self.node_.clock_.measure(self.world_.now() - flow->acknowledged_at());
+    self.node_.deadline_checker_.delivered(age);
+    return {flow->round_trip(), age};
+  }
+
   /// For how long a question has been waiting for this thread.
   [[nodiscard]] Duration holds_a_question_for() const {
     if (gone_ || !channel_.is_up()) return 0ns;
@@ -209,7 +218,9 @@ class OriginNode::Outbound final : public Task {
     trace("has connected");
     node_.deadline_checker_.greeted();
     const Duration round_trip = 2 * world_.scenario.latencies[socket_->lane()];
-    node_.machine_.queue.observe({}, round_trip, node_.now());
+    node_.machine_.queue.observe({.lane = static_cast<unsigned>(socket_->lane())}, round_trip,
+                                 node_.now(),
+                                 origin_.may_only_be_longer(channel_.lane, round_trip));
     node_.heed_queue();
     if (node_.in_throng_) {
       node_.seeker().handle_connected(channel_, port(socket_->lane()), round_trip, node_.now());
@@ -479,7 +490,11 @@ void OriginNode::learn_lanes() {
 }
 
 void OriginNode::heed_queue() {
-  origin_.set_queue(machine_.queue.read({}, clock_.now()));
+  for (std::uint8_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
+    origin_.set_queue(
+        protocol::LaneId{lane},
+        machine_.queue.read({.lane = static_cast<unsigned>(network_lane(lane))}, clock_.now()));
+  }
 }
 
 void OriginNode::handle_timeout() {
@@ -497,6 +512,7 @@ void OriginNode::handle_timeout() {
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
   deadline_checker_.standing_still(moved_at);
+  origin_.heed_deep_queues(Outbound::tcp_state, now());
   if (in_throng_) {
     heed_siblings(now() - due);
     origin_.handle_timeout(now(), now() - due, Outbound::has_unread_bytes);

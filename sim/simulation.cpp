@@ -134,8 +134,10 @@ class Simulation {
     const Instant sound_from = faults_end();
     const Scenario& scenario = world_.scenario;
     // A throng may be so far off that one handshake takes longer.
-    const Duration longest_standstill = kLongestStandstill + scenario.time_to_send_a_table() +
-                                        scenario.round_trips(scenario.is_a_throng() ? 4 : 0);
+    const Duration longest_standstill =
+        kLongestStandstill + scenario.time_to_send_a_table() +
+        (scenario.weather == Weather::creep ? time_to_retransmit(scenario) : 0ns) +
+        scenario.round_trips(scenario.is_a_throng() ? 4 : 0);
     while (!finished() && world_.now() < limit) {
       const Instant moved_at =
           std::max({sound_from, world_.progress_at, world_.expiring_until, world_.withheld_until});

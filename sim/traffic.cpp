@@ -149,6 +149,13 @@ void plan_crawl(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
+// One timeout is about three times the wait in a full queue, and the copy then has that wait too.
+Duration time_to_retransmit(const Scenario& scenario) {
+  if (scenario.weather != Weather::crawl && scenario.weather != Weather::creep) return 0ns;
+  const Links& links = *scenario.links;
+  return 4 * (links.queue + protocol::Rate(links.target_bytes_per_second).time_for(kBurstBytes));
+}
+
 void plan_uneven_lanes(Scenario& scenario, Random& random) {
   Links& links = draw_links(scenario, random);
   scenario.hosts = scenario.origins = 1;

@@ -84,6 +84,8 @@ void plan_convoy(Scenario& scenario, Random& random);
 void plan_siege(Scenario& scenario, Random& random);
 /// One or two origins send a block each, over a link that needs three to six seconds for that.
 void plan_crawl(Scenario& scenario, Random& random);
+/// There TCP alone can stand still for so long, and no lane would do better. Elsewhere it is zero.
+[[nodiscard]] Duration time_to_retransmit(const Scenario& scenario);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);
 /// One node's part in `stile-bench scenario fleet`: short trains at random times, and lane faults.

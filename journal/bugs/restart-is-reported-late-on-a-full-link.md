@@ -14,8 +14,7 @@
 
 **Fix.** `PeerIdentity` tells the dialer which lanes keep a successor waiting. Those take no turns, and nothing leads.
 Once any endpoint has met the successor on every lane, its first answer ends the others' wait. An endpoint that keeps to one process still tries each lane itself.
-With the first two cured, the worst wait in 50 restarts was 722 ms. With all three it was 381 ms in 80, where the rule allows 650.
-The cure of the second [gave wrong answers](stale-absence-hands-live-peer-to-standby.md), and was undone.
-If every endpoint loses its handshake on one lane, that lane is silent, and the wait is longer.
+The cure of the second [gave wrong answers](stale-absence-hands-live-peer-to-standby.md), and was undone. The worst wait of 381 ms in 80 restarts was measured with it, so never held for a release.
+Without it, a lone endpoint [broke the rule again](lossy-lane-delays-peer-restarted.md), and that entry has the present figures.
 
 **Test.** `ARaceOfLanes.CancelsNoDialThatASuccessorWaitsFor` and the next in tests/protocol, and in tests/node `Pin.WhoseFirstAnswerThenEndsTheirWait` and `APeerThatRestartsTimed`.

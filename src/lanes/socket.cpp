@@ -265,6 +265,15 @@ std::chrono::microseconds Socket::round_trip() const {
   return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
 }
 
+std::optional<std::chrono::milliseconds> Socket::unacknowledged_for() const {
+  const tcp_info info = info_of(fd());
+  int unsent_bytes = 0;
+  if (info.tcpi_unacked == 0 &&
+      (::ioctl(fd(), SIOCOUTQNSD, &unsent_bytes) != 0 || unsent_bytes > 0))
+    return std::nullopt;
+  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+}
+
 std::size_t Socket::segment_bytes() const {
   return std::max<std::size_t>(info_of(fd()).tcpi_snd_mss, 536);
 }

@@ -81,6 +81,8 @@ class Socket {
   [[nodiscard]] bool has_ended() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
+  /// Since the peer's kernel last acknowledged anything. Nothing while it has no room for more.
+  [[nodiscard]] std::optional<std::chrono::milliseconds> unacknowledged_for() const;
   /// What a full packet carries.
   [[nodiscard]] std::size_t segment_bytes() const;
   /// None of what has been written waits in the socket, or in its machine's queue.

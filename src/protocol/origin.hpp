@@ -30,6 +30,7 @@
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
+#include "protocol/search/deep_queue.hpp"
 #include "protocol/silence_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
@@ -195,6 +196,11 @@ class Origin {
   [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
   /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
   void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
+  /// Just before handle_timeout(). It asks only once the two seconds are over.
+  void heed_deep_queues(TcpStateOf state_of, Instant now) {
+    if (is_waiting() && now >= clock_.expires_at())
+      clock_.handle_siblings_proof(last_deep_delivery(paths_, state_of, now));
+  }
   /// While the peer denies this one's key, nothing that others hear puts its deadline off.
   void set_denied(bool denied) { clock_.set_denied(denied); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
@@ -255,7 +261,7 @@ class Origin {
   /// It takes effect when the lanes are next tended, which is soon while work waits.
   void set_ration(Ration ration) { dialer_.set_ration(ration); }
   /// Likewise.
-  void set_queue(const QueueGauge::Reading& queue) { dialer_.set_queue(queue); }
+  void set_queue(LaneId lane, const QueueGauge::Reading& queue) { dialer_.set_queue(lane, queue); }
   /// That lane may always take so long where others do not, so its round trip proves no queue.
   [[nodiscard]] bool may_only_be_longer(LaneId lane, Duration round_trip) const {
     return dialer_.may_only_be_longer(lane, round_trip);

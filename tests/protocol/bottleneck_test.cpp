@@ -87,6 +87,11 @@ class Bottleneck {
     at(std::max(free_at, now_) + kDelay, pair, std::move(on_arrival));
   }
 
+  void heed_queues(Pair& pair) const {
+    for (std::uint8_t lane = 0; lane < 4; ++lane)
+      pair.from.origin.set_queue(LaneId{lane}, pair.gauge->read({pair.machine, lane}, now_));
+  }
+
   void begin(Pair& pair) {
     pair.began_at = now_;
     pair.machine = QueueGauge::Machine{pairs_.size()};
@@ -94,7 +99,7 @@ class Bottleneck {
     pair.from.dials_every_lane = pair.from.challenged = false;
     pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
     at(now_, pair, [&pair, this] {
-      pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
+      heed_queues(pair);
       if (resets_) pair.from.origin.reset({});
       pair.from.add(1);
       pair.from.send();
@@ -113,9 +118,9 @@ class Bottleneck {
     if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
     connection.is_open = true;
     const Duration round_trip = now_ - connection.syn_at;
-    pair.gauge->observe(pair.machine, round_trip, now_,
+    pair.gauge->observe({pair.machine, near.lane}, round_trip, now_,
                         pair.from.origin.may_only_be_longer(near.channel->lane, round_trip));
-    pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
+    heed_queues(pair);
     pair.from.origin.handle_connected(*near.channel, now_);
     send(pair, Way::out, 2, [&, this] {
       send(pair, Way::back, 2, [&] {
@@ -136,7 +141,7 @@ class Bottleneck {
     pair.timer = pair.from.origin.deadline();
     at(pair.timer, pair, [&, this] {
       if (now_ >= pair.timer) pair.timer = kNever;
-      pair.from.origin.set_queue(pair.gauge->read(pair.machine, now_));
+      heed_queues(pair);
       pair.from.origin.handle_timeout(now_);
     });
   }

@@ -120,7 +120,8 @@ TEST_P(ARaceBehindAnyQueue, CancelsNoFallbackForAFabricThatHasPassedNoData) {
   advance(20ms);
   OriginEnd& fallback = lane(kFallback);
   ASSERT_FALSE(fallback.is_closed());
-  origin.set_queue({.delay = GetParam() * 1ms, .is_fresh = true});
+  for (std::uint8_t at = 0; at <= kFallback; ++at)
+    origin.set_queue(LaneId{at}, {.delay = GetParam() * 1ms, .is_fresh = true});
   connect(lane(0));
   EXPECT_FALSE(fallback.is_closed());
 }
@@ -141,8 +142,24 @@ TEST_F(ARaceOfLanes, AndThatLaneWaitsForNoTurn) {
   const std::size_t awaited = dials(2);
   const std::size_t other = dials(1);
   advance(1s);
-  EXPECT_THAT(dials(2) - awaited, testing::AllOf(testing::Ge(4U), testing::Le(7U)));
-  EXPECT_GT(dials(2) - awaited, dials(1) - other);
+  EXPECT_THAT(dials(2) - awaited, testing::AllOf(testing::Ge(60U), testing::Le(70U)));
+  EXPECT_LE(dials(1) - other, 3U);
+}
+
+TEST_F(ARaceOfLanes, AndItsEarlierDialsAreGivenTimeToRetransmit) {
+  advance(5ms);
+  origin.await_lanes(0b100, now);
+  advance(kLongestTimeout);
+  EXPECT_GE(dials(2), 18U);
+  for (const OriginEnd& end : ends) EXPECT_FALSE(end.lane == 2 && end.is_closed());
+}
+
+TEST_F(ARaceOfLanes, ButBehindAQueueOnEveryLaneItIsGivenTimeToAnswer) {
+  for (std::uint8_t at = 0; at <= kFallback; ++at) origin.set_queue(LaneId{at}, {.delay = 100ms});
+  advance(5ms);
+  origin.await_lanes(0b100, now);
+  advance(1s);
+  EXPECT_THAT(dials(2), testing::AllOf(testing::Ge(3U), testing::Le(5U)));
 }
 
 TEST_F(ARaceOfLanes, GivesWayToBulkWhichNeedsThemAll) {

@@ -10,7 +10,8 @@ class BehindAQueue : public OriginRig {
  public:
   explicit BehindAQueue(Duration delay, bool is_fresh = true) : delay_(delay) {
     dials_every_lane = challenged = false;
-    origin.set_queue({.delay = delay, .is_fresh = is_fresh});
+    for (std::uint8_t lane = 0; lane < 4; ++lane)
+      origin.set_queue(LaneId{lane}, {.delay = delay, .is_fresh = is_fresh});
   }
 
   void shake_hands() {
@@ -117,6 +118,43 @@ TEST(OneSchedule, NoLaneGoesUntriedHoweverLongTheQueueSeems) {
   }
 }
 
+class OneSlowLane : public testing::TestWithParam<std::uint8_t> {
+ protected:
+  OneSlowLane() {
+    for (BehindAQueue* rig : {&slowed, &control}) {
+      rig->add(1);
+      rig->send();
+      rig->advance(10ms);
+    }
+    slowed.origin.set_queue(LaneId{GetParam()}, {.delay = 600ms, .is_fresh = true});
+  }
+  void expect_the_others_to_keep_up(Duration until) {
+    for (Duration time{}; time < until; time += 100ms) {
+      for (BehindAQueue* rig : {&slowed, &control}) rig->advance(100ms);
+      for (unsigned lane = 0; lane < 4; ++lane) {
+        if (lane == GetParam()) continue;
+        ASSERT_GE(slowed.dials(lane), 1U);
+        ASSERT_GE(slowed.dials(lane) + 1, control.dials(lane)) << time / 1ms << " ms";
+      }
+    }
+  }
+
+  BehindAQueue slowed{0ms};
+  BehindAQueue control{0ms};
+};
+
+TEST_P(OneSlowLane, HoldsNoOtherLanesDialsBack) {
+  expect_the_others_to_keep_up(kPeerDeadline - 100ms);
+}
+
+TEST_P(OneSlowLane, NorDoesItOnceItsHandshakeIsUnderWay) {
+  expect_the_others_to_keep_up(600ms);
+  slowed.origin.handle_connected(*slowed.lane(GetParam()).channel, slowed.now);
+  expect_the_others_to_keep_up(kPeerDeadline - 700ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfFour, OneSlowLane, testing::Values(0, 1, 2, 3));
+
 TEST(ALateConnect, ShowsAQueueOnAFabricThatIsUnknownButNotOnItsFallback) {
   const OriginRig rig;
   EXPECT_FALSE(rig.origin.may_only_be_longer(LaneId{0}, 200ms));
@@ -147,14 +185,15 @@ TEST(AnEndpointThatIsDenied, FailsOnTimeWhateverItsSiblingsHear) {
   EXPECT_TRUE(rig.origin.failure());
 }
 
-constexpr QueueGauge::Machine kFar{1};
-constexpr QueueGauge::Machine kNear{2};
+constexpr QueueGauge::Port kFar{QueueGauge::Machine{1}};
+constexpr QueueGauge::Port kNear{QueueGauge::Machine{2}};
 
 class AGaugeThatWasPrompt : public testing::Test {
  protected:
   AGaugeThatWasPrompt() { gauge.observe(kNear, 100us, now - 1s); }
   void reach_late(std::initializer_list<std::uint64_t> machines) {
-    for (const std::uint64_t each : machines) gauge.observe(QueueGauge::Machine{each}, 400ms, now);
+    for (const std::uint64_t each : machines)
+      gauge.observe({QueueGauge::Machine{each}}, 400ms, now);
   }
 
   const Instant now = Instant{} + 1h;
@@ -174,8 +213,30 @@ TEST_F(AGaugeThatWasPrompt, BelievesSeveralButLeavesOthersTheirLastMoment) {
 
 TEST_F(AGaugeThatWasPrompt, ForgetsAWaitThatTheNextRoundTripDoesNotHave) {
   gauge.observe(kFar, 1s, now);
-  gauge.observe_at_most(200us);
+  gauge.observe_at_most(kFar, 200us, now);
   EXPECT_EQ(gauge.read(kFar, now).delay, 0ms);
+}
+
+TEST_F(AGaugeThatWasPrompt, KeepsOneLanesQueueToThatLane) {
+  const QueueGauge::Port fallback{kNear.machine, 3};
+  gauge.observe(fallback, 600ms, now);
+  EXPECT_EQ(gauge.read(kNear, now).delay, 0ms);
+  gauge.observe(kNear, 100us, now);
+  EXPECT_EQ(gauge.read(fallback, now).delay, 600ms);
+}
+
+TEST_F(AGaugeThatWasPrompt, ButForgetsAQueueOnAllLanesOnceItHasGoneFromOne) {
+  const QueueGauge::Port fallback{kNear.machine, 3};
+  gauge.observe(fallback, 600ms, now);
+  gauge.observe(kNear, 400ms, now);
+  gauge.observe_at_most(kNear, 100us, now);
+  EXPECT_FALSE(gauge.is_queued(now));
+}
+
+TEST_F(AGaugeThatWasPrompt, DoesNotForgetAQueueForAnAnswerThatNeverMetIt) {
+  gauge.observe(kFar, 400ms, now);
+  gauge.observe_at_most(kNear, 100us, now);
+  EXPECT_EQ(gauge.read(kFar, now).delay, 400ms);
 }
 
 // See journal/bugs/far-peer-shortens-near-peers-deadline.md.

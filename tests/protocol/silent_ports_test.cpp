@@ -67,6 +67,14 @@ TEST_F(Rivals, ToAStoppedProcessDoNotFillItsBacklog) {
   EXPECT_EQ(dial(silent, 20, 100ms), 2000);
 }
 
+TEST_F(Rivals, ToAPortWhereAnotherProcessAnswersAreNotSlowed) {
+  for (const Instant until = now + 5s; now < until; now += 15ms) {
+    ASSERT_TRUE(pace.admit(silent, now));
+    pace.connected(silent, 1ms, now);
+    pace.answered(silent);
+  }
+}
+
 TEST_F(Rivals, OfOneEndpointAllGoHoweverLongThatLasts) {
   for (int silence = 0; silence < 100; ++silence) {
     for (const Duration gap : {400ms, 400ms, 400ms, 400ms, 100ms, 152ms, 76ms, 38ms, 19ms, 15ms}) {

@@ -158,14 +158,18 @@ protocol::Seeker Outbound::seeker() {
 // The queues between machines are not on the way to a peer on this one.
 void Outbound::heed_queue(Instant now) {
   const bool is_here = lanes_.socket(protocol::LaneId{}).is_loopback();
-  origin_.set_queue(is_here ? protocol::QueueGauge::Reading()
-                            : context_->delays.queue(lanes_.address(), now));
+  for (unsigned at = 0; at < lanes_.address().lanes.size(); ++at) {
+    const protocol::LaneId lane = lanes_.lane(at);
+    origin_.set_queue(lane, is_here ? protocol::QueueGauge::Reading()
+                                    : context_->delays.queue(lanes_.address(), at, now));
+  }
 }
 
 // What the node's other endpoints have found, before each timeout.
 void Outbound::heed_peer(Instant now) {
   heed_queue(now);
   if (!origin_.is_in_doubt(now)) return;
+  origin_.heed_deep_queues(OutboundConnection::tcp_state, now);
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
   seeker().heed_ports(now);

@@ -99,8 +99,10 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
     const auto origin = access();
     const bool was_up = channel_.is_up();
     const Instant silent_since = origin->silent_since();
+    const Instant proved_at = origin->proved_at();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
+    if (origin->proved_at() > proved_at) note_round_trip(origin, origin->proved_at(), now);
     // A welcome may say that an older connection is being read. One that completes a reset shows
     // other endpoints no more than a handshake does.
     const bool is_answer =

@@ -20,6 +20,13 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel) {
     return static_cast<const OutboundConnection*>(channel.driver)->link_->unread_bytes() > 0;
   }
+  /// Likewise.
+  [[nodiscard]] static protocol::TcpState tcp_state(const protocol::OriginChannel& channel) {
+    const lanes::Socket& socket =
+        static_cast<const OutboundConnection*>(channel.driver)->link_->stream().socket();
+    const auto age = socket.unacknowledged_for();
+    return age ? protocol::TcpState{socket.round_trip(), *age} : protocol::TcpState{};
+  }
   /// Likewise, for one that is not.
   [[nodiscard]] static bool has_unread_handshake(const protocol::OriginChannel& channel) {
     const auto* const self = static_cast<const OutboundConnection*>(channel.driver);
@@ -39,6 +46,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool is_held_back();
   void note_connected();
   void note_opening(const Outbound::Access& origin, Instant now);
+  void note_round_trip(const Outbound::Access& origin, Instant asked_at, Instant now);
   [[nodiscard]] bool leaves_the_machine();
   [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();

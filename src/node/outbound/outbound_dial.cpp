@@ -147,17 +147,24 @@ void OutboundConnection::note_connected() {
   // The kernel may have no measure of a dial that it had to repeat.
   if (round_trip > Duration() && leaves_the_machine()) {
     const Address& peer = origin.peer_lanes().address();
-    context_.delays.observe_connect(peer, round_trip, now,
+    const unsigned lane = origin.peer_lanes().number(channel_.lane);
+    context_.delays.observe_connect(peer, lane, round_trip, now,
                                     origin->may_only_be_longer(channel_.lane, round_trip));
-    origin->set_queue(context_.delays.queue(peer, now));
+    origin->set_queue(channel_.lane, context_.delays.queue(peer, lane, now));
   }
   origin.seeker().handle_connected(channel_, dialled_, round_trip, now);
 }
 
 void OutboundConnection::note_opening(const Outbound::Access& origin, Instant now) {
   origin.seeker().handle_opening(channel_, now);
-  if (context_.delays.is_queued() && leaves_the_machine())
-    context_.delays.observe_opening(now - channel_.last_step());
+  note_round_trip(origin, channel_.last_step(), now);
+}
+
+void OutboundConnection::note_round_trip(const Outbound::Access& origin, Instant asked_at,
+                                         Instant now) {
+  if (!context_.delays.is_queued() || !leaves_the_machine()) return;
+  const PeerLanes& peer = origin.peer_lanes();
+  context_.delays.observe_answer(peer.address(), peer.number(channel_.lane), now - asked_at, now);
 }
 
 bool OutboundConnection::leaves_the_machine() {
@@ -205,6 +212,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   {
     const auto origin = access();
     note_heard(origin, false, {}, clock_now());
+    origin.seeker().handle_answerer(dialled_);
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;

@@ -33,25 +33,27 @@ class AnswerDelays {
     return is_stale(now) ? Duration() : usual_.load(std::memory_order_relaxed);
   }
 
-  /// TCP has connected to another machine.
-  void observe_connect(const Address& peer, Duration round_trip, Instant now,
+  /// TCP has connected to that lane of another machine. Lanes go by the peer's numbers.
+  void observe_connect(const Address& peer, unsigned lane, Duration round_trip, Instant now,
                        bool may_only_be_longer) {
     const std::lock_guard lock(mutex_);
-    gauge_.observe(machine_of(peer), round_trip, now, may_only_be_longer);
+    gauge_.observe({machine_of(peer), lane}, round_trip, now, may_only_be_longer);
     is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
   }
-  /// The peer has spoken so long after that.
-  void observe_opening(Duration took) {
+  /// It has answered a hello, a probe or work by that lane, in no more than that.
+  void observe_answer(const Address& peer, unsigned lane, Duration took, Instant now) {
     const std::lock_guard lock(mutex_);
-    gauge_.observe_at_most(took);
+    gauge_.observe_at_most({machine_of(peer), lane}, took, now);
+    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_queued() const { return is_queued_.load(std::memory_order_relaxed); }
   /// It takes no lock while there is no queue.
-  [[nodiscard]] protocol::QueueGauge::Reading queue(const Address& peer, Instant now) {
+  [[nodiscard]] protocol::QueueGauge::Reading queue(const Address& peer, unsigned lane,
+                                                    Instant now) {
     if (!is_queued()) return {};
     const std::lock_guard lock(mutex_);
     is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
-    return gauge_.read(machine_of(peer), now);
+    return gauge_.read({machine_of(peer), lane}, now);
   }
 
  private:

@@ -74,7 +74,7 @@ void Dialer::tend_freely(const Times& times) {
   const bool fell_silent = !is_wide() && fabric_works();
   search();
   // Behind a queue only one goes, and an incast must not all choose the same.
-  if (Path* const first = first_lane(); first != nullptr && is_behind_a_queue())
+  if (Path* const first = first_lane(); first != nullptr && is_behind_a_queue(*first))
     tend_lane(*first, now);
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
@@ -107,7 +107,7 @@ bool Dialer::one_lane_will_do(const Times& times) const {
     since =
         std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
   }
-  return times.now - since < std::max({times.probe_timeout, own_wait, handshake_timeout()});
+  return times.now - since < std::max({times.probe_timeout, own_wait, least_handshake_timeout()});
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {

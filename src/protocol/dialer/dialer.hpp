@@ -61,7 +61,7 @@ class Dialer {
   [[nodiscard]] bool needs_every_lane() const { return width_ == Width::every_lane; }
   /// As in Origin.
   [[nodiscard]] std::size_t preferred_lane() const;
-  void set_queue(const QueueGauge::Reading& queue);
+  void set_queue(LaneId lane, const QueueGauge::Reading& queue);
   [[nodiscard]] bool may_only_be_longer(LaneId id, Duration round_trip) const;
   void set_saturation(const Saturation& saturation);
   void set_ration(Ration own) { ration_ = own; }
@@ -129,8 +129,14 @@ class Dialer {
     Instant dialled_at{};
     Instant reached_at{};
   };
+  /// A QueueGauge::Reading, in less room.
+  struct Queue {
+    std::chrono::duration<std::uint16_t, std::milli> delay{};
+    bool is_fresh = false;
+  };
   struct History {
     std::array<Dials, kMaxLanes> lanes{};
+    std::array<Queue, kMaxLanes> queues{};
     Instant spoke_at{};  ///< The target, in any handshake.
     Instant lead_ends_at{};
     Instant awaited_at{};
@@ -157,25 +163,30 @@ class Dialer {
   // schedule.cpp: when a lane may be dialled.
   /// But for its last calls.
   [[nodiscard]] Instant next_dial_at(const Path& lane, Instant now) const;
+  /// When a lane that keeps a successor waiting gets its next parallel dial, or never.
+  [[nodiscard]] Instant next_awaited_dial_at(const Path& lane, Instant now) const;
+  [[nodiscard]] Queue network_queue(const Path& lane) const;
   /// In the network, or at the target.
-  [[nodiscard]] Duration queue_delay() const;
-  [[nodiscard]] bool is_behind_a_queue() const { return queue_delay() > 0ns; }
-  /// The least that any answer is waited for.
-  [[nodiscard]] Duration handshake_timeout() const;
+  [[nodiscard]] Duration queue_delay(const Path& lane) const;
+  [[nodiscard]] bool is_behind_a_queue(const Path& lane) const { return queue_delay(lane) > 0ns; }
+  /// The least that an answer by that lane is waited for.
+  [[nodiscard]] Duration handshake_timeout(const Path& lane) const;
+  /// That of the quickest fabric lane.
+  [[nodiscard]] Duration least_handshake_timeout() const;
   /// What a handshake needs of our own thread.
   [[nodiscard]] Duration own_delay() const { return kLagsPerDial * own_lag_; }
   /// When the search for the peer last got further. Zero if it has no connection.
   [[nodiscard]] Instant last_advance() const;
-  [[nodiscard]] Instant next_advance_due(Instant advanced_at) const;
+  [[nodiscard]] Instant next_advance_due(const Path& lane, Instant advanced_at) const;
   [[nodiscard]] Instant is_queued_until(const Path& lane, Instant now) const;
   /// It would not get through the queue before the deadline.
-  [[nodiscard]] bool is_too_late(Instant to_dial_at) const;
+  [[nodiscard]] bool is_too_late(const Path& lane, Instant to_dial_at) const;
   /// Its handshake has taken a step. `is_first` if none had got so far in this silence.
   void note_step(OriginChannel& channel, Duration took, bool is_first, Instant now);
   void follow(const OriginChannel& leader, Instant now);
   [[nodiscard]] bool may_lead(const OriginChannel& channel) const;
   [[nodiscard]] OriginChannel* leader() const;
-  [[nodiscard]] bool follows_leaders(const Path& lane) const;
+  [[nodiscard]] bool follows(const Path& lane, const OriginChannel& leader) const;
   [[nodiscard]] Instant next_step_due(const OriginChannel& channel) const;
   /// Until then a handshake on that lane is keeping its pace, and another would gain nothing.
   [[nodiscard]] Instant advances_until(const Path& lane) const;
@@ -186,9 +197,10 @@ class Dialer {
   void end_search_if_led();
   [[nodiscard]] Instant next_turn_at(const Path& lane, Instant now) const;
   [[nodiscard]] unsigned awaited_lanes() const;
+  [[nodiscard]] bool is_awaited(const Path& lane) const;
   /// At which a dial can still succeed.
   [[nodiscard]] Instant last_moment(const Path& lane) const;
-  [[nodiscard]] Instant in_time_for_the_queue() const;
+  [[nodiscard]] Instant in_time_for_the_queue(const Path& lane) const;
   [[nodiscard]] Instant last_call_behind_a_queue(const Path& lane) const;
   [[nodiscard]] Instant next_last_call_at(const Path& lane) const;
 
@@ -261,14 +273,12 @@ class Dialer {
   Duration own_lag_{};
   Instant fallback_needed_at_{};
   Instant fabric_distrusted_until_{};
-  std::chrono::duration<std::uint16_t, std::milli> network_delay_{};
   TargetLag target_lag_;
   const std::uint8_t seed_;
   std::uint8_t deliveries_ = 0;  // By its one lane.
   Width width_ = Width::one_lane;
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
-  bool queue_is_fresh_ = false;
-  bool led_by_fallback_ = false;  // A connection made for the work has turned out to be one.
+  bool led_by_fallback_ = false;      // A connection made for the work has turned out to be one.
 
   // The ration.
   Ration ration_;

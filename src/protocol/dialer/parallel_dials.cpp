@@ -3,7 +3,8 @@
 // A parallel dial is a dial that has no place in its lane until the target speaks on it. So any
 // number can be under way, and none is hung up to make room for the next. They leave closer and
 // closer together as the last moment nears at which one can succeed, and at once if the port has
-// answered another endpoint. The first handshake that finds a lane back is then waited for.
+// answered another endpoint. A lane that keeps a successor waiting gets them all the time. The
+// first handshake that finds a lane back is then waited for.
 #include <utility>
 
 #include "protocol/dialer/dialer.hpp"
@@ -30,12 +31,15 @@ Instant Dialer::send_parallel_dials(Instant now) {
   for (Path& lane : paths_.lanes()) {
     if (lane.gone || waits_in_backlog(lane)) continue;
     const bool beckons = lane.redials.beckons_ && now >= is_queued_until(lane, now);
-    if (beckons || (now >= next_last_call_at(lane) && now < clock_.due_at())) {
+    const auto due_at = [&] {
+      return std::min(next_last_call_at(lane), next_awaited_dial_at(lane, now));
+    };
+    if (beckons || (now >= due_at() && now < clock_.due_at())) {
       STILE_RARE("lanes: a parallel dial is sent");
       OriginChannel& parallel_dial = *dial(lane, now);
       parallel_dial.dial.need_ = Dial::Need::long_shot;
     }
-    if (const Instant due = next_last_call_at(lane); due > now) next = std::min(next, due);
+    if (const Instant due = due_at(); due > now) next = std::min(next, due);
   }
   return next;
 }
@@ -44,7 +48,9 @@ void Dialer::recall_parallel_dials(Instant now) {
   for (const auto& channel : paths_.channels()) {
     if (!is_parallel_dial(*channel) || channel->dial.in_backlog_) continue;
     const Path& lane = paths_[*channel];
-    const Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
+    Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
+    // A lane that loses packets may have a full queue too, and TCP is given time to retransmit.
+    if (is_awaited(paths_[channel->lane])) trip = std::max(trip, kLongestTimeout);
     const Duration wait = channel->dial.renewal_
                               ? kLeaseTerm
                               : std::min(with_margin(trip) + kSlowestTick, kTcpRecovery);

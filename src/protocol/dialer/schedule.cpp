@@ -9,7 +9,8 @@
 // 4. Each lane has its last calls before the deadline, whatever the first three say.
 //
 // Lanes wait for each other only because any one would do. Once a successor has answered, that is
-// no longer so: each of the rest has to show where it leads.
+// no longer so: each of the rest has to show where it leads. And each lane has its own delay, so
+// one that is quick never waits for one that is slow.
 #include "protocol/dialer/dialer.hpp"
 #include "protocol/markers.hpp"
 
@@ -26,7 +27,9 @@ constexpr int kSilencePerTimeout = 16;
 constexpr Duration kBetweenTurns = 100ms;
 /// and none goes untried for longer than this.
 constexpr Duration kLongestRound = 400ms;
-/// They begin so long before the last moment at which a dial can succeed.
+/// Those that keep a successor waiting are dialled so often.
+constexpr Duration kBetweenAwaitedDials = 15ms;
+/// Last calls begin so long before the last moment at which a dial can succeed.
 constexpr Duration kLastCalls = 300ms;
 /// A dial that left so shortly before the last moment is the last.
 constexpr Duration kCloseEnough = 8ms;
@@ -44,10 +47,17 @@ Instant stepped_at(const OriginChannel& channel) {
 }  // namespace
 
 Instant Dialer::next_dial_at(const Path& lane, Instant now) const {
-  Instant at = std::max({is_queued_until(lane, now), is_led_until(lane), next_turn_at(lane, now)});
-  if ((awaited_lanes() >> (&lane - paths_.lanes().data()) & 1U) != 0)
-    at = std::min(at, dials(lane).dialled_at + std::max(kAskAgain, handshake_timeout()));
-  return std::max(lane.redials.retry_at_, at);
+  return std::max({lane.redials.retry_at_, is_queued_until(lane, now), is_led_until(lane),
+                   next_turn_at(lane, now)});
+}
+
+// The other lanes have answered, so this one is likely to be losing packets. TCP takes a second to
+// repeat a SYN, and a handshake needs several packets in a row, so only many tries end it soon.
+Instant Dialer::next_awaited_dial_at(const Path& lane, Instant now) const {
+  if (!is_awaited(lane) || hears_the_peer(now)) return kNever;
+  const Duration gap = std::max({kBetweenAwaitedDials, least_handshake_timeout(), own_delay()});
+  return std::max(
+      {lane.redials.retry_at_, clock_.since() + kSlowestTick, dials(lane).dialled_at + gap});
 }
 
 void Dialer::await_lanes(unsigned lanes, Instant now) {
@@ -60,12 +70,22 @@ unsigned Dialer::awaited_lanes() const {
   return history_ && history_->awaited_at > clock_.since_but_for_stops() ? history_->awaited : 0;
 }
 
+bool Dialer::is_awaited(const Path& lane) const {
+  return (awaited_lanes() >> (&lane - paths_.lanes().data()) & 1U) != 0;
+}
+
 // 1. Known delays.
 
-void Dialer::set_queue(const QueueGauge::Reading& queue) {
-  network_delay_ =
-      std::chrono::ceil<decltype(network_delay_)>(std::min(queue.delay, kPeerDeadline));
-  queue_is_fresh_ = queue.is_fresh;
+void Dialer::set_queue(LaneId lane, const QueueGauge::Reading& queue) {
+  if (!history_ && queue.delay > 0ns) history_ = std::make_unique<History>();
+  if (!history_) return;
+  history_->queues.at(raw(lane)) = {
+      std::chrono::ceil<decltype(Queue::delay)>(std::min(queue.delay, kPeerDeadline)),
+      queue.is_fresh};
+}
+
+Dialer::Queue Dialer::network_queue(const Path& lane) const {
+  return history_ ? history_->queues.at(&lane - paths_.lanes().data()) : Queue{};
 }
 
 bool Dialer::may_only_be_longer(LaneId id, Duration round_trip) const {
@@ -79,12 +99,20 @@ bool Dialer::may_only_be_longer(LaneId id, Duration round_trip) const {
          });
 }
 
-Duration Dialer::queue_delay() const {
-  return std::max<Duration>(network_delay_, target_lag_.delay());
+Duration Dialer::queue_delay(const Path& lane) const {
+  return std::max<Duration>(network_queue(lane).delay, target_lag_.delay());
 }
 
-Duration Dialer::handshake_timeout() const {
-  return kTimeoutPerStep * queue_delay();
+Duration Dialer::handshake_timeout(const Path& lane) const {
+  return kTimeoutPerStep * queue_delay(lane);
+}
+
+Duration Dialer::least_handshake_timeout() const {
+  Duration least = Duration::max();
+  for (const Path& lane : paths_.lanes()) {
+    if (!lane.gone && !lane.fallback) least = std::min(least, handshake_timeout(lane));
+  }
+  return least != Duration::max() ? least : handshake_timeout(paths_.lanes().front());
 }
 
 void Dialer::observe_timer(Duration late, Instant now) {
@@ -108,31 +136,33 @@ Instant Dialer::last_advance() const {
 }
 
 // The target's kernel takes a connection however far behind its thread is.
-Instant Dialer::next_advance_due(Instant advanced_at) const {
+Instant Dialer::next_advance_due(const Path& lane, Instant advanced_at) const {
+  const Duration timeout = handshake_timeout(lane);
   const bool has_connected =
-      std::ranges::any_of(paths_.lanes(), [&](const Path& lane) { return led_nowhere(lane); });
-  if (has_connected) return advanced_at + handshake_timeout();
-  const Duration to_connect = std::max<Duration>(kTimeoutPerStep * network_delay_, kSlowestTick);
-  return std::clamp(clock_.since() + handshake_timeout(),
-                    advanced_at + std::min(to_connect, handshake_timeout()),
-                    advanced_at + handshake_timeout());
+      std::ranges::any_of(paths_.lanes(), [&](const Path& each) { return led_nowhere(each); });
+  if (has_connected) return advanced_at + timeout;
+  const Duration to_connect =
+      std::max<Duration>(kTimeoutPerStep * network_queue(lane).delay, kSlowestTick);
+  return std::clamp(clock_.since() + timeout, advanced_at + std::min(to_connect, timeout),
+                    advanced_at + timeout);
 }
 
 Instant Dialer::is_queued_until(const Path& lane, Instant now) const {
-  if (!is_behind_a_queue()) return {};
+  if (!is_behind_a_queue(lane)) return {};
   const Instant advanced_at = last_advance();
   if (advanced_at == Instant{} && !lane.redials.have_failed()) return {};
   // The peer answers, so this is no search for it. The lane is wanted for the work.
   const bool is_wanted =
       hears_the_peer(now) &&
       (lane.fallback ? now < fabric_distrusted_until_ : needs_every_lane() || !fabric_works());
-  const Instant at = std::max(dials(lane).dialled_at + handshake_timeout(),
-                              is_wanted ? Instant{} : next_advance_due(advanced_at));
-  return is_too_late(at) ? kNever : at;
+  const Instant at = std::max(dials(lane).dialled_at + handshake_timeout(lane),
+                              is_wanted ? Instant{} : next_advance_due(lane, advanced_at));
+  return is_too_late(lane, at) ? kNever : at;
 }
 
-bool Dialer::is_too_late(Instant to_dial_at) const {
-  return queue_is_fresh_ && to_dial_at > clock_.expires_at() - network_delay_;
+bool Dialer::is_too_late(const Path& lane, Instant to_dial_at) const {
+  const Queue queue = network_queue(lane);
+  return queue.is_fresh && to_dial_at > clock_.expires_at() - queue.delay;
 }
 
 // 2. The leader.
@@ -149,9 +179,10 @@ void Dialer::note_step(OriginChannel& channel, Duration took, bool is_first, Ins
   const bool is_late = took >= kFabricGrace || silence >= kAskAgain;
   // Behind a queue the first to get anywhere may only have lost a packet, so each lane may lead
   // once.
-  if (is_behind_a_queue() && channel.state == State::dialling && !led_nowhere(paths_[channel]))
+  const Path& lane = paths_[channel];
+  if (is_behind_a_queue(lane) && channel.state == State::dialling && !led_nowhere(lane))
     is_first = true;
-  const bool can_keep_pace = took < std::max(kLongestTimeout, handshake_timeout());
+  const bool can_keep_pace = took < std::max(kLongestTimeout, handshake_timeout(lane));
   if (!is_first || !is_late || !can_keep_pace || !may_lead(channel)) return;
   if (!history_) history_ = std::make_unique<History>();
   // Should it stall, the other lanes must have time to start again. That TCP has connected says
@@ -166,20 +197,22 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
   STILE_RARE("lanes: one dial leads the race");
   for (const auto& channel : paths_.channels()) {
     channel->dial.leads_ = channel.get() == &leader;
-    const bool is_behind =
-        !channel->dial.leads_ && !channel->dial.renewal_ && channel->state == State::dialling;
-    const bool can_wait = is_behind_a_queue()
-                              ? history_->spoke_at == now || now < in_time_for_the_queue()
+    if (channel->dial.leads_ || channel->dial.renewal_ || channel->state != State::dialling)
+      continue;
+    // An extra stream goes by its lane.
+    const Path& lane = paths_[channel->lane];
+    const bool can_wait = is_behind_a_queue(lane)
+                              ? history_->spoke_at == now || now < in_time_for_the_queue(lane)
                               : now < may_wait_until(paths_[*channel]);
-    if (is_behind && can_wait && follows_leaders(paths_[*channel])) paths_.hang_up(*channel);
+    if (can_wait && follows(lane, leader)) paths_.hang_up(*channel);
   }
 }
 
 // A ration and a saturated thread have their own ways of dialling less. And the fabric's first
 // dials are not given up for a fallback that is a little faster.
 bool Dialer::may_lead(const OriginChannel& channel) const {
-  return (width_ == Width::searching || is_behind_a_queue()) && ration_ == Ration{} &&
-         !target_crowded_ && !is_saturated() && awaited_lanes() == 0 &&
+  return (width_ == Width::searching || is_behind_a_queue(paths_[channel.lane])) &&
+         ration_ == Ration{} && !target_crowded_ && !is_saturated() && awaited_lanes() == 0 &&
          (!paths_[channel].fallback || channel.dial.replacement_);
 }
 
@@ -191,7 +224,8 @@ OriginChannel* Dialer::leader() const {
 }
 
 Instant Dialer::next_step_due(const OriginChannel& channel) const {
-  const Duration timeout = std::max<Duration>(channel.dial.step_timeout_, handshake_timeout());
+  const Duration timeout =
+      std::max<Duration>(channel.dial.step_timeout_, handshake_timeout(paths_[channel.lane]));
   return timeout == 0ns ? Instant{} : stepped_at(channel) + timeout;
 }
 
@@ -205,20 +239,22 @@ Instant Dialer::advances_until(const Path& lane) const {
 }
 
 // A fallback does not wait for a fabric that has passed handshakes and no data.
-bool Dialer::follows_leaders(const Path& lane) const {
-  return !lane.fallback || !fabric_on_probation_;
+bool Dialer::follows(const Path& lane, const OriginChannel& leader) const {
+  return (!lane.fallback || !fabric_on_probation_) &&
+         (is_behind_a_queue(lane) || !is_behind_a_queue(paths_[leader.lane]));
 }
 
 // A fallback may be far longer than the leader's lane.
 Instant Dialer::may_wait_until(const Path& lane) const {
-  if (!history_ || !follows_leaders(lane)) return {};
+  if (!history_) return {};
   return std::min({history_->lead_ends_at, last_moment(lane) - kSlowestTick,
                    lane.fallback ? clock_.due_at() - kLastChance : kNever});
 }
 
 Instant Dialer::is_led_until(const Path& lane) const {
   const OriginChannel* const channel = leader();
-  return channel != nullptr ? std::min(next_step_due(*channel), may_wait_until(lane)) : Instant{};
+  if (channel == nullptr || !follows(lane, *channel)) return {};
+  return std::min(next_step_due(*channel), may_wait_until(lane));
 }
 
 void Dialer::end_search_if_led() {
@@ -262,22 +298,22 @@ Instant Dialer::last_moment(const Path& lane) const {
   return clock_.due_at() - 2 * lane.rtt.least_ever();
 }
 
-Instant Dialer::in_time_for_the_queue() const {
-  return clock_.due_at() - 2 * queue_delay() - kSlowestTick;
+Instant Dialer::in_time_for_the_queue(const Path& lane) const {
+  return clock_.due_at() - 2 * queue_delay(lane) - kSlowestTick;
 }
 
 // One goes in time to get through, unless a handshake is doing so. If the queue may have gone, or
 // may not be on that lane's way, another goes at the last moment.
 Instant Dialer::last_call_behind_a_queue(const Path& lane) const {
-  const Duration trip = queue_delay();
-  const Instant in_time = in_time_for_the_queue();
+  const Duration trip = queue_delay(lane);
+  const Instant in_time = in_time_for_the_queue(lane);
   const Dials own = dials(lane);
-  const bool is_settled = queue_is_fresh_ && own.dialled_at >= clock_.since();
+  const bool is_settled = network_queue(lane).is_fresh && own.dialled_at >= clock_.since();
   const Instant again_at = is_settled ? kNever : last_moment(lane) - kCloseEnough / 2;
-  if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - handshake_timeout())
+  if (own.dialled_at >= in_time - trip || own.reached_at >= in_time - handshake_timeout(lane))
     return again_at;
   const Instant at = std::max(in_time, last_advance() + with_margin(trip) + kSlowestTick);
-  return is_too_late(at) ? again_at : std::min(at, again_at);
+  return is_too_late(lane, at) ? again_at : std::min(at, again_at);
 }
 
 Instant Dialer::next_last_call_at(const Path& lane) const {
@@ -286,7 +322,7 @@ Instant Dialer::next_last_call_at(const Path& lane) const {
   const Duration gap = last - dialled_at;
   if (gap < kCloseEnough) return kNever;
   Instant due;
-  if (is_behind_a_queue()) {
+  if (is_behind_a_queue(lane)) {
     due = last_call_behind_a_queue(lane);
   } else {
     // If the round trip is unknown, halving the time that is left makes sure, whatever it is, that

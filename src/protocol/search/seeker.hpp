@@ -51,6 +51,8 @@ class Seeker {
   /// In place of Origin::handle_connected().
   void handle_connected(OriginChannel& channel, const SocketAddress& to, Duration round_trip,
                         Instant now) const;
+  /// A process has answered it, which may yet be declined.
+  void handle_answerer(const SocketAddress& from) const { search_.ports.answered(from); }
   /// The target has spoken, and the hello is about to be written.
   void handle_opening(const OriginChannel& channel, Instant now) const;
 

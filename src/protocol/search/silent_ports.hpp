@@ -63,6 +63,12 @@ class SilentPorts {
     least = least > 0ns ? std::min(least, round_trip) : round_trip;
   }
 
+  /// Some process has answered at that port, though perhaps not the one that is wanted.
+  void answered(const SocketAddress& from) {
+    const std::lock_guard lock(mutex_);
+    if (Port* const port = find(from)) port->mute_since = kNever;
+  }
+
   /// That port has spoken on a new connection, so long after the dial.
   void heard(const SocketAddress& from, Duration took, Instant now) {
     const std::lock_guard lock(mutex_);

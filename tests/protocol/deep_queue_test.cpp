@@ -1,0 +1,47 @@
+// TCP's word keeps a peer from failing, but only behind a queue that no answer could pass in time.
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+class ADeepQueue : public testing::Test, public OriginRig {
+ protected:
+  ADeepQueue() {
+    connect();
+    challenged = false;
+    add(1);
+    send();
+  }
+
+  /// How long the work waits, if TCP has that round trip and delivers for so long.
+  Duration time_to_fail(Duration round_trip, Duration delivers_for) {
+    static TcpState tcp;
+    const Instant began = now;
+    for (; !origin.failure(); run()) {
+      now += 1ms;
+      tcp = {round_trip, std::max(now - began - delivers_for, Duration::zero())};
+      origin.heed_deep_queues([](const OriginChannel&) { return tcp; }, now);
+      origin.handle_timeout(now);
+    }
+    return now - began;
+  }
+};
+
+TEST_F(ADeepQueue, FailsNoPeerUntilTcpHasDeliveredNothingForTwoSeconds) {
+  EXPECT_EQ(time_to_fail(2s, 5s), 7s);
+}
+
+TEST_F(ADeepQueue, PutsNothingOffIfTheHostIsDead) {
+  EXPECT_EQ(time_to_fail(2s, 0s), kPeerDeadline);
+}
+
+TEST_F(ADeepQueue, IsNoExcuseForEver) {
+  EXPECT_LE(time_to_fail(2s, 1h), kProgressDeadline + kSlowestTick);
+}
+
+TEST_F(ADeepQueue, IsNeededOrTheKernelWouldAnswerForAStoppedProcess) {
+  EXPECT_EQ(time_to_fail(300ms, 5s), kPeerDeadline);
+}
+
+}  // namespace
+}  // namespace stile::protocol
