@@ -1,6 +1,6 @@
 # On a full link an endpoint's work could stand still for over a second, with no fault
 
-**Status:** fixed in part: about one seed in 700 of the simulator's `lockstep` weather still fails, and about one in 60 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
+**Status:** fixed in part: about one seed in 700 of the simulator's `lockstep` weather still fails, and about one in 300 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
 
 **Found by** an independent audit of the tests, which put back two cases that the simulator had lost.
 
@@ -23,5 +23,20 @@ In a seed of the siege (20, on earlier code) a train's first window leaves befor
 
 Since [lanes that all trickle are shared better](new-trains-use-slow-lanes-badly.md), 7 of the siege's first 750 seeds fail. So do 8 of lockstep's first 5,640, as many as with 0.2.1.
 
-**Test.** `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
+**The siege's standstills** made about one change in six fail the gate, which allows 3 in 150. In nearly all, a lane that still seemed fast had been given up to eleven pieces just as the crowd came.
+They took over a second to leave its socket, and the oldest piece waited behind them, or for room beside them. Seeds in which work stood still for 700 ms, and for the gate's second:
+
+| | 700 ms | 1 s |
+|---|---|---|
+| Before | 15 of 150 | 6 of 450 |
+| A lane is held to its slow siblings' pace, though it has shown no queue | 11 of 150 | 4 of 450 |
+| The oldest piece may join a lane that is full | 12 of 150 | |
+| A silent lane is hung up while its work finds no other (eight times the replacements) | 12 of 150 | |
+| Nothing is sent ahead of a fence on a slow lane, and the oldest piece may join a full one | 20 of 300 | 10 of 900 |
+| **After 400 ms, the connection that is in the oldest piece's way is given up** (`multipath/clog.hpp`) | | **3 of 900** |
+
+The last acts only while the target names pacing delays, since on a link that is merely slow a new connection has the same queue to pass. Retransmissions rose from 9.9% to 10.2%, and trains took as long as before.
+At that rate one change in 600 should fail the gate. Grants, which would keep those pieces out of the socket, should replace it.
+
+**Test.** `AClog.*` in tests/protocol, and `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
 Changes to the protocol move the failures to other seeds, so only a run of thousands can show a cure.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/markers.hpp"
+#include "protocol/multipath/clog.hpp"
 #include "values/check.hpp"
 #include "values/room.hpp"
 
@@ -308,6 +309,10 @@ void Origin::tend_lanes(Instant now, Duration late) {
   if (now - stuck_since() >= kTcpRecovery && now - clock_.unexcused_since() < kTcpRecovery / 2) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
+  }
+  if (now - stuck_since() >= kCloggedAfter && now - clock_.since() < kLongestTimeout) {
+    if (OriginChannel* const clog = find_clog(paths_, queue_.floor(), tuning_.piece_bytes, now))
+      paths_.hang_up(*clog);
   }
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();

@@ -1,0 +1,19 @@
+// A connection whose socket keeps the oldest piece waiting
+// (journal/bugs/work-stands-still-on-a-full-link.md).
+//
+// What a socket has taken cannot be taken back. When an incast begins, that may be seconds' worth
+// of later work, or of copies that are no longer needed. Only a new connection can pass it.
+#pragma once
+
+#include "protocol/multipath/path_set.hpp"
+
+namespace stile::protocol {
+
+/// Work that has stood still for so long is worth a connection.
+inline constexpr Duration kCloggedAfter = 400ms;
+
+/// The connection to give up, or null if the `oldest` operation is on its way, or soon will be.
+[[nodiscard]] OriginChannel* find_clog(const PathSet& paths, Sequence oldest,
+                                       std::size_t piece_bytes, Instant now);
+
+}  // namespace stile::protocol
