@@ -218,7 +218,9 @@ def test_so_is_one_that_pytest_expects_to_fail(gate):
 @pytest.mark.parametrize(
     ("name", "output", "status"),
     [
-        ("history.Any", "Not judged: a noisy host", 0),
+        ("history.Any", "Not judged: a noisy host", 1),
+        ("history.Any (asan)", "Not judged: a noisy host", 0),
+        ("known.any", "Not judged: HARNESS: too slow", 0),
         ("history.Any", "Skipped: no root", 1),
         ("history.Any", "", 1),
         ("history.Any", "Known issue: still fails.", 1),

@@ -17,6 +17,8 @@ LINES_OF_A_FAILURE = 15
 
 # The host was too noisy for a verdict on time. That is no fault of the code's, on any machine.
 NOT_JUDGED = re.compile(r"^Not judged: (.*)", re.MULTILINE)
+# But on a machine with that many cores, the release build's histories must have a verdict.
+MUST_BE_JUDGED = re.compile(r"history\.\w+")
 # As tests/known/expect_failure.py says it.
 KNOWN_ISSUE = re.compile(r"^Known issue: (.*)", re.MULTILINE)
 DID_NOT_SHOW = "did not show"
@@ -109,6 +111,9 @@ def report(outcomes, strict):
     unexpected = [skip for skip in skips if strict and not _is_expected(*skip)]
     if unexpected:
         _print_list("FAILED, since a machine like this one must not skip", unexpected)
+    lacking = [each for each in unjudged if strict and MUST_BE_JUDGED.fullmatch(each[0])]
+    if lacking:
+        _print_list("FAILED, since a machine like this one must judge", lacking)
     if failures:  # Again, for those who see only the end of a log.
         _print_list("Failed", [(each.name, each.complaint()) for each in failures])
     counts = {status: sum(each.status is status for each in outcomes) for status in Status}
@@ -119,4 +124,4 @@ def report(outcomes, strict):
         "of those did not show": sum(what.startswith(DID_NOT_SHOW) for _, what in known),
     }
     print(totals, *(f"{count} {what}" for what, count in doubts.items() if count), sep="; ")
-    return 1 if failures or unexpected else 0
+    return 1 if failures or unexpected or lacking else 0
