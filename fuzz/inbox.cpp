@@ -26,7 +26,7 @@ constexpr std::uint64_t kStranger = kSenders;
 constexpr std::uint64_t kReceiver = 100;
 
 Address address_of(std::uint64_t process) {
-  return {{LaneAddress()}, process};
+  return {{{SocketAddress::parse("127.0.0.1:1").value()}}, process};
 }
 
 struct Receiver {

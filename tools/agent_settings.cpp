@@ -55,6 +55,14 @@ Result<std::optional<LogLevel>> parse_log_level(std::string_view text) {
               fmt::format("bad log level \"{}\": expected debug, info, warning or off", text));
 }
 
+Result<InboxRecovery::Choice> parse_recovery(std::string_view text) {
+  if (text == "refuse") return InboxRecovery::Choice::refuse;
+  if (text == "salvage") return InboxRecovery::Choice::salvage;
+  if (text == "discard") return InboxRecovery::Choice::discard;
+  return fail(Errc::invalid_argument,
+              fmt::format("bad inbox recovery \"{}\": expected refuse, salvage or discard", text));
+}
+
 Status set_slots(std::string_view text, InboxOptions& inbox) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), inbox.slots);
   if (error == std::errc{} && end == text.end()) return inbox.validate();
@@ -75,6 +83,9 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
       settings.inbox_options.block_bytes = bytes;
       return settings.inbox_options.validate();
     });
+  }
+  if (key == "inbox_recovery") {
+    return parse_recovery(value).map([&](auto choice) { settings.inbox_recovery = choice; });
   }
   if (key == "rights") {
     return parse_rights(value).map([&](Rights rights) { settings.rights = rights; });
@@ -98,11 +109,12 @@ Status apply(const AgentSetting& setting, const std::filesystem::path& directory
   } else if (key == "announce_file") {
     settings.announce_file = directory / value;
   } else {
-    return fail(Errc::invalid_argument,
-                fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
-                            "rights, name, node_name, etcd, etcd_*, control_socket, announce_file, "
-                            "inbox, inbox_slots, inbox_block_size, metrics and log_level",
-                            key));
+    return fail(
+        Errc::invalid_argument,
+        fmt::format("unknown key \"{}\"; the keys of [agent] are region_file, region_size, "
+                    "rights, name, node_name, etcd, etcd_*, control_socket, announce_file, "
+                    "inbox, inbox_slots, inbox_block_size, inbox_recovery, metrics and log_level",
+                    key));
   }
   return {};
 }

@@ -11,6 +11,7 @@
 #include "stile/config.hpp"
 #include "stile/error.hpp"
 #include "stile/inbox.hpp"
+#include "stile/inbox_server.hpp"
 #include "stile/lane_log.hpp"
 #include "stile/region.hpp"
 #include "stile/registry.hpp"
@@ -27,6 +28,7 @@ struct AgentSettings {
   std::filesystem::path announce_file;  ///< Empty: none.
   std::filesystem::path inbox;          ///< Its socket. Empty: none.
   InboxOptions inbox_options;
+  InboxRecovery::Choice inbox_recovery = InboxRecovery::Choice::refuse;
   std::string node_name;  ///< Empty: the agent does not register.
   RegistryConfig etcd;
   std::string metrics;                                 ///< Where to serve them. Empty: nowhere.

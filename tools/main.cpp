@@ -107,6 +107,8 @@ void add_region_flags(CLI::App& command, AgentFlags& flags) {
   add("inbox_slots", "N", "How many blocks it holds", std::to_string(defaults.inbox_options.slots));
   add("inbox_block_size", "SIZE", "The most that one may have",
       fmt::format("{}MiB", defaults.inbox_options.block_bytes >> 20U));
+  add("inbox_recovery", "CHOICE",
+      "If the last agent's blocks are in doubt: refuse, salvage or discard", "refuse");
   add("control_socket", "FILE", "For stile status, top and fault", defaults.control_socket);
   add("announce_file", "FILE", "Gets the address and handle once the agent is ready", "");
   add("node_name", "NAME", "What to register as in etcd", "");

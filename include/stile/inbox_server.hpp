@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <string_view>
 
 #include "stile/error.hpp"
 #include "stile/process_local.hpp"
@@ -14,6 +17,20 @@ class Node;
 namespace control {
 class BlockLender;
 }
+
+/// What to do if the last server's file is damaged, or if blocks wait in it and the machine may
+/// have crashed before it was synced.
+struct InboxRecovery {
+  enum class Choice : std::uint8_t {
+    refuse,   ///< Do not start, and leave the file.
+    salvage,  ///< Keep the blocks whose checksums hold. After a crash, some may come a second time.
+    discard,
+  };
+
+  Choice choice = Choice::refuse;
+  /// Is told what is given up, or may have been lost, before start() returns.
+  std::function<void(std::string_view)> log{};
+};
 
 /// Opens the node's inbox in shared memory, and from a thread of its own lends the blocks to
 /// programs that Inbox::attach() to its Unix socket. It answers only this user and root, and no
@@ -36,9 +53,12 @@ class InboxServer {
   };
 
   /// The slots' file has the socket's path and ".slots". It fails if the blocks that wait there do
-  /// not fit in the new slots.
+  /// not fit in the new slots, or are in doubt.
   [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
                                                  std::size_t slots, std::size_t block_bytes);
+  [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
+                                                 std::size_t slots, std::size_t block_bytes,
+                                                 const InboxRecovery& recovery);
 
   InboxServer(InboxServer&&) noexcept = default;
   InboxServer& operator=(InboxServer&&) noexcept = default;

@@ -1,6 +1,7 @@
 // Who gets an inbox's slots, on a clock of the test's own.
 #include "handoff/inbox/slot_table.hpp"
 
+#include <ctime>
 #include <deque>
 
 #include "inbox/boxes.hpp"
@@ -216,6 +217,33 @@ TEST_F(AFullTable, LetsNoProcessPushAnotherOut) {
   now += kIdlenessAllowed;
   EXPECT_EQ(ask_as(kLive, kStreams), Errc::ok);
   EXPECT_EQ(ask_as(kStreams - 1, 0, Kind::resume), Errc::ok);
+}
+
+TEST_F(Slots, GoToNoSenderWhoseAddressAReceiverCouldNotRead) {
+  Address sender = node.address();
+  sender.lanes.back().socket.port = 0;
+  const InboxRequest request{1, 1, Kind::open};
+  EXPECT_EQ(table.handle(sender, std::as_bytes(std::span(&request, 1)), now).status,
+            Errc::invalid_argument);
+}
+
+using SlotsTimed = Slots;
+
+TEST_F(SlotsTimed, AFullTableAdmitsNewcomersAboutAsFastAsAnEmptyOne) {
+  SlotTable large{region, kSlots, 1};
+  Address sender = node.address();
+  const auto cpu_time_to_admit = [&](std::size_t count) {
+    const std::clock_t before = std::clock();
+    for (; count > 0; --count) {
+      ++sender.incarnation;
+      now += kIdlenessAllowed;
+      const InboxRequest request{1, 0, Kind::open};
+      EXPECT_EQ(large.handle(sender, std::as_bytes(std::span(&request, 1)), now).status, Errc::ok);
+    }
+    return std::clock() - before;
+  };
+  const std::clock_t while_it_fills = cpu_time_to_admit(SlotTable::kMostStreams);
+  EXPECT_LT(cpu_time_to_admit(SlotTable::kMostStreams / 4), 5 * while_it_fills);
 }
 
 }  // namespace

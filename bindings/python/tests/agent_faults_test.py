@@ -50,6 +50,16 @@ class Agent:
         self.address = self.process.stdout.readline().strip().removeprefix("address=")
         assert self.address, "the agent did not start"
 
+    def recover_by(self, choice: str) -> None:
+        self._command += ["--inbox-recovery", choice]
+
+    def refusal(self) -> str:
+        """Why it does not start. It must leave the slots' file as it was."""
+        before = os.stat(f"{self.socket}.slots").st_ino
+        done = subprocess.run(self._command, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert (done.returncode, os.stat(f"{self.socket}.slots").st_ino) == (1, before)
+        return done.stderr
+
     def pause(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
@@ -259,7 +269,10 @@ def test_and_a_step_of_the_clock_or_a_move_into_a_container(
     if first_is_contained:
         change_a_word(agent, BOOT_TIME_AT, 10**9)
     enter_a_new_container(disk)
-    assert inherited_by(agent) == ([0, 1, 2] if kernels_stamp() else [])
+    if not kernels_stamp():
+        assert "may have crashed" in agent.refusal()
+        agent.recover_by("salvage")
+    assert inherited_by(agent) == [0, 1, 2]
 
 
 def test_a_file_with_no_stamp_outlives_a_container_too(isolated: bool, disk: Path) -> None:
@@ -275,6 +288,8 @@ def test_a_file_with_no_stamp_outlives_a_container_too(isolated: bool, disk: Pat
 def test_but_not_a_crash_of_the_machine_which_may_have_torn_them(disk: Path) -> None:
     agent = killed_with_three_blocks(disk)
     change_a_word(agent, BOOT_ID_AT, 1)
+    assert "3 waiting blocks" in agent.refusal()
+    agent.recover_by("discard")
     assert inherited_by(agent) == []
 
 
@@ -286,13 +301,12 @@ def test_nor_a_crash_under_a_container(isolated: bool, disk: Path) -> None:
     change_a_word(agent, BOOT_TIME_AT, 10**9)
     change_a_word(agent, BOOT_STAMP_AT, 1)
     enter_a_new_container(disk)
-    assert inherited_by(agent) == []
+    assert "may have crashed" in agent.refusal()
 
 
-def test_known_issue_with_no_stamp_a_new_container_and_a_step_look_like_a_crash(
+def test_blocks_are_not_deleted_when_a_new_container_and_a_step_look_like_a_crash(
     isolated: bool, disk: Path
 ) -> None:
-    """It passes only if it sees its bug: journal/bugs/container-restart-discards-blocks.md."""
     if not isolated:
         return
     enter_a_new_container(disk)
@@ -300,4 +314,6 @@ def test_known_issue_with_no_stamp_a_new_container_and_a_step_look_like_a_crash(
     change_a_word(agent, BOOT_TIME_AT, 10**9)
     change_a_word(agent, BOOT_STAMP_AT, -kernels_stamp())
     enter_a_new_container(disk)
-    assert inherited_by(agent) == []
+    assert "may have crashed" in agent.refusal()
+    agent.recover_by("salvage")
+    assert inherited_by(agent) == [0, 1, 2]

@@ -34,12 +34,13 @@ class AttachedStore final : public handoff::BlockStore {
     // Just after a look there is no wait, in which the caller could be told to stop.
     const std::optional<LoanAnswer> seen = std::exchange(seen_, std::nullopt);
     const bool is_fresh = seen && !closed_ && Instant::clock::now() - seen_at_ < kLongestLook;
-    return (is_fresh ? *seen : ask(kLongestLook))
-        .and_then([this](const LoanAnswer& answer) { return file_.take(answer.program); })
-        .map([this](handoff::Arrival&& arrival) {
-          tell({Kind::taken});
-          return std::move(arrival);
-        });
+    const Result<LoanAnswer> answer = is_fresh ? *seen : ask(kLongestLook);
+    if (!answer) return tl::unexpected(answer.error());
+    std::optional<std::size_t> damaged_offset;
+    Result<handoff::Arrival> arrival = file_.take(answer->program, damaged_offset);
+    if (arrival) tell({Kind::taken});
+    if (damaged_offset) tell({.kind = Kind::abandon, .offset = *damaged_offset});
+    return arrival;
   }
 
   Status peek() override {

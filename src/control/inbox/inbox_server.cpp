@@ -41,7 +41,8 @@ class BlockLender {
     auto store = file_.inherited().and_then([&](std::vector<handoff::Arrival>&& blocks) {
       return handoff::open_store(
           node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
-          {std::move(blocks), [this](const handoff::Arrival& block) { return file_.add(block); }});
+          {std::move(blocks), [this](const handoff::Arrival& block) { return file_.add(block); },
+           [this](Bytes block) { return file_.checksum(block); }});
     });
     if (!store) return tl::unexpected(store.error());
     store_ = std::move(*store);
@@ -121,6 +122,7 @@ class BlockLender {
       case Kind::taken:
         return true;
       case Kind::release:
+      case Kind::abandon:
         return release(program, request.offset / file_.block_bytes());
     }
     return false;
@@ -170,8 +172,15 @@ InboxServer::Hold::~Hold() {
 
 Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,
                                        std::size_t slots, std::size_t block_bytes) {
-  auto file = InboxOptions{slots, block_bytes}.validate().and_then(
-      [&] { return control::SlotsFile::create(control::slots_file(socket), slots, block_bytes); });
+  return start(node, socket, slots, block_bytes, {});
+}
+
+Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,
+                                       std::size_t slots, std::size_t block_bytes,
+                                       const InboxRecovery& recovery) {
+  auto file = InboxOptions{slots, block_bytes}.validate().and_then([&] {
+    return control::SlotsFile::create(control::slots_file(socket), slots, block_bytes, recovery);
+  });
   if (!file) return tl::unexpected(file.error());
   auto lender = std::make_shared<control::BlockLender>(std::move(*file), socket);
   return lender->start(node).map([&] { return InboxServer(std::move(lender)); });

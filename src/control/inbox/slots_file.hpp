@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "handoff/inbox/block_store.hpp"
+#include "stile/inbox_server.hpp"
 #include "stile/shared_region.hpp"
+#include "values/bytes.hpp"
 
 namespace stile::control {
 
@@ -22,7 +24,8 @@ class SlotsFile {
  public:
   /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.
   [[nodiscard]] static Result<SlotsFile> create(const std::filesystem::path& path,
-                                                std::size_t slots, std::size_t block_bytes);
+                                                std::size_t slots, std::size_t block_bytes,
+                                                const InboxRecovery& recovery);
   [[nodiscard]] static Result<SlotsFile> open(const std::filesystem::path& path);
 
   [[nodiscard]] std::span<std::byte> memory() const;
@@ -30,11 +33,15 @@ class SlotsFile {
   [[nodiscard]] std::size_t slots() const { return slots_; }
   [[nodiscard]] std::size_t block_bytes() const { return block_bytes_; }
 
-  /// Takes the oldest block for that program, or gives try_again.
-  [[nodiscard]] Result<handoff::Arrival> take(std::uint64_t program) const;
+  /// Takes the oldest block for that program, or gives try_again. If it has taken one that is
+  /// damaged, it gives an error, and sets `damaged_offset`.
+  [[nodiscard]] Result<handoff::Arrival> take(std::uint64_t program,
+                                              std::optional<std::size_t>& damaged_offset) const;
 
   /// What create() began with, oldest first. Ask before the first add().
   [[nodiscard]] Result<std::vector<handoff::Arrival>> inherited() const;
+  /// For add(), which otherwise works it out itself. None if the file has been truncated.
+  [[nodiscard]] std::optional<std::uint64_t> checksum(Bytes block) const noexcept;
   /// One thread at a time. If it throws bad_alloc, nothing has changed. False if the file has been
   /// truncated.
   [[nodiscard]] bool add(const handoff::Arrival& arrival) const;
@@ -48,6 +55,7 @@ class SlotsFile {
  private:
   struct Header;
   struct Record;
+  struct Estate;
 
   SlotsFile(SharedRegion region, std::filesystem::path path, std::size_t slots,
             std::size_t block_bytes);
@@ -55,17 +63,26 @@ class SlotsFile {
   [[nodiscard]] static std::size_t slots_offset(std::size_t slots);
   [[nodiscard]] static Result<SlotsFile> check(SharedRegion region,
                                                const std::filesystem::path& path);
-  [[nodiscard]] static Result<std::optional<SlotsFile>> predecessor(
-      const std::filesystem::path& path);
+  [[nodiscard]] static std::uint64_t inode_at(const std::filesystem::path& path);
+  [[nodiscard]] static bool has_magic(const SharedRegion& region);
 
   [[nodiscard]] Header& header() const;
   [[nodiscard]] std::span<Record> records() const;
+  [[nodiscard]] bool has_checks() const;
   [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
-  [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot) const;
-  [[nodiscard]] bool may_have_lost_pages() const;
-  /// True if any block waits, or may: a truncated file cannot tell.
+  [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot, std::uint64_t ordinal) const;
+  [[nodiscard]] Status verify(const handoff::Arrival& block) const;
+  /// Only for the block that the header's `taken` names.
+  [[nodiscard]] bool was_taken(std::uint64_t ordinal) const;
+  /// True if any block waits, or may: a damaged file cannot tell.
   [[nodiscard]] bool seal() const;
-  [[nodiscard]] Status copy_from(const SlotsFile& old) const;
+
+  // slots_takeover.cpp
+  [[nodiscard]] static Result<std::optional<Estate>> predecessor(const std::filesystem::path& path,
+                                                                 const InboxRecovery& recovery);
+  [[nodiscard]] static Estate take_stock(SlotsFile old);
+  [[nodiscard]] bool may_have_lost_pages() const;
+  [[nodiscard]] Status copy_from(const Estate& estate, const InboxRecovery& recovery) const;
 
   SharedRegion region_;
   std::filesystem::path path_;

@@ -5,10 +5,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "stile/inbox.hpp"
+#include "values/bytes.hpp"
 #include "values/time.hpp"
 
 namespace stile::handoff {
@@ -18,6 +20,7 @@ struct Arrival {
   std::shared_ptr<const Address> sender;
   std::size_t offset = 0;
   std::size_t size_bytes = 0;
+  std::optional<std::uint64_t> checksum{};  ///< Only for Persistence.
 };
 
 /// Any thread may use it.
@@ -46,6 +49,8 @@ struct Persistence {
   /// Called before a block's sender is told that it has arrived. It may throw bad_alloc, and
   /// gives false if the record's memory is missing.
   std::function<bool(const Arrival&)> record;
+  /// Called before that, with no lock held, so that several threads can each pass over a block.
+  std::function<std::optional<std::uint64_t>(Bytes)> checksum;
 };
 
 /// Opens the node's inbox. Close it before dropping it.

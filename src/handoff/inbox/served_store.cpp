@@ -29,6 +29,7 @@ class ServedStore final : public BlockStore, public CallHandler {
         table_(region_, options.slots, options.block_bytes) {}
 
   [[nodiscard]] Status serve(Node& node, Persistence persistence) {
+    checksum_ = persistence.checksum;
     table_.persist(std::move(persistence));
     Result<Serving> serving = node.serve(Service::inbox, *this);
     if (!serving) {
@@ -41,9 +42,11 @@ class ServedStore final : public BlockStore, public CallHandler {
   }
 
   CallResult handle(const Caller& caller, Bytes request) noexcept override {
+    const std::optional<std::uint64_t> checksum = checksum_of(caller.address, request);
     const std::lock_guard lock(mutex_);
     const std::size_t ready = table_.ready();
-    const CallResult result = table_.handle(caller.address, request, Instant::clock::now());
+    const CallResult result =
+        table_.handle(caller.address, request, Instant::clock::now(), checksum);
     if (table_.ready() > ready) must_ring_ = true;
     return result;
   }
@@ -80,6 +83,15 @@ class ServedStore final : public BlockStore, public CallHandler {
   [[nodiscard]] Doorbell& doorbell() const override { return doorbell_; }
 
  private:
+  // If the slot changes hands meanwhile, so does its key, and the commit is refused.
+  [[nodiscard]] std::optional<std::uint64_t> checksum_of(const Address& sender, Bytes request) {
+    if (!checksum_) return std::nullopt;
+    std::unique_lock lock(mutex_);
+    const std::optional<ByteRange> block = table_.block_of(sender, request);
+    lock.unlock();
+    return block ? checksum_(memory().subspan(block->offset, block->size_bytes)) : std::nullopt;
+  }
+
   [[nodiscard]] Status readiness() const {
     if (table_.ready() > 0) return {};
     if (!region_.is_revoked()) return fail(Errc::try_again);
@@ -89,6 +101,7 @@ class ServedStore final : public BlockStore, public CallHandler {
   const std::unique_ptr<Ground> ground_;
   Doorbell& doorbell_;
   Region region_;  // Its own key is told to nobody.
+  decltype(Persistence::checksum) checksum_;
   std::atomic<bool> must_ring_{false};
   node::Mutex mutex_;
   SlotTable table_;

@@ -45,7 +45,19 @@ void SlotTable::persist(Persistence persistence) {
   }
 }
 
-CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now) noexcept {
+std::optional<ByteRange> SlotTable::block_of(const Address& sender, Bytes message) const {
+  InboxRequest request;
+  if (message.size() != sizeof request) return std::nullopt;
+  std::memcpy(&request, message.data(), sizeof request);
+  if (request.kind != Kind::commit) return std::nullopt;
+  const auto known = streams_.find({sender.incarnation, request.stream});
+  if (known == streams_.end() || check_commit(known->second, request) != Errc::ok)
+    return std::nullopt;
+  return ByteRange{known->second.granted.front().arrival.offset, request.size_bytes};
+}
+
+CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now,
+                             std::optional<std::uint64_t> checksum) noexcept {
   InboxRequest request;
   if (message.size() != sizeof request) return {.status = Errc::invalid_argument};
   std::memcpy(&request, message.data(), sizeof request);
@@ -63,7 +75,8 @@ CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now) 
   }
   if (stream.lapsed) return {.status = Errc::bad_key};
   if (request.kind == Kind::commit) {
-    if (const Errc status = commit(stream, request); status != Errc::ok) return {.status = status};
+    if (const Errc status = commit(stream, request, checksum); status != Errc::ok)
+      return {.status = status};
   }
   const std::uint64_t to_come = request.wanted - std::min(request.wanted, stream.arrived);
   set_demand(stream, std::min<std::uint64_t>(to_come, kMostClaimed));
@@ -77,6 +90,8 @@ Result<SlotTable::Stream*> SlotTable::find(const Address& sender, const InboxReq
   const std::pair name(sender.incarnation, request.stream);
   if (const auto known = streams_.find(name); known != streams_.end()) return &known->second;
   if (request.kind != Kind::open) return fail(Errc::peer_restarted);
+  // Its blocks would be confirmed, and no receiver could read who had sent them.
+  if (!sender.validate()) return fail(Errc::invalid_argument);
   if (streams_.size() == most_streams_ && !forget_one(now)) return fail(Errc::try_again);
   auto address = std::make_shared<const Address>(sender);
   Process& process = processes_[sender.incarnation];
@@ -92,25 +107,38 @@ Result<SlotTable::Stream*> SlotTable::find(const Address& sender, const InboxReq
 void SlotTable::make_youngest(Stream& stream) {
   Process& process = processes_.find(stream.sender->incarnation)->second;
   process.by_age.splice(process.by_age.end(), process.by_age, process.by_age.iterator_to(stream));
-  process.turn = ++turns_;
+  process.size.second = ~++turns_;
+  rerank(process);
+}
+
+void SlotTable::rerank(Process& process) {
+  if (process.SetHook<ByAge>::is_linked()) {
+    by_staleness_.erase(by_staleness_.iterator_to(process));
+    by_size_.erase(by_size_.iterator_to(process));
+  }
+  if (process.by_age.empty()) return;
+  process.oldest_heard_at = process.by_age.front().heard_at;
+  process.size.first = process.by_age.size();
+  by_staleness_.insert(process);
+  by_size_.insert(process);
+}
+
+/// Of the processes' oldest streams. It passes over only those that are busy.
+SlotTable::Stream* SlotTable::stalest_quiet(Instant now) {
+  for (Process& process : by_staleness_) {
+    if (now - process.oldest_heard_at < kIdlenessAllowed) break;
+    if (is_quiet(process.by_age.front(), now)) return &process.by_age.front();
+  }
+  return nullptr;
 }
 
 // An outbox does not say when it closes, so one process's closed ones must not push out another's.
 // But in time the table is full of dead processes' streams, and then a living one may have most.
 bool SlotTable::forget_one(Instant now) {
-  Stream* stalest = nullptr;
-  for (auto& [incarnation, process] : processes_) {
-    if (process.by_age.empty()) continue;  // Memory ran out.
-    Stream& oldest = process.by_age.front();
-    if ((stalest == nullptr || oldest.heard_at < stalest->heard_at) && is_quiet(oldest, now))
-      stalest = &oldest;
-  }
+  Stream* const stalest = stalest_quiet(now);
   Stream* loser = stalest;
   if (stalest == nullptr || now - stalest->heard_at < kPresumedClosedAfter) {
-    const auto largest = std::ranges::max_element(processes_, {}, [](const auto& each) {
-      return std::pair(each.second.by_age.size(), ~each.second.turn);
-    });
-    auto& most = largest->second.by_age;
+    auto& most = by_size_.rbegin()->by_age;
     if (is_quiet(most.front(), now)) {
       if (stalest == nullptr || most.size() > most_streams_ / 8) loser = &most.front();
     } else {
@@ -127,18 +155,24 @@ void SlotTable::forget(Stream& stream) {
   const auto process = processes_.find(stream.sender->incarnation);
   auto& by_age = process->second.by_age;
   by_age.erase(by_age.iterator_to(stream));
+  rerank(process->second);
   streams_.erase({process->first, stream.number});
   if (by_age.empty()) processes_.erase(process);
 }
 
-// The call ends the block's batch, so it is handled only if all of the block has landed.
-Errc SlotTable::commit(Stream& stream, const InboxRequest& request) {
+Errc SlotTable::check_commit(const Stream& stream, const InboxRequest& request) const {
   if (request.serial != stream.arrived + 1 || stream.granted.empty()) return Errc::bad_key;
-  Slot& slot = stream.granted.front();
+  const Slot& slot = stream.granted.front();
   if (!slot.grant || slot.grant->handle().key != request.key) return Errc::bad_key;
-  if (request.size_bytes > block_bytes_) return Errc::invalid_argument;
+  return request.size_bytes > block_bytes_ ? Errc::invalid_argument : Errc::ok;
+}
 
-  Arrival arrival{request.id, stream.sender, slot.arrival.offset, request.size_bytes};
+// The call ends the block's batch, so it is handled only if all of the block has landed.
+Errc SlotTable::commit(Stream& stream, const InboxRequest& request,
+                       std::optional<std::uint64_t> checksum) {
+  if (const Errc status = check_commit(stream, request); status != Errc::ok) return status;
+  Slot& slot = stream.granted.front();
+  Arrival arrival{request.id, stream.sender, slot.arrival.offset, request.size_bytes, checksum};
   try {
     if (record_ && !record_(arrival)) return Errc::out_of_bounds;
   } catch (const std::bad_alloc&) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <map>
 #include <optional>
 #include <utility>
@@ -35,7 +36,11 @@ class SlotTable {
   /// Before the first request.
   void persist(Persistence persistence);
 
-  [[nodiscard]] CallResult handle(const Address& sender, Bytes message, Instant now) noexcept;
+  /// Where the block lies that this message would commit, if it is such a one.
+  [[nodiscard]] std::optional<ByteRange> block_of(const Address& sender, Bytes message) const;
+  /// `checksum` is that block's.
+  [[nodiscard]] CallResult handle(const Address& sender, Bytes message, Instant now,
+                                  std::optional<std::uint64_t> checksum = {}) noexcept;
 
   [[nodiscard]] std::size_t ready() const { return ready_.size(); }
   /// One must be ready.
@@ -75,17 +80,36 @@ class SlotTable {
     Duration silence_allowed = kSilenceAllowed;
   };
 
-  struct Process {
+  template <typename Tag>
+  using SetHook = boost::intrusive::set_base_hook<boost::intrusive::tag<Tag>>;
+  struct BySize;
+
+  struct Process : SetHook<ByAge>, SetHook<BySize> {
     List<Stream, ByAge> by_age;
-    std::uint64_t turn = 0;  ///< Of those with equally many streams, the lowest loses one first.
+    // Its places in the two sets, as of the last rerank().
+    Instant oldest_heard_at{};
+    /// How many streams it has. Of those with equally many, the longest unheard ranks highest.
+    std::pair<std::size_t, std::uint64_t> size{};
+  };
+  template <typename Tag, auto kKey>
+  struct Ranking {
+    struct Less {
+      bool operator()(const Process& a, const Process& b) const { return a.*kKey < b.*kKey; }
+    };
+    using Set = boost::intrusive::multiset<Process, boost::intrusive::base_hook<SetHook<Tag>>,
+                                           boost::intrusive::compare<Less>>;
   };
 
   void make_youngest(Stream& stream);
+  void rerank(Process& process);
+  [[nodiscard]] Stream* stalest_quiet(Instant now);
   [[nodiscard]] bool forget_one(Instant now);
   void forget(Stream& stream);
   [[nodiscard]] Result<Stream*> find(const Address& sender, const InboxRequest& request,
                                      Instant now);
-  [[nodiscard]] Errc commit(Stream& stream, const InboxRequest& request);
+  [[nodiscard]] Errc check_commit(const Stream& stream, const InboxRequest& request) const;
+  [[nodiscard]] Errc commit(Stream& stream, const InboxRequest& request,
+                            std::optional<std::uint64_t> checksum);
   [[nodiscard]] CallResult answer(Stream& stream, Instant now);
 
   void set_demand(Stream& stream, std::size_t demand);
@@ -115,6 +139,8 @@ class SlotTable {
 
   std::map<std::pair<std::uint64_t, std::uint64_t>, Stream> streams_;  // By process and number.
   std::map<std::uint64_t, Process> processes_;
+  Ranking<ByAge, &Process::oldest_heard_at>::Set by_staleness_;
+  Ranking<BySize, &Process::size>::Set by_size_;
   std::uint64_t turns_ = 0;
   List<Stream, InLine> line_;  // Those that are short of slots get one each, in turn.
   List<Stream, Holding> holders_;

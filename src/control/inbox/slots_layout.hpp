@@ -1,0 +1,67 @@
+// The bytes of a SlotsFile, as docs/internals/agent-files.md gives them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "control/inbox/boot.hpp"
+#include "control/inbox/slots_file.hpp"
+
+namespace stile::control {
+
+enum class Phase : std::uint8_t { empty, ready, taken, sealed };
+
+/// The number is a program's if the block is taken, and otherwise the block's ordinal.
+constexpr std::uint64_t state(Phase phase, std::uint64_t number) {
+  return number << 2U | static_cast<std::uint64_t>(phase);
+}
+constexpr Phase phase_of(std::uint64_t word) {
+  return static_cast<Phase>(word & 3U);
+}
+constexpr std::uint64_t number_of(std::uint64_t word) {
+  return word >> 2U;
+}
+
+static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
+
+struct SlotsFile::Header {
+  static constexpr std::array<char, 8> kMagic = {'S', 'T', 'I', 'L', 'E', 'I', 'N', 'B'};
+  /// Every later release must still copy the blocks out of a file of each earlier version.
+  static constexpr std::uint64_t kVersion = 1;
+  static constexpr std::size_t kBytes = 4096;
+
+  std::array<char, 8> magic;
+  std::uint64_t version;
+  std::uint64_t slots;
+  std::uint64_t block_bytes;
+  Boot::Id boot;  ///< Unless zeros, a disk may have only part of the file once that boot is over.
+  std::atomic<std::uint64_t> arrived;  ///< How many blocks have.
+  std::atomic<std::uint64_t> taken;    ///< So many of the oldest have been, or one more.
+  std::int64_t boot_began_at_ns;       ///< See Boot. A file may lack it, and then has zero here.
+  std::int64_t boot_stamp_ns;          ///< Likewise.
+  /// Unless zero, records have their checks, and `taken` passes a block before its slot is cleared.
+  /// All of that is in bytes that were unused, so programs of earlier releases still attach.
+  std::uint64_t has_checks;
+  std::uint64_t is_sealed;  ///< Unless zero, `taken` is exact.
+};
+
+struct SlotsFile::Record {
+  std::atomic<std::uint64_t> state;
+  /// Not about this slot: in record `ordinal % slots`, it says which slot has that block.
+  std::atomic<std::uint64_t> queued_slot;
+  std::uint64_t id;
+  std::uint64_t size_bytes;
+  std::array<char, 992> sender;
+
+  // The checks.
+  std::uint64_t ordinal;
+  std::int64_t arrived_at_ns;  ///< By the wall clock, which is the same in every container.
+  std::uint64_t block_checksum;
+  std::uint64_t own_checksum;
+
+  [[nodiscard]] std::uint64_t sum() const;
+};
+
+}  // namespace stile::control

@@ -1,0 +1,163 @@
+// Something other than Stile changes an agent's file of slots.
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "inbox/boxes.hpp"
+#include "stile/inbox_server.hpp"
+#include "support/running_agent.hpp"
+
+namespace stile::test {
+namespace {
+
+using Choice = InboxRecovery::Choice;
+using Ids = std::vector<std::uint64_t>;
+
+struct Damage : Boxes {
+  // In a file of four slots.
+  static constexpr int kRecords = 8192;
+  static constexpr int kRecordBytes = 1056;
+  static constexpr int kSlots = 16384;
+  static constexpr int kSlotBytes = 512;
+
+  [[nodiscard]] Result<InboxServer> serve(Choice choice = Choice::refuse) {
+    return InboxServer::start(receiver, socket, 4, kSlotBytes,
+                              {choice, [this](std::string_view line) { log += line; }});
+  }
+  /// The oldest is in the first slot, and so on.
+  void leave_four_blocks() {
+    {
+      const InboxServer server = must(serve());
+      deliver_four(receiver.address());
+    }
+    std::ignore = must(serve());
+  }
+  void deliver_four(const Address& to) {
+    Outbox outbox = must(Outbox::open(sender, to, kPatient));
+    for (std::uint64_t id = 0; id < 4; ++id) send(outbox, id, kSlotBytes);
+    must(outbox.flush());
+  }
+  [[nodiscard]] Ids drain() const {
+    const Inbox inbox = must(Inbox::attach(socket));
+    Ids ids;
+    for (auto left = must(inbox.status()).ready; left > 0; --left) ids.push_back(next(inbox).id());
+    return ids;
+  }
+  [[nodiscard]] std::string contents() const {
+    std::string bytes(std::filesystem::file_size(path), '\0');
+    std::ifstream(path).read(bytes.data(), std::ssize(bytes));
+    return bytes;
+  }
+  void wipe(int offset, int size_bytes) const {
+    std::fstream(path).seekp(offset) << std::string(size_bytes, '\0');
+  }
+
+  ScratchDirectory directory;
+  const std::filesystem::path socket = directory / "inbox";
+  const std::filesystem::path path = directory / "inbox.slots";
+  std::string log;
+};
+
+TEST_F(Damage, ToAnyWordIsRefusedOrChangesNoBlock) {
+  leave_four_blocks();
+  const std::string whole = contents();
+  for (std::size_t at = 0; at < whole.size(); at += 8) {
+    if (whole.substr(at, 8) == std::string(8, '\0')) continue;
+    for (const bool wipes : {true, false}) {
+      std::string bytes = whole;
+      bytes[at] ^= 1;
+      if (wipes) bytes.replace(at, 8, 8, '\0');
+      std::ofstream(path) << bytes;
+      if (const Result<InboxServer> server = serve()) {
+        ASSERT_EQ(drain(), (Ids{0, 1, 2, 3})) << at;
+      }
+    }
+  }
+}
+
+TEST_F(Damage, ToABlockIsFoundAfterAKillToo) {
+  RunningAgent agent(
+      agent_in(directory, {"--inbox", socket, "--inbox-slots", "4", "--inbox-block-size", "512"}));
+  deliver_four(agent.address);
+  agent.program.signal(SIGKILL);
+  agent.program.finish();
+  wipe(kSlots + 100, 8);
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "have changed"));
+}
+
+TEST_F(Damage, CostsOnlyItsOwnBlocksInASalvage) {
+  leave_four_blocks();
+  wipe(kSlots + kSlotBytes, 8);
+  wipe(kRecords + 2 * kRecordBytes, kRecordBytes);
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "--inbox-recovery salvage"));
+  const InboxServer server = must(serve(Choice::salvage));
+  EXPECT_EQ(drain(), (Ids{0, 3}));
+  EXPECT_THAT(log, testing::HasSubstr("4 blocks should wait in it, and it has 3"));
+  EXPECT_THAT(log, testing::HasSubstr("block 1 from"));
+}
+
+TEST_F(Damage, ThatWipesEveryRecordUnderAServerIsReportedAndTheFileKept) {
+  {
+    const InboxServer server = must(serve());
+    deliver_four(receiver.address());
+    wipe(kRecords, 4 * kRecordBytes);
+    EXPECT_THAT(must(Inbox::attach(socket)).receive(kPatience),
+                FailsWith(Errc::invalid_argument, "is damaged"));
+  }
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "4 blocks should wait"));
+  const InboxServer server = must(serve(Choice::discard));
+  EXPECT_THAT(log, testing::HasSubstr("discarding"));
+}
+
+TEST_F(Damage, ToABlockThatWaitsUnderAServerIsAnErrorForOneReceive) {
+  leave_four_blocks();
+  const InboxServer server = must(serve());
+  wipe(kSlots, 8);
+  std::this_thread::sleep_for(101ms);  // A block that has only just come is not checked.
+  const Inbox inbox = must(Inbox::attach(socket));
+  EXPECT_THAT(inbox.receive(kPatience), FailsWith(Errc::invalid_argument, "block 0 from"));
+  EXPECT_EQ(must(inbox.status()).taken, 0);
+  EXPECT_EQ(drain(), (Ids{1, 2, 3}));
+}
+
+TEST_F(Damage, IsNotSeenInATakerThatDiedBeforeItHadCountedItsBlock) {
+  leave_four_blocks();
+  wipe(4096 + 104, 8);                                 // As after a kill, it has not been sealed.
+  std::fstream(path).seekp(kRecords).put(1 << 2 | 2);  // Program 1 has it.
+  const InboxServer server = must(serve());
+  EXPECT_EQ(drain(), (Ids{1, 2, 3}));
+}
+
+/// The last release to write no checksums made these. Its programs had received blocks 0 to 6 of
+/// ten, and still held block 6. No release may change them.
+struct ReleasedFile : Damage, testing::WithParamInterface<const char*> {
+  ReleasedFile() {
+    std::filesystem::copy_file(
+        std::string(STILE_RELEASED_FILES "/version-1-") + GetParam() + ".slots", path);
+    wipe(4096 + 32, 32);  // Its boot is over, which is another matter.
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReleasedFile, testing::Values("stopped", "killed"),
+                         [](const auto& each) { return each.param; });
+
+TEST_P(ReleasedFile, OpensWhole) {
+  const InboxServer server = must(serve());
+  const Inbox inbox = must(Inbox::attach(socket));
+  for (std::uint64_t id = 7; id < 10; ++id) {
+    const Block block = must(inbox.receive(kPatience));
+    const std::string text = "block " + std::to_string(id);
+    EXPECT_EQ(block.id(), id);
+    EXPECT_TRUE(same(must(block.data()), std::as_bytes(std::span(text))));
+  }
+  EXPECT_TRUE(is_empty(inbox));
+  EXPECT_EQ(log, "");
+}
+
+TEST_P(ReleasedFile, IsRefusedIfItsRecordsAreGone) {
+  wipe(kRecords, 4096);
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "is damaged"));
+}
+
+}  // namespace
+}  // namespace stile::test
