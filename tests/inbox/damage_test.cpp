@@ -85,6 +85,25 @@ TEST_F(Damage, ToABlockIsFoundAfterAKillToo) {
   EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "have changed"));
 }
 
+TEST_F(Damage, ToALongBlockIsFoundThoughAProgramHadSeemedAboutToTakeIt) {
+  constexpr std::size_t kLong = 128 << 10;
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    RunningAgent agent(agent_in(
+        directory, {"--inbox", socket, "--inbox-slots", "4", "--inbox-block-size", "128KiB"}));
+    Outbox outbox = must(Outbox::open(sender, agent.address, kPatient));
+    const Inbox inbox = must(Inbox::attach(socket));
+    ASSERT_EQ(outcome_of(send(outbox, 1, kLong)), Errc::ok);
+    if (signal == SIGKILL)
+      await("its checksum", [&] { return contents().find("!Put-Off") == std::string::npos; });
+    agent.program.signal(signal);
+    agent.program.finish();
+    wipe(kSlots, 4 * kLong);
+    EXPECT_THAT(InboxServer::start(receiver, socket, 4, kLong),
+                FailsWith(Errc::invalid_argument, "have changed"));
+    std::filesystem::remove(path);
+  }
+}
+
 TEST_F(Damage, CostsOnlyItsOwnBlocksInASalvage) {
   leave_four_blocks();
   wipe(kSlots + kSlotBytes, 8);

@@ -8,6 +8,7 @@
 #include <list>
 #include <vector>
 
+#include "control/inbox/checksummer.hpp"
 #include "control/inbox/loans.hpp"
 #include "control/inbox/slots_file.hpp"
 #include "control/socket.hpp"
@@ -34,6 +35,7 @@ class BlockLender {
       ::eventfd_write(stop_.get(), 1);
       thread_.join();
     }
+    checksummer_.finish(settled_);
     file_.retire();
   }
 
@@ -41,14 +43,15 @@ class BlockLender {
     auto store = file_.inherited().and_then([&](std::vector<handoff::Arrival>&& blocks) {
       return handoff::open_store(
           node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
-          {std::move(blocks), [this](const handoff::Arrival& block) { return file_.add(block); },
-           [this](Bytes block) { return file_.checksum(block); }});
+          {std::move(blocks),
+           [this](const handoff::Arrival& block) { return checksummer_.add(block); },
+           [this](Bytes block) { return checksummer_.checksum(block); }});
     });
     if (!store) return tl::unexpected(store.error());
     store_ = std::move(*store);
-    watched_.reserve(kMostPrograms + 2);
+    watched_.reserve(kMostPrograms + 3);
     stop_ = File(::eventfd(0, EFD_CLOEXEC));
-    if (!stop_) throw std::system_error(errno, std::generic_category());
+    if (!stop_ || checksummer_.alarm() < 0) throw std::system_error(errno, std::generic_category());
     return listener_.listen().map([this] { thread_ = os::start_thread([this] { run(); }); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start an inbox's thread: {}", error.what()));
@@ -68,17 +71,20 @@ class BlockLender {
   void run() {
     for (bool accepts = true;;) {
       // With no descriptors left the socket stays readable, and watching it would spin.
-      watched_.assign({{stop_.get(), POLLIN, 0}, {accepts ? listener_.socket() : -1, POLLIN, 0}});
+      watched_.assign({{stop_.get(), POLLIN, 0},
+                       {accepts ? listener_.socket() : -1, POLLIN, 0},
+                       {checksummer_.alarm(), POLLIN, 0}});
       for (const Program& each : programs_) watched_.push_back({each.socket.get(), POLLIN, 0});
       ::poll(watched_.data(), watched_.size(), accepts ? -1 : kBetweenAcceptsMs);
       if (watched_[0].revents != 0) return;
-      auto polled = watched_.begin() + 2;
+      auto polled = watched_.begin() + 3;
       programs_.remove_if([&](Program& program) {
         if (polled++->revents == 0 || serve(program)) return false;
         settle();
         for (std::size_t slot = 0; slot < holders_.size(); ++slot) release(program, slot);
         return true;
       });
+      if (watched_[2].revents != 0) checksummer_.handle_alarm(settled_);
       accepts = watched_[1].revents == 0 || accept_one();
     }
   }
@@ -112,6 +118,7 @@ class BlockLender {
 
   [[nodiscard]] bool handle(const Program& program, const LoanRequest& request) {
     settle();
+    checksummer_.handle_request(settled_);
     switch (request.kind) {
       case Kind::status: {
         const Status any = store_->peek();
@@ -148,6 +155,7 @@ class BlockLender {
   }
 
   const SlotsFile file_;
+  Checksummer checksummer_{file_};
   std::shared_ptr<handoff::BlockStore> store_;
   Listener listener_;
   File stop_;

@@ -134,6 +134,27 @@ bool SlotsFile::add(const Arrival& arrival) const {
   });
 }
 
+std::uint64_t SlotsFile::arrived() const {
+  std::uint64_t count = 0;
+  std::ignore = os::try_access(region_.memory(), [&] { count = header().arrived; });
+  return count;
+}
+
+bool SlotsFile::check_late(std::uint64_t ordinal) const {
+  bool is_checked = false;
+  std::ignore = os::try_access(region_.memory(), [&] {
+    const std::size_t slot = slot_of(ordinal);
+    Record& record = records()[slot];
+    const auto waits = [&] { return record.state == state(Phase::ready, ordinal); };
+    if (!waits() || record.block_checksum != kPutOff || record.size_bytes > block_bytes_) return;
+    const std::uint64_t sum =
+        lanes::checksum(memory().subspan(slot * block_bytes_, record.size_bytes));
+    is_checked = waits();  // Or else its taker may have written to it.
+    if (is_checked) record.block_checksum = sum;
+  });
+  return is_checked;
+}
+
 bool SlotsFile::has_checks() const {
   return header().has_checks != 0;
 }
@@ -152,11 +173,12 @@ Result<Arrival> SlotsFile::label(std::size_t slot, std::uint64_t ordinal) const 
       (is_checked && (record.ordinal != ordinal || record.own_checksum != record.sum()))) {
     return damaged(path_, "a block's record has changed, and that block is lost");
   }
+  const std::uint64_t sum = is_checked ? record.block_checksum.load() : kPutOff;
   return Arrival{.id = record.id,
                  .sender = std::make_shared<const Address>(std::move(*sender)),
                  .offset = slot * block_bytes_,
                  .size_bytes = size_bytes,
-                 .checksum = is_checked ? std::optional(record.block_checksum) : std::nullopt};
+                 .checksum = sum != kPutOff ? std::optional(sum) : std::nullopt};
 }
 
 Status SlotsFile::verify(const Arrival& block) const {

@@ -22,6 +22,9 @@ namespace stile::control {
 /// A server outlives the truncation of its file, so its steps go through os::try_access().
 class SlotsFile {
  public:
+  /// In place of a block's checksum, until check_late() has worked that out.
+  static constexpr std::uint64_t kPutOff = 0x66664f2d74755021;
+
   /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.
   [[nodiscard]] static Result<SlotsFile> create(const std::filesystem::path& path,
                                                 std::size_t slots, std::size_t block_bytes,
@@ -45,6 +48,10 @@ class SlotsFile {
   /// One thread at a time. If it throws bad_alloc, nothing has changed. False if the file has been
   /// truncated.
   [[nodiscard]] bool add(const handoff::Arrival& arrival) const;
+  [[nodiscard]] std::uint64_t arrived() const;
+  /// Gives that block its checksum, if it still waits and lacks one, and says whether it did. Not
+  /// while clear() runs.
+  bool check_late(std::uint64_t ordinal) const;
   /// The program that has the block which arrived after so many others, or 0. It must not have
   /// been cleared.
   [[nodiscard]] std::uint64_t taker_of(std::uint64_t ordinal) const;

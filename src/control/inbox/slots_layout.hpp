@@ -58,8 +58,8 @@ struct SlotsFile::Record {
   // The checks.
   std::uint64_t ordinal;
   std::int64_t arrived_at_ns;  ///< By the wall clock, which is the same in every container.
-  std::uint64_t block_checksum;
   std::uint64_t own_checksum;
+  std::atomic<std::uint64_t> block_checksum;  ///< Or kPutOff.
 
   [[nodiscard]] std::uint64_t sum() const;
 };

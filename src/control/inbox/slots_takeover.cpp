@@ -123,7 +123,14 @@ Result<std::optional<SlotsFile::Estate>> SlotsFile::predecessor(const std::files
       if (!estate.problem.empty()) {
         may_remove = judge(recovery, estate.problem, estate.file.has_checks());
         if (!may_remove) return tl::unexpected(may_remove.error());
-        if (recovery.choice == Choice::discard) estate.blocks.clear();
+        std::erase_if(estate.blocks, [&](const Arrival& block) {
+          if (recovery.choice == Choice::discard) return true;
+          if (!block.checksum && recovery.log) {
+            recovery.log(fmt::format("block {} from {} has no checksum, and is given up", block.id,
+                                     block.sender->to_string()));
+          }
+          return !block.checksum;
+        });
       }
       if (!estate.blocks.empty()) return estate;
     } else {
@@ -205,6 +212,12 @@ Status SlotsFile::copy_from(const Estate& estate, const InboxRecovery& recovery)
                !goes_on || recovery.choice == Choice::discard) {
       return goes_on;
     }
+  }
+  const auto unchecked =
+      std::ranges::count_if(estate.blocks, [](const Arrival& block) { return !block.checksum; });
+  if (unchecked > 0 && old.has_checks() && recovery.log) {
+    recovery.log(fmt::format("{} blocks in {} had only just arrived, and have no checksum yet",
+                             unchecked, path_.native()));
   }
   for (std::size_t slot = 0; slot < whole.size(); ++slot) {
     Arrival block = *whole[slot];
