@@ -20,7 +20,9 @@ from stile.compat._vllm.scheduler import report
 from vllm import SamplingParams, config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1 import nixl_connector
+from vllm.utils import sha256
 from vllm.v1 import kv_cache_interface as caches
+from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.core.sched.async_scheduler import AsyncScheduler
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.core.sched.scheduler import Scheduler
@@ -34,10 +36,12 @@ from vllm.v1.structured_output import StructuredOutputManager
 ABORTED = RequestStatus.FINISHED_ABORTED
 BLOCKS, BLOCK = 9, 16  # vLLM keeps one block for itself.
 _vllm.register()
+init_none_hash(sha256)
 
 
-class Scheduling(unittest.TestCase):
+class WithAScheduler(unittest.TestCase):
     connector, policy, kind = "NixlConnector", "fcfs", Scheduler
+    spec, caches_prefixes = caches.FullAttentionSpec(BLOCK, 1, 1, torch.float32, False), False
 
     def setUp(self) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
@@ -46,21 +50,21 @@ class Scheduling(unittest.TestCase):
         nixl = {"kv_connector": "NixlConnector", "kv_role": "kv_both"}
         whole = config.VllmConfig(
             model_config=config.ModelConfig(folder, skip_tokenizer_init=True, dtype="float32"),
-            cache_config=config.CacheConfig(block_size=BLOCK, enable_prefix_caching=False),
+            cache_config=config.CacheConfig(BLOCK, enable_prefix_caching=self.caches_prefixes),
             scheduler_config=config.SchedulerConfig(policy=self.policy),
             kv_transfer_config=config.KVTransferConfig(
                 self.connector, kv_role="kv_both", kv_connector_extra_config={"connectors": [nixl]}
             ),
         )
         whole.cache_config.num_gpu_blocks = BLOCKS
-        spec = caches.FullAttentionSpec(BLOCK, 1, 1, torch.float32, False)
-        cache = caches.KVCacheConfig(BLOCKS, [], [caches.KVCacheGroupSpec(["layer"], spec)])
+        cache = caches.KVCacheConfig(BLOCKS, [], [caches.KVCacheGroupSpec(["layer"], self.spec)])
         self.scheduler = self.kind(whole, cache, StructuredOutputManager(whole))
         self.reads: list[str] = []
 
     def add(self, name: str, blocks: int, tokens: int = 40, **params: object) -> None:
         sampling = SamplingParams(max_tokens=tokens, extra_args={"kv_transfer_params": params})
-        self.scheduler.add_request(Request(name, [1] * (blocks * BLOCK - 1), sampling, None, None))
+        prompt, hasher = [1] * (blocks * BLOCK - 1), get_request_block_hasher(BLOCK, sha256)
+        self.scheduler.add_request(Request(name, prompt, sampling, None, None, block_hasher=hasher))
 
     def hand_off(self, name: str, blocks: int, tokens: int = 40) -> None:
         source = {"remote_engine_id": "prefill", "remote_host": "", "remote_port": 0}
@@ -84,6 +88,14 @@ class Scheduling(unittest.TestCase):
 
     def in_use(self) -> int:
         return BLOCKS - 1 - self.scheduler.kv_cache_manager.block_pool.get_num_free_blocks()
+
+
+class Scheduling(WithAScheduler):
+    def test_a_pipeline_is_refused(self) -> None:
+        whole = self.scheduler.vllm_config
+        whole.parallel_config.pipeline_parallel_size = 2
+        with self.assertRaisesRegex(RuntimeError, "pipeline stage"):
+            KVConnectorFactory.create_connector(whole, nixl_connector.KVConnectorRole.SCHEDULER)
 
     def test_an_aborted_reads_blocks_are_kept_even_from_a_request_of_the_same_id(self) -> None:
         self.hand_off("a", 3)
@@ -145,6 +157,26 @@ class Scheduling(unittest.TestCase):
             pass
         self.step(report(set(self.reads), set()))
         self.assertEqual(self.step() + self.step(), ["b", "a"])
+
+
+class SlidingWindow(WithAScheduler):
+    spec = caches.SlidingWindowSpec(BLOCK, 1, 1, torch.float32, False, 2 * BLOCK)
+    caches_prefixes = True
+
+    def test_blocks_that_prefill_had_dropped_serve_no_later_prompt(self) -> None:
+        self.scheduler.scheduler_config.long_prefill_token_threshold = BLOCK
+        self.add("prefill", 6, tokens=1, do_remote_decode=True)
+        [output] = self.execute([self.scheduler.schedule() for _ in range(6)][-1])
+        self.assertEqual(output.kv_transfer_params["remote_block_ids"][:3], [0, 0, 0])
+        self.setUp()  # Decode's.
+        self.add("long", 6, tokens=1, **output.kv_transfer_params)
+        self.step()
+        self.step(report(set(self.reads), set()))
+        self.assertEqual((self.step(), self.computed), (["long"], 1))
+        self.add("its start", 3, tokens=1)
+        self.assertEqual((self.step(), self.computed), (["its start"], 3 * BLOCK - 1))
+        self.add("all of it", 6, tokens=1)
+        self.assertEqual((self.step(), self.computed), (["all of it"], BLOCK - 1))
 
 
 class SchedulingByPriority(Scheduling):

@@ -37,13 +37,15 @@ def test_lmcache_frees_no_page_of_a_transfer_that_still_runs(can_cancel):
     class Adapter:
         _load_tasks = {1: task}
         _req_client = Record(p2p_finish_write=lambda *_: events.append("freed"))
-        _tc_client = Record(cancel=lambda at: not events.append(at)) if can_cancel else None
+        _tc_client = Record(cancel=lambda at: can_cancel and not events.append(at))
 
         def query_load_result(self, task_id):
             return "failed" if task.failed or time.monotonic() > task.deadline else None
 
         def _check_write(self, task, transfer, now):
             return "failed" if now > task.deadline else None
+
+        _start_transfer = print
 
     _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
     results = {Adapter().query_load_result(1), Adapter()._check_write(task, "write", 1)}
@@ -66,7 +68,7 @@ def test_lmcache_ends_a_task_whose_transfer_has_failed() -> None:
         def poll(self, *arguments):
             raise nixlRemoteDisconnectError
 
-        _check_write = poll
+        _check_write = _start_transfer = poll
 
     _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
     assert Adapter()._check_write(task, 1, 0) == "failed" and freed == ["a"]
@@ -83,7 +85,7 @@ def test_a_write_that_ends_after_lmcaches_timeout_is_left_to_its_commit() -> Non
         def _check_write(self, task: Record, transfer: int, now: float) -> None:
             task.commit_future = "sent"
 
-        query_load_result = print
+        query_load_result = _start_transfer = print
 
     _lmcache.guard(Record(P2PL2Adapter=Adapter, L2StoreResult=lambda *_: "failed"))
     task = Record(deadline=0, commit_future=None, reserved_keys=["key"])
@@ -100,7 +102,7 @@ def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
         def query_load_result(self, task_id):
             return "hit"
 
-        _check_write = query_load_result
+        _check_write = _start_transfer = query_load_result
 
     _lmcache.guard(Record(P2PL2Adapter=Adapter, Bitmap=lambda _: "miss"))
     assert [Adapter().query_load_result(name) for name in ("prompt", "late")] == ["hit", "miss"]
@@ -188,6 +190,9 @@ def backend():
 
         def allocate(self):
             return self._freed.pop() if self._freed else None
+
+        def contains(self, key):
+            return bool(self.data.get(key))
 
         def get_blocking(self, key):
             return self.data.get(key)
@@ -283,6 +288,22 @@ def test_a_failed_write_frees_a_chunk_only_after_its_readers(backend, reads, mom
         if step == moment:
             backend.fail([0])
             backend.data.hear()
+    assert len(list(iter(backend.allocate, None))) == 1 and not backend.data
+
+
+def test_a_failed_write_drops_no_chunk_that_a_lookup_has_found(backend) -> None:
+    def retrieve() -> None:
+        chunk = backend.get_blocking("a")
+        backend.remove("a")
+        chunk.ref_count_down()
+
+    for _ in range(2):
+        backend._allocate_and_put(Record(keys="a"))
+    backend.transfer_channel.batched_write(["a"], {"remote_indexes": [0]})
+    retrieve()
+    assert backend.contains("a")
+    backend.fail([0])
+    retrieve()
     assert len(list(iter(backend.allocate, None))) == 1 and not backend.data
 
 

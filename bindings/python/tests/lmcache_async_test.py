@@ -79,7 +79,7 @@ class Unguarded:
         self.remove(key)
         self.data[key] = chunk
 
-    def contains(self, key: Any) -> bool:
+    def contains(self, key: Any, pin: bool = False) -> bool:
         return key in self.data
 
     def get_blocking(self, key: Any) -> Any:
@@ -90,14 +90,31 @@ class Unguarded:
             self.data.pop(key).ref_count_down()
 
 
+class Counting(Unguarded):
+    """From 0.5 on, decode gives no slot for a chunk that it has."""
+
+    async def _async_allocate_and_put(self, keys: Any) -> list[int]:
+        new = (key for key in keys if not self.contains(key, pin=True))
+        return await super()._async_allocate_and_put(new)
+
+
+def guarded(base: type[Unguarded]) -> Unguarded:
+    kind = type("Backend", (base,), {})
+    module = Record(PDBackendAsync=kind, msgspec=Record(to_builtins=dict))
+    module.msgspec.msgpack = Record(decode=dict)
+    _lmcache_pd_async.guard(module, counts_requests=base is Counting)
+    made: Unguarded = kind()
+    return made
+
+
 @pytest.fixture
 def backend() -> Unguarded:
-    class Backend(Unguarded):
-        pass
+    return guarded(Unguarded)
 
-    msgspec = Record(to_builtins=dict, msgpack=Record(decode=dict))
-    _lmcache_pd_async.guard(Record(PDBackendAsync=Backend, msgspec=msgspec))
-    return Backend()
+
+@pytest.fixture
+def counting() -> Unguarded:
+    return guarded(Counting)
 
 
 def allocate(backend: Unguarded, keys: Any, name: str = "", kind: str = "AllocRequest") -> Any:
@@ -190,6 +207,38 @@ def test_a_cancel_spares_another_requests_chunk_on_its_way(backend: Unguarded) -
     cancel(backend, "a", "x")
     write(backend, cancelled + kept)
     assert backend.contains("a") and used_slots(backend) == set(kept)
+
+
+def retrieve(backend: Unguarded, key: str) -> bool:
+    if is_there := backend.contains(key):
+        backend.get_blocking(key)
+        backend.remove(key)
+    return is_there
+
+
+@pytest.mark.parametrize("order", ["xXyYrr", "xyXYrr", "xyYXrr", "xyXrYr", "xXyYrc", "xyXrcY"])
+def test_each_request_that_shares_a_chunk_reads_it(counting: Unguarded, order: str) -> None:
+    """A small letter asks for a slot, and its capital writes. Then r reads, and c cancels y."""
+    slots = {}
+    for event in order:
+        if event in "xy":
+            slots[event] = allocate(counting, "a", event)
+        elif event in "XY":
+            write(counting, slots[event.lower()])
+        elif event == "c":
+            cancel(counting, "a", "y")
+        else:
+            assert retrieve(counting, "a")
+    assert not counting.contains("a") and not used_slots(counting)
+
+
+def test_a_chunk_that_is_never_free_remembers_few_requests(counting: Any) -> None:
+    write(counting, allocate(counting, "a", "first"))
+    for number in range(3000):
+        assert allocate(counting, "a", str(number)) == [] and retrieve(counting, "a")
+    assert len(counting._stile._claims["a"].requests) < 1100
+    cancel(counting, "a", "2999")
+    assert not used_slots(counting)
 
 
 def test_a_new_decode_gives_no_slots_for_a_write_to_its_predecessor(backend: Unguarded) -> None:

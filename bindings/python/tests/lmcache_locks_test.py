@@ -14,7 +14,7 @@ class Unguarded:
     _config = Record(read_ttl_s=TTL_S)
 
     def __init__(self) -> None:
-        self.now = 0
+        self.now, self.unlocked = 0, ""
         self._load_tasks: dict[int, Any] = {}
         self._remote_addresses: dict[str, Any] = {}
 
@@ -29,8 +29,7 @@ class Unguarded:
         return "hit"
 
     def submit_unlock(self, keys: str) -> None:
-        for key in keys:
-            del self._remote_addresses[key]
+        self.unlocked += "".join(keys)
 
     def load(self, keys: str, *, begins_at: int, ends_at: int) -> str:
         self.now = begins_at
@@ -38,7 +37,7 @@ class Unguarded:
         self.now = ends_at
         return self.query_load_result(task_id)
 
-    _check_write = print
+    _check_write = _start_transfer = print
 
 
 @pytest.fixture
@@ -46,7 +45,9 @@ def adapter(monkeypatch: pytest.MonkeyPatch) -> Unguarded:
     class Adapter(Unguarded):
         pass
 
-    _lmcache.guard(Record(P2PL2Adapter=Adapter, Bitmap=lambda _: "miss"))
+    module = Record(P2PL2Adapter=Adapter, PeerL2AdapterBase=Adapter, Bitmap=lambda _: "miss")
+    _lmcache.guard(module)
+    _lmcache.guard_read_locks(module)
     made = Adapter()
     monkeypatch.setattr(_lmcache, "time", Record(monotonic=lambda: made.now))
     return made
@@ -64,5 +65,15 @@ def test_a_later_lookup_renews_only_the_locks_of_its_hits(adapter: Unguarded) ->
     adapter._process_lookup_result("ab", [HIT, MISS], TTL_S)
     assert adapter.load("a", begins_at=TTL_S, ends_at=TTL_S) == "hit"
     assert adapter.load("ab", begins_at=TTL_S, ends_at=TTL_S) == "miss"
-    adapter.submit_unlock("ab")
+    adapter.submit_unlock("aab")
     assert not vars(adapter)["_stile_lock_ends"]
+
+
+def test_a_lock_that_has_expired_is_not_ended_again(adapter: Unguarded) -> None:
+    adapter._process_lookup_result("bc", [HIT, HIT], TTL_S)
+    adapter._process_lookup_result("ab", [HIT, HIT], 0)
+    adapter.now = TTL_S
+    adapter.submit_unlock("abc")
+    assert adapter.unlocked == "c"
+    adapter.submit_unlock("b")
+    assert adapter.unlocked == "cb"

@@ -2,6 +2,7 @@
 
 import queue
 import runpy
+import sys
 from concurrent.futures import Future
 from types import SimpleNamespace as Record
 from typing import Any, NamedTuple
@@ -132,13 +133,21 @@ def test_an_end_that_arrives_after_its_repeat_commits_no_later_reservation() -> 
     assert pair.reserved == set(KEYS) and not pair.stored
 
 
-def test_both_ends_are_guarded_when_lmcache_is_imported(monkeypatch: pytest.MonkeyPatch) -> None:
-    guards: dict[str, Any] = {}
-    monkeypatch.setattr(_patching, "when_imported", guards.__setitem__)
+@pytest.mark.parametrize("version, is_guarded", [("0.6.0", True), ("0.5.8", False)])
+def test_both_ends_are_guarded_when_a_tested_lmcache_is_imported(
+    monkeypatch: pytest.MonkeyPatch, version: str, is_guarded: bool
+) -> None:
+    changes: dict[str, Any] = {}
+    writers: list[str] = []
+    owners: list[str] = []
+    monkeypatch.setattr(_patching, "when_imported", changes.__setitem__)
+    monkeypatch.setattr(_lmcache_reservations, "guard_writer", writers.append)
+    monkeypatch.setattr(_lmcache_reservations, "guard_owner", owners.append)
+    monkeypatch.setitem(sys.modules, "lmcache", Record(__version__=version))
     runpy.run_path(_lmcache.__file__, run_name=_lmcache.__name__)
-    assert guards["lmcache.v1.distributed.p2p"] is _lmcache_reservations.guard_writer
-    owner = "lmcache.v1.multiprocess.modules.p2p_controller"
-    assert guards[owner] is _lmcache_reservations.guard_owner
+    changes["lmcache.v1.distributed.p2p"]("writer")
+    changes["lmcache.v1.multiprocess.modules.p2p_controller"]("owner")
+    assert (writers, owners) == ((["writer"], ["owner"]) if is_guarded else ([], []))
 
 
 @pytest.mark.parametrize("can_begin", [True, False])

@@ -80,11 +80,13 @@ def guarded(monkeypatch):
     """A scheduler of 0.10.2, after the plugin has been loaded as vLLM loads it."""
 
     class NixlConnector(Connector):
-        pass
+        def __init__(self, vllm_config, role):
+            pass
 
     class Scheduler:
         def __init__(self):
-            self.connector = factory.get_connector_class(None)()
+            config = Record(parallel_config=Record(pipeline_parallel_size=1))
+            self.connector = factory.get_connector_class(None)(config, "scheduler")
             self.requests, self.finished_req_ids = {}, set()
             self.finished_recving_kv_req_ids, self.freed = set(), []
             self.kv_cache_manager = Record(free=self._free_blocks)
@@ -121,11 +123,11 @@ def guarded(monkeypatch):
         def _free_blocks(self, request):
             self.freed.append(request)
 
-        update_from_output = has_finished_requests = None
+        update_from_output = has_finished_requests = _update_waiting_for_remote_kv = None
 
     factory = Record(get_connector_class=lambda _: NixlConnector)
     for name, module in {
-        "vllm": Record(__version_tuple__=(0, 10, 2)),
+        "vllm": Record(__version__="0.10.2+cpu"),
         "vllm.distributed.kv_transfer.kv_connector.factory": Record(KVConnectorFactory=factory),
         "vllm.v1.core.sched.scheduler": Record(Scheduler=Scheduler),
         "vllm.v1.engine.async_llm": Record(AsyncLLM=Record(generate=int, abort=int)),

@@ -10,10 +10,10 @@ cancel anything.
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any
 
-from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservations
+from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservations, _versions
 from ._patching import around, when_imported
 
 _PEERS_TAG = "p2p"
@@ -22,14 +22,7 @@ _Call = Callable[..., Any]
 
 
 def guard(module: Any) -> None:
-    owner = getattr(module, "P2PL2Adapter", None)
-    if not all(hasattr(owner, name) for name in ("query_load_result", "_check_write")):
-        log = logging.getLogger("stile.compat")
-        log.warning("In this LMCache, a transfer that times out may overwrite another's cache.")
-        return
-
-    if hasattr(owner, "_process_lookup_result"):
-        _end_loads_within_their_locks(owner)
+    owner = module.P2PL2Adapter
 
     @around(owner)
     def query_load_result(self: Any, old: _Call, task_id: int) -> Any:
@@ -51,6 +44,7 @@ def guard(module: Any) -> None:
             return fail_store(self, task)
         return result
 
+    @around(owner)
     def _start_transfer(self: Any, old: _Call, task: Any, *rest: Any) -> Any:
         """LMCache leaves the pages of a write that cannot begin to their TTL, which we remove."""
         try:
@@ -63,42 +57,46 @@ def guard(module: Any) -> None:
         self._req_client.p2p_finish_write(task.reserved_keys, [False] * len(task.reserved_keys))
         return module.L2StoreResult(False, 0)
 
-    if hasattr(owner, "_start_transfer"):
-        around(owner)(_start_transfer)
 
+def guard_read_locks(module: Any) -> None:
+    owner = module.P2PL2Adapter
 
-def _end_loads_within_their_locks(owner: Any) -> None:
     def lock_ends(adapter: Any) -> Any:
-        """For each of its `_remote_addresses`, until when the owner keeps the chunk there."""
+        """By key, when the owner's lock ends for each lookup that is yet to be unlocked."""
         return vars(adapter).setdefault("_stile_lock_ends", {})
 
     @around(owner)
     def _process_lookup_result(
-        self: Any, old: _Call, keys: Any, addresses: Any, *began_at: float
+        self: Any, old: _Call, keys: Any, addresses: Any, began_at: float
     ) -> Any:
-        if began_at and hasattr(self._config, "read_ttl_s"):  # Not every LMCache may tell both.
-            end = began_at[0] + _TRUSTED_SHARE_OF_TTL * self._config.read_ttl_s
-            lock_ends(self).update((key, end) for key, at in zip(keys, addresses) if at.is_valid())
-        return old(keys, addresses, *began_at)
+        end = began_at + _TRUSTED_SHARE_OF_TTL * self._config.read_ttl_s
+        for key, address in zip(keys, addresses):
+            if address.is_valid():
+                lock_ends(self).setdefault(key, []).append(end)
+        return old(keys, addresses, began_at)
 
     @around(owner)
     def submit_load_task(self: Any, old: _Call, keys: Any, objects: Any) -> Any:
         task = self._load_tasks[task_id := old(keys, objects)]
-        task.deadline = min([task.deadline, *(lock_ends(self).get(key, math.inf) for key in keys)])
+        ends = lock_ends(self)
+        task.deadline = min([task.deadline, *(ends[key][-1] for key in keys if key in ends)])
         return task_id
 
-    @around(owner)
+    @around(module.PeerL2AdapterBase)
     def submit_unlock(self: Any, old: _Call, keys: Any) -> None:
-        old(keys)
+        """The owner only counts its readers, so to end a lock that has expired ends another's."""
+        ends, now, held = lock_ends(self), time.monotonic(), []
         for key in keys:
-            if key not in self._remote_addresses:
-                lock_ends(self).pop(key, None)
+            first, *others = sorted(ends.pop(key, [math.inf]))
+            if others:
+                ends[key] = others
+            if now < first:
+                held.append(key)
+        old(held)
 
 
 def guard_mooncake(module: Any) -> None:
-    owner = getattr(module, "MooncakeTeTransferChannelClient", None)
-    if not hasattr(owner, "cancel"):
-        return
+    owner = module.MooncakeTeTransferChannelClient
 
     @around(owner)
     def cancel(self: Any, old: _Call, task_id: int) -> bool:
@@ -129,13 +127,7 @@ class _LastingLock:
 
 
 def guard_reservations(module: Any) -> None:
-    owner = getattr(module, "BaseL1Manager", None)
-    if not hasattr(owner, "_put_staging"):
-        log = logging.getLogger("stile.compat")
-        log.warning("In this LMCache, a writer that has been paused may overwrite another's cache.")
-        return
-
-    @around(owner)
+    @around(module.BaseL1Manager)
     def _put_staging(self: Any, old: _Call, key: Any, tag: str, entry: Any) -> None:
         if tag == _PEERS_TAG:
             entry.write_lock = _LastingLock()
@@ -158,18 +150,35 @@ def _without_deadline(task: Any, poll: _Call) -> Any:
 
 
 def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
-    if time.monotonic() <= task.deadline or not hasattr(channel, "cancel"):
+    if time.monotonic() <= task.deadline:
         return False
     if is_cancelled := bool(channel.cancel(transfer)):
         logging.getLogger("stile.compat").warning("An LMCache transfer timed out: cancelled it.")
     return is_cancelled
 
 
-when_imported("lmcache.v1.distributed.l2_adapters.p2p_l2_adapter", guard)
-when_imported("lmcache.v1.distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
-when_imported("lmcache.v1.distributed.l1_manager.base", guard_reservations)
-when_imported("lmcache.v1.distributed.p2p", _lmcache_reservations.guard_writer)
-when_imported("lmcache.v1.multiprocess.modules.p2p_controller", _lmcache_reservations.guard_owner)
-when_imported("lmcache.v1.storage_backend.pd_backend", _lmcache_pd.guard)
-when_imported("lmcache.v1.storage_backend.pd_backend_async", _lmcache_pd_async.guard)
-when_imported("lmcache.v1.storage_backend.p2p_backend", _lmcache_p2p.guard)
+def _guard_in(versions: Collection[str], name: str, *guards: Callable[[Any], None]) -> None:
+    """A guard relies on what private calls mean, which other versions change under one name."""
+
+    def change(module: Any) -> None:
+        if _versions.version_of("lmcache") in versions:
+            for each in guards:
+                each(module)
+
+    when_imported(f"lmcache.v1.{name}", change)
+
+
+def _guard_async_backend(module: Any) -> None:
+    counts = _versions.version_of("lmcache") in _versions.LMCACHE_COUNTING_BACKENDS
+    _lmcache_pd_async.guard(module, counts_requests=counts)
+
+
+_SERVERS, _BACKENDS = _versions.LMCACHE_SERVERS, _versions.LMCACHE_BACKENDS
+_guard_in(_SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks)
+_guard_in(_SERVERS, "distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
+_guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations)
+_guard_in(_SERVERS, "distributed.p2p", _lmcache_reservations.guard_writer)
+_guard_in(_SERVERS, "multiprocess.modules.p2p_controller", _lmcache_reservations.guard_owner)
+_guard_in(_BACKENDS, "storage_backend.pd_backend", _lmcache_pd.guard)
+_guard_in(_BACKENDS, "storage_backend.pd_backend_async", _guard_async_backend)
+_guard_in(_BACKENDS, "storage_backend.p2p_backend", _lmcache_p2p.guard)

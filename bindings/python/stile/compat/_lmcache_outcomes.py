@@ -1,4 +1,4 @@
-"""In both PD backends of LMCache 0.4, prefill tells decode how each WRITE has ended.
+"""In both PD backends of LMCache, prefill tells decode how each WRITE has ended.
 
 A WRITE that succeeds brings its own notification. One that has failed can no longer land, and its
 sender says so as soon as decode can be reached.

@@ -1,4 +1,4 @@
-"""In the P2P backend of LMCache 0.4, pages are kept for as long as a peer may write them.
+"""In the P2P backend of LMCache, pages are kept for as long as a peer may write them.
 
 LMCache asks a peer to write into its pages, and frees them after its own timeouts, though the peer
 may serve the request later. With this, requests are numbered, and a peer serves none after a later
@@ -10,7 +10,6 @@ import contextvars
 import dataclasses
 import hashlib
 import itertools
-import logging
 from collections.abc import Callable
 from typing import Any
 
@@ -37,13 +36,7 @@ _asking: contextvars.ContextVar[_Request | None] = contextvars.ContextVar("askin
 
 
 def guard(module: Any) -> None:
-    owner = getattr(module, "P2PBackend", None)
-    hooks = "_ensure_peer_connection", "_cleanup_memory_objects", "_handle_batched_lookup_and_get"
-    if not all(hasattr(owner, name) for name in hooks):
-        log = logging.getLogger("stile.compat")
-        log.warning("In this LMCache, a P2P request that times out may overwrite another's cache.")
-        return
-
+    owner = module.P2PBackend
     _guard_asking(owner)
     _guard_serving(owner, module.BatchedLookupAndGetRetMsg)
     if hasattr(owner, "_handle_batched_lookup_and_put"):

@@ -1,4 +1,4 @@
-"""In the synchronous PD backend of LMCache 0.4, decode serves a chunk only once it has arrived.
+"""In the synchronous PD backend of LMCache, decode serves a chunk only once it has arrived.
 
 LMCache lists a chunk as soon as it has room for it, and tells the next sender that it has been
 sent. With this each WRITE notifies decode of its slots. Until then a chunk is hidden from lookups,
@@ -6,7 +6,6 @@ and any sender of it is told to write it. Its slot stays until every one of them
 If all their WRITEs have failed, the chunk is freed.
 """
 
-import logging
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -101,13 +100,7 @@ class _Chunks(dict[Any, Any]):
 
 
 def guard(module: Any) -> None:
-    owner = getattr(module, "PDBackend", None)
-    hooks = ["_init_sender", "_init_receiver", "_allocate_and_put", "allocate"]
-    hooks += ["get_blocking", "remove"]
-    if not all(hasattr(owner, name) for name in hooks):
-        log = logging.getLogger("stile.compat")
-        log.warning("In this LMCache, the PD backend may serve chunks whose write has failed.")
-        return
+    owner = module.PDBackend
 
     @around(owner)
     def _init_sender(self: Any, old: _Call) -> None:
@@ -128,6 +121,14 @@ def guard(module: Any) -> None:
             with self.data_lock:
                 self.data.hear()
         return old(*arguments, **keywords)
+
+    @around(owner)
+    def contains(self: Any, old: _Call, key: Any, *arguments: Any, **keywords: Any) -> Any:
+        """LMCache takes for granted that what a lookup has found can be retrieved."""
+        if isinstance(self.data, _Chunks) and self.data.allocating_thread != threading.get_ident():
+            with self.data_lock:
+                self.data.begin_read(key)
+        return old(key, *arguments, **keywords)
 
     @around(owner)
     def get_blocking(self: Any, old: _Call, key: Any) -> Any:

@@ -1,28 +1,27 @@
-"""In the asynchronous PD backend of LMCache 0.4, decode lists a chunk only once it has arrived.
+"""In the asynchronous PD backend of LMCache, decode lists a chunk only once it has arrived.
 
-LMCache lists a chunk as soon as it has room for it, in place of any other of that key. It frees
-that one's slot, which a request may be about to read or a sender still be writing. With this a new
-chunk is kept aside until its sender says that the WRITE has succeeded, or can no longer land.
+LMCache lists a chunk as soon as it has room for it. Version 0.4 then frees any other of that key,
+which a request may be about to read or a sender still be writing. Version 0.5 tells the next sender
+that it has been sent. With this a new chunk is kept aside until its sender says that the WRITE has
+succeeded, or can no longer land.
 A request that is cancelled or rolled back frees only the chunks that nobody else has a claim on.
 """
 
 import asyncio
 import contextlib
 import contextvars
-import logging
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._lmcache_outcomes import Listener, Teller
 from ._patching import around
 
 _AGENT = "stile_agent"  # In a message to decode: the agent that its sender would write to.
-_READER = object()  # Its claim lasts until it removes the chunk, as every reader does.
+_READ_REQUESTS_KEPT = 1024  # For each chunk, since a busy prefix may never be free.
 _Call = Callable[..., Any]
 # The sender's message that this task of decode is handling.
 _message: contextvars.ContextVar[dict[str, Any]] = contextvars.ContextVar("message")
-_log = logging.getLogger("stile.compat")
 
 
 @dataclass
@@ -33,41 +32,67 @@ class _Awaited:
     task: object  # The one that allocated it.
 
 
+@dataclass
+class _Claims:
+    """On a listed chunk. A reader does not say which request it is, so reads are only counted."""
+
+    requests: list[object] = field(default_factory=list)  # Those that brought or share it.
+    reads: int = 0
+    is_being_read: bool = False  # Every reader ends by removing the chunk.
+
+
 class _Decode:
     """The chunks that are kept aside. Hold LMCache's `data_lock` for every call."""
 
-    def __init__(self, backend: Any):
-        self._backend = backend
+    def __init__(self, backend: Any, *, counts_requests: bool):
+        self._backend, self._counts_requests = backend, counts_requests
         self._awaited: dict[int, _Awaited] = {}  # By slot.
         self._wanted: dict[Any, set[int]] = {}  # By key, the slots allocated since its removal.
-        self._claims: dict[Any, set[object]] = {}  # By listed key, who brought or is reading it.
+        self._claims: dict[Any, _Claims] = {}  # By listed key.
         self._listener = Listener(backend.transfer_channel.nixl_agent)
 
     def expect(self, key: Any, chunk: Any, request: object) -> None:
         self._awaited[chunk.meta.address] = _Awaited(key, chunk, request, asyncio.current_task())
         self._wanted.setdefault(key, set()).add(chunk.meta.address)
 
-    def claim(self, key: Any, claimant: object) -> None:
-        if key in self._backend.data:
-            self._claims.setdefault(key, set()).add(claimant)
+    def claim(self, key: Any, request: object) -> bool:
+        """Whether the chunk is listed. If so, it stays until that request has read it or ended."""
+        if key in self._claims:
+            self._claims[key].requests.append(request)
+        return key in self._claims
+
+    def begin_read(self, key: Any) -> None:
+        if key in self._claims:
+            self._claims[key].is_being_read = True
 
     def withdraw(self, key: Any, request: object) -> bool:
         """Whether that has freed the listed chunk."""
         for slot in list(self._wanted.get(key, ())):
             if self._awaited[slot].request == request:
                 self._stop_wanting(key, slot)
-        if (claims := self._claims.get(key)) is None:
-            return False
-        claims.discard(request)
-        if not claims:
-            del self._claims[key]
-            self._backend.data.pop(key).ref_count_down()
-        return not claims
+        if (claims := self._claims.get(key)) and request in claims.requests:
+            claims.requests.remove(request)
+        return self._free_if_unclaimed(key)
 
-    def remove(self, key: Any) -> bool:
-        self._wanted.pop(key, None)
-        self._claims.get(key, set()).clear()
-        return self.withdraw(key, _READER)
+    def end_read(self, key: Any) -> bool:
+        """Likewise. An LMCache that does not count requests ends them all at the first reader."""
+        if not self._counts_requests:
+            self._wanted.pop(key, None)
+        if claims := self._claims.get(key):
+            claims.is_being_read = False
+            claims.reads += 1 if self._counts_requests else len(claims.requests)
+            if claims.reads > _READ_REQUESTS_KEPT and claims.requests:
+                claims.reads -= 1
+                del claims.requests[0]
+        return self._free_if_unclaimed(key)
+
+    def _free_if_unclaimed(self, key: Any) -> bool:
+        claims = self._claims.get(key)
+        if claims is None or claims.is_being_read or len(claims.requests) > claims.reads:
+            return False
+        del self._claims[key]
+        self._backend.data.pop(key).ref_count_down()
+        return True
 
     def undo_allocation(self) -> None:
         """That of this task, whose slots no sender has been told."""
@@ -85,6 +110,7 @@ class _Decode:
             is_good = self._stop_wanting(awaited.key, slot) and arrived
             if is_good and awaited.key not in self._backend.data:
                 self._backend.data[awaited.key] = awaited.chunk
+                self._claims[awaited.key] = _Claims()
             else:
                 awaited.chunk.ref_count_down()
             if is_good:
@@ -100,13 +126,8 @@ class _Decode:
         return True
 
 
-def guard(module: Any) -> None:
-    owner: Any = getattr(module, "PDBackendAsync", None)
-    hooks = ["_init_sender", "_init_receiver", "_async_remote_allocate", "_handle_alloc_request"]
-    hooks += ["_async_allocate_and_put", "allocate", "put", "contains", "get_blocking", "remove"]
-    if not all(hasattr(owner, name) for name in hooks):
-        _log.warning("In this LMCache, the PD backend may serve chunks that have not been written.")
-        return
+def guard(module: Any, *, counts_requests: bool) -> None:
+    owner = module.PDBackendAsync
     owner._stile = None
 
     @around(owner)
@@ -120,7 +141,7 @@ def guard(module: Any) -> None:
     @around(owner)
     def _init_receiver(self: Any, old: _Call) -> None:
         if hasattr(self.transfer_channel, "nixl_agent"):
-            self._stile = _Decode(self)
+            self._stile = _Decode(self, counts_requests=counts_requests)
         old()
 
     @around(owner)
@@ -167,7 +188,7 @@ def guard(module: Any) -> None:
         with self.data_lock:
             self._stile.hear()
             if (message := _message.get(None)) is None:
-                is_freed = self._stile.remove(key)
+                is_freed = self._stile.end_read(key)
             else:
                 is_freed = self._stile.withdraw(key, message.get("req_id"))
         if is_freed and hasattr(self, "_alloc_freed_condition") and self._recv_loop.is_running():
@@ -179,17 +200,26 @@ def guard(module: Any) -> None:
         if self._stile:
             with self.data_lock:
                 self._stile.hear()
-                self._stile.claim(key, _READER)
+                self._stile.begin_read(key)
         return old(key)
 
-    def having_heard(self: Any, old: _Call, *arguments: Any, **keywords: Any) -> Any:
+    @around(owner)
+    def contains(self: Any, old: _Call, key: Any, pin: bool = False) -> Any:
+        """Decode pins a chunk when it tells a sender that it has it already."""
+        if not self._stile:
+            return old(key, pin)
+        with self.data_lock:
+            self._stile.hear()
+            if pin and (message := _message.get(None)) is not None:
+                return self._stile.claim(key, message.get("req_id"))
+        return old(key)
+
+    @around(owner)
+    def allocate(self: Any, old: _Call, *arguments: Any, **keywords: Any) -> Any:
         if self._stile:
             with self.data_lock:
                 self._stile.hear()
         return old(*arguments, **keywords)
-
-    for name in ("allocate", "contains"):
-        around(owner, name)(having_heard)
 
 
 async def _wake(waiters: asyncio.Condition) -> None:

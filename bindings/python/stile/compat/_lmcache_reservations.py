@@ -52,9 +52,7 @@ class _Aborts:
 
 
 def guard_writer(module: Any) -> None:
-    owner: Any = getattr(module, "P2PClient", None)
-    if not all(hasattr(owner, name) for name in ("p2p_reserve_write", "p2p_finish_write")):
-        return
+    owner = module.P2PClient
     aborts = _Aborts(owner.p2p_finish_write)
 
     def relay(client: Any, ticket: Any, future: Any, adapt: _Call) -> Any:
@@ -101,9 +99,7 @@ def guard_writer(module: Any) -> None:
 
 
 def guard_owner(module: Any) -> None:
-    owner = getattr(module, "P2PController", None)
-    if not all(hasattr(owner, name) for name in ("p2p_reserve_write", "p2p_finish_write")):
-        return
+    owner = module.P2PController
     reserved: dict[Any, list[Any]] = {}  # Keys, by ticket.
 
     @around(owner)

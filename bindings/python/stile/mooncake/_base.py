@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from .. import Closed, InvalidArgument, NotFound, _core
 from .._closing import Owner
 from .._values import expect
+from ..compat._versions import refuse_unguarded_caller
 from ._codes import on_error
 from ._running import Running, check_numbers
 from ._types import InnerTransferEngine, TransferNotify, unpack
@@ -14,6 +15,7 @@ from ._types import InnerTransferEngine, TransferNotify, unpack
 
 class EngineBase(Owner):
     def __init__(self) -> None:
+        refuse_unguarded_caller()
         self._state: Running | None = None
         self._inner = InnerTransferEngine()
         self._put_back: list[bytes] = []

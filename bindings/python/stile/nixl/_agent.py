@@ -11,6 +11,7 @@ from .._config import Config
 from .._errors import Closed, NotFound
 from .._node import Node
 from .._services import Monitoring
+from ..compat._versions import refuse_unguarded_caller
 from . import _descriptors
 from ._backends import Backends, nixl_agent_config
 from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
@@ -82,6 +83,7 @@ class nixl_agent(Backends, Closing):
         nixl_conf: nixl_agent_config | None = None,
         instantiate_all: bool = False,
     ):
+        refuse_unguarded_caller()
         super().__init__(nixl_conf or nixl_agent_config())
         self.name = agent_name
         self.notifs: Notifications = {}

@@ -27,7 +27,8 @@ ONE_LAYOUT = "_needs_equal_layouts"
 SAVE = "_save_handoffs"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
-_PROMPT, _LAYOUT = "stile_prompt", "stile_layout"
+_PROMPT, _LAYOUT, _DROPPED = "stile_prompt", "stile_layout", "stile_dropped_blocks"
+_NULL_BLOCK = 0  # vLLM puts it in place of a block that a sliding window has left behind.
 _log = logging.getLogger("vllm.stile")
 
 
@@ -131,6 +132,16 @@ class _Guard:
                 request.status = self._statuses.WAITING
         update(output)
 
+    def update_waiting_for_remote_kv(self, update: _Call, request: Any) -> bool:
+        """vLLM offers all the blocks to later prompts, even those that prefill had dropped."""
+        if not update(request):
+            return False
+        if dropped := (request.kv_transfer_params or {}).get(_DROPPED):
+            manager = self._scheduler.kv_cache_manager
+            for block in manager.coordinator.get_blocks(request.request_id)[0][:dropped]:
+                manager.block_pool._maybe_evict_cached_block(block)
+        return True
+
     def update_from_output(self, update: _Call, step: Any, output: Any) -> Any:
         # A step may have been scheduled before its request ended. vLLM would end a handoff again.
         counts, step = step.num_scheduled_tokens, copy.copy(step)
@@ -202,7 +213,7 @@ def guard_connector(owner: Any) -> None:
         count = math.ceil(request.num_prompt_tokens / config.cache_config.block_size)
         keeps_blocks, reply = old(request, blocks[:count])
         if keeps_blocks:
-            reply[_PROMPT] = _digest(request)
+            reply[_PROMPT], reply[_DROPPED] = _digest(request), blocks.count(_NULL_BLOCK)
             kind, whole = _layouts(config)
             reply[_LAYOUT] = whole if hasattr(self, ONE_LAYOUT) else kind
         return keeps_blocks, reply
@@ -213,7 +224,7 @@ def guard() -> None:
     owner = import_module("vllm.v1.core.sched.scheduler").Scheduler
     public = "add_request", "finish_requests", "schedule", "update_from_output"
     private = "_connector_finished", "_update_from_kv_xfer_finished"
-    for name in (*public, "has_finished_requests", *private):
+    for name in (*public, "has_finished_requests", *private, "_update_waiting_for_remote_kv"):
         around(owner)(_forwarding(name))
 
 

@@ -1,0 +1,72 @@
+"""Which engines may move their caches through Stile: those whose guards have been run.
+
+Every other version reuses pages under a transfer, as far as is known (docs/engines.md). An engine
+is recognised by its code on the stack, so one that is merely installed or imported does not count.
+"""
+
+import inspect
+import logging
+import os
+import sys
+from collections.abc import Iterator
+from importlib import import_module
+
+OVERRIDE = "STILE_ALLOW_UNSAFE_ENGINE"
+VLLM = ("0.10.2",)
+# From 0.5 on, the asynchronous PD backend counts the requests that share a chunk.
+LMCACHE_COUNTING_BACKENDS = ("0.5.0", "0.5.1", "0.5.2", "0.5.3", "0.5.4", "0.5.5", "0.5.6")
+LMCACHE_BACKENDS = ("0.4.7", *LMCACHE_COUNTING_BACKENDS)
+# Earlier servers can neither cancel a transfer nor tell when its owner's lock ends.
+LMCACHE_SERVERS = ("0.5.9", "0.6.0", "0.6.1.dev104")
+
+guarded_connectors: set[str] = set()  # The modules that the plugin for vLLM has changed.
+
+
+def version_of(package: str) -> str:
+    """Without the part that names a build, such as "+cu128"."""
+    return str(getattr(sys.modules.get(package), "__version__", "unknown")).partition("+")[0]
+
+
+def refuse(reason: str) -> None:
+    """Raises RuntimeError, unless the user has chosen to run the risk."""
+    message = f"{reason}, so it could answer one request from another's cache."
+    if os.environ.get(OVERRIDE) != "1":
+        raise RuntimeError(f"{message} See docs/engines.md, or set {OVERRIDE}=1 to run it anyway.")
+    logging.getLogger("stile.compat").warning("%s It runs because of %s.", message, OVERRIDE)
+
+
+def refuse_unguarded_caller() -> None:
+    """For the constructors that no engine can do without. The innermost engine owns the pages."""
+    callers = list(_calling_modules())
+    for module in callers:
+        if module.startswith("lmcache."):
+            return _check_lmcache(module)
+        if module.startswith("sglang."):
+            return refuse(f"Stile has no guard for SGLang (this is {version_of('sglang')})")
+        if module.startswith("vllm.distributed.kv_transfer."):
+            return _check_vllm(callers)
+
+
+def _check_lmcache(module: str) -> None:
+    import_module("._lmcache", __package__)  # The guards, even if Stile's folder was not used.
+    is_server = module.startswith("lmcache.v1.distributed.")
+    part, tested = ("servers", LMCACHE_SERVERS) if is_server else ("backends", LMCACHE_BACKENDS)
+    if (version := version_of("lmcache")) not in tested:
+        refuse(f"Stile guards the {part} of LMCache {', '.join(tested)}, and this is {version}")
+
+
+def _check_vllm(callers: list[str]) -> None:
+    if (version := version_of("vllm")) not in VLLM:
+        refuse(f"Stile guards vLLM {', '.join(VLLM)}, and this is {version}")
+    elif guarded_connectors.isdisjoint(callers):
+        refuse(
+            "This connector of vLLM lacks Stile's plugin (which needs NixlConnector or "
+            "MooncakeConnector, Stile's folder on PYTHONPATH, and 'stile' in any VLLM_PLUGINS)"
+        )
+
+
+def _calling_modules() -> Iterator[str]:
+    frame = inspect.currentframe()
+    while frame is not None:
+        yield str(frame.f_globals.get("__name__"))
+        frame = frame.f_back

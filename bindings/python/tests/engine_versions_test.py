@@ -1,0 +1,92 @@
+"""An engine that Stile has no guard for cannot start, on stand-ins that have its modules' names."""
+
+import sys
+from collections.abc import Callable
+from types import SimpleNamespace as Record
+from typing import Any
+
+import pytest
+from stile.compat import _versions
+from stile.mooncake import TransferEngine
+from stile.nixl import nixl_agent
+
+CONNECTOR = "vllm.distributed.kv_transfer.kv_connector.v1.nixl_connector"
+BACKEND = "lmcache.v1.transfer_channel.nixl_channel"
+SERVER = "lmcache.v1.distributed.transfer_channel.impl.nixl_impl"
+Start = Callable[..., None]
+
+
+def call_from(modules: tuple[str, ...], call: Callable[[], object]) -> object:
+    """The first module is the outermost."""
+    if not modules:
+        return call()
+    names = {"__name__": modules[0], "inner": lambda: call_from(modules[1:], call)}
+    return eval("inner()", names)
+
+
+@pytest.fixture(params=[lambda: nixl_agent("rank").close(), TransferEngine], ids=["nixl", "moon"])
+def start(request: Any, monkeypatch: pytest.MonkeyPatch) -> Start:
+    monkeypatch.delenv(_versions.OVERRIDE, raising=False)
+    monkeypatch.setattr(_versions, "guarded_connectors", set())
+
+    def start_in(*modules: str, **versions: str) -> None:
+        for package, version in versions.items():
+            monkeypatch.setitem(sys.modules, package, Record(__version__=version))
+        call_from(modules, request.param)
+
+    return start_in
+
+
+@pytest.mark.parametrize(
+    "module, version",
+    [
+        (CONNECTOR, "0.10.1"),
+        (CONNECTOR, "0.11.0"),
+        (CONNECTOR, "0.29.0"),
+        ("sglang.srt.disaggregation.nixl.conn", "0.5.9"),
+        ("sglang.srt.distributed.device_communicators.mooncake_transfer_engine", "0.5.9"),
+        (BACKEND, "0.3.15"),
+        (SERVER, "0.5.6"),
+        (SERVER, "0.5.8"),
+        (SERVER, "0.7.0"),
+        (SERVER, "unknown"),
+    ],
+)
+def test_an_unguarded_version_starts_only_with_the_override(
+    start: Start, module: str, version: str, monkeypatch: pytest.MonkeyPatch, caplog: Any
+) -> None:
+    versions = {module.partition(".")[0]: version}
+    monkeypatch.setenv(_versions.OVERRIDE, "0")
+    with pytest.raises(RuntimeError, match=f"this is {version}.*{_versions.OVERRIDE}=1"):
+        start(module, "a_wrapper", **versions)
+    monkeypatch.setenv(_versions.OVERRIDE, "1")
+    start(module, **versions)
+    assert "another's cache" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "module, version", [(BACKEND, "0.4.7"), (BACKEND, "0.5.6"), (SERVER, "0.6.0+cu129")]
+)
+def test_a_guarded_lmcache_starts_in_any_vllm(
+    start: Start, module: str, version: str, caplog: Any
+) -> None:
+    start(CONNECTOR, module, vllm="0.29.0", lmcache=version)
+    assert not caplog.text
+
+
+def test_the_tested_vllm_starts_only_if_its_connector_has_the_plugin(start: Start) -> None:
+    with pytest.raises(RuntimeError, match="VLLM_PLUGINS"):
+        start(CONNECTOR, vllm="0.10.2")
+    _versions.guarded_connectors.add(CONNECTOR)
+    start(CONNECTOR, vllm="0.10.2")
+    with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
+        start("vllm.distributed.kv_transfer.kv_connector.factory", "another.connector")
+
+
+def test_an_engine_that_moves_no_cache_through_stile_is_no_reason(
+    start: Start, caplog: Any
+) -> None:
+    versions = dict.fromkeys(("vllm", "sglang", "lmcache"), "99")
+    start("my_program", **versions)
+    start("vllm.v1.worker.gpu_worker", "my_weight_loader", **versions)
+    assert not caplog.text
