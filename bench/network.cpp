@@ -9,7 +9,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 #include <numeric>
+#include <sstream>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -112,6 +114,16 @@ void Network::Namespace::run(const std::string& program, const std::string& scri
   if (status != 0) throw std::runtime_error(fmt::format("`{}` could not set up a link", program));
 }
 
+std::string Network::Namespace::read(const std::string& name) const {
+  const Namespace home = current();
+  enter();
+  const std::ifstream file("/proc/thread-self/net/" + name);
+  home.enter();
+  std::ostringstream text;
+  text << file.rdbuf();
+  return text.str();
+}
+
 Network::Network(unsigned nodes, std::vector<Link> links, Wiring wiring)
     : links_(std::move(links)), wiring_(wiring), switches_(Namespace::make()) {
   allow_all_descriptors();
@@ -204,6 +216,21 @@ void Network::shape(unsigned card) const {
                          device, link.mbit, Link::kBurstBytes, link.queue_ms);
     });
   }
+  if (link.packets_per_s > 0) {
+    // Each packet is charged so much that its own size hardly counts.
+    constexpr double kCharge = 200'000;
+    constexpr double kBurstPackets = 40;
+    const double bytes_per_s = kCharge * link.packets_per_s;
+    std::string script;
+    for (const unsigned node : impaired_nodes(card)) {
+      script += fmt::format(
+          "qdisc add dev {} root stab overhead {:.0f} tbf rate {:.0f}bps burst {:.0f} limit "
+          "{:.0f}\n",
+          port_of(node, card), kCharge, bytes_per_s, kCharge * kBurstPackets,
+          bytes_per_s * link.queue_ms / 1000);
+    }
+    switches_.run("tc", script);
+  }
   if (link.loss_percent == 0) return;
   limit_segments(card, 1);  // Otherwise seven packets would cross as one, and be lost together.
   for (const unsigned node : impaired_nodes(card)) {
@@ -222,6 +249,37 @@ void Network::limit_segments(unsigned card, unsigned segments) const {
     script += fmt::format("link set {} gso_max_segs {}\n", port_of(node, card), segments);
   }
   switches_.run("ip", script);
+}
+
+void Network::set_reachable(unsigned node, bool reachable) const {
+  std::string script;
+  for (unsigned card = 0; card < links_.size(); ++card) {
+    script += fmt::format("link set {} {}\n", port_of(node, card),
+                          reachable ? fmt::format("master switch{}", card) : "nomaster");
+  }
+  switches_.run("ip", script);
+}
+
+Network::Meters Network::meters() const {
+  Meters sum;
+  for (const Namespace& host : hosts_) {
+    const std::string cards = host.read("dev");
+    for (unsigned card = 0; card < links_.size(); ++card) {
+      const std::string name = fmt::format("eth{}:", card);
+      std::istringstream line(cards.substr(cards.find(name) + name.size()));
+      Meters own;
+      line >> own.bytes >> own.packets;
+      sum.bytes += own.bytes;
+      sum.packets += own.packets;
+    }
+    // The second line for TCP has the values, and the fifth of them is ActiveOpens.
+    const std::string counters = host.read("snmp");
+    std::istringstream line(counters.substr(counters.rfind("Tcp:") + 4));
+    std::array<std::int64_t, 5> values{};
+    for (std::int64_t& value : values) line >> value;
+    sum.dials += static_cast<std::uint64_t>(values.back());
+  }
+  return sum;
 }
 
 void Network::mend(unsigned card) const {

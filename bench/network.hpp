@@ -23,6 +23,8 @@ struct Link {
   double loss_percent = 0;  ///< Of its packets, at random.
   /// If set, the other nodes' links are as fast as the machine, and lose nothing.
   std::optional<unsigned> only_node{};
+  /// In place of `mbit`: the switch passes so many to each node, whatever their size.
+  unsigned packets_per_s = 0;
 
   static constexpr std::uint64_t kBurstBytes = 128 << 10;
 };
@@ -48,6 +50,16 @@ class Network {
 
   /// Takes the limit and the loss off that card of every node, while traffic runs.
   void mend(unsigned card) const;
+  /// While it is not, the switches silently lose all that it sends or is sent.
+  void set_reachable(unsigned node, bool reachable) const;
+
+  /// Of all the machines, so far.
+  struct Meters {
+    std::uint64_t packets = 0;  ///< That have reached a card. A burst of segments counts once.
+    std::uint64_t bytes = 0;
+    std::uint64_t dials = 0;
+  };
+  [[nodiscard]] Meters meters() const;
 
  private:
   class Namespace {
@@ -62,6 +74,8 @@ class Network {
     [[nodiscard]] std::string path() const;
     /// Gives `script` to `ip`, `tc` or `nft` in there, and throws if a line of it fails.
     void run(const std::string& program, const std::string& script) const;
+    /// A file of its /proc/net.
+    [[nodiscard]] std::string read(const std::string& name) const;
 
    private:
     explicit Namespace(int descriptor) : descriptor_(descriptor) {}

@@ -26,17 +26,21 @@ constexpr Time kSettleTime = 100ms;
 // Longer than a peer on another host can wait for its last acknowledgement.
 constexpr Time kSpanningSettleTime = 2500ms;
 constexpr Time kStageTimeout = 5min;
+constexpr unsigned kFirstPort = 7000;
 
 replay::Placement place(const Job& job) {
-  if (job.hosts.empty()) return replay::on_one_machine(job.ranks, job.settings, {});
+  if (job.hosts.empty() && !job.network) return replay::on_one_machine(job.ranks, job.settings, {});
   replay::Placement placement{.addresses = std::vector<Address>(job.nodes()),
                               .settings = job.settings};
   for (NodeId node = 0; node < job.nodes(); ++node) {
     for (unsigned lane = 0; lane < replay::kLanes; ++lane) {
-      placement.addresses[node].lanes.push_back(
-          {job.lane_of(node, lane), lane == replay::kLanes - 1});
+      const auto port = static_cast<std::uint16_t>(kFirstPort + node * replay::kLanes + lane);
+      const SocketAddress socket =
+          job.network ? job.network->address(job.machines[node], 0, port) : job.lane_of(node, lane);
+      placement.addresses[node].lanes.push_back({socket, lane == replay::kLanes - 1});
     }
   }
+  placement.settings.insecure |= job.network != nullptr;  // Nothing else can reach that network.
   return placement;
 }
 
@@ -52,7 +56,8 @@ void check_memory(const Ledger& ledger) {
 
 class Host {
  public:
-  Host(const Job& job, const Ledger& ledger) : job_(job), ledger_(ledger), placement_(place(job)) {}
+  Host(const Job& job, const Ledger& ledger, std::function<void(Time)> on_tick = {})
+      : job_(job), ledger_(ledger), placement_(place(job)), on_tick_(std::move(on_tick)) {}
 
   Record run(const std::function<void(const Record&)>& on_progress) {
     start_ranks();
@@ -81,6 +86,7 @@ class Host {
     allow_all_descriptors();
     for (NodeId node = job_.first_node(); job_.is_here(node); ++node) {
       children_.emplace_back(fmt::format("node {}", node), [&](const Socket& /*parent*/) {
+        if (job_.network) job_.network->enter(job_.machines[node]);
         closefrom(STDERR_FILENO + 1);  // It has inherited one for each rank before it.
         Rank{job_, placement_, ledger_, node}.run();
       });
@@ -94,7 +100,8 @@ class Host {
   void start_clock() {
     // Time for every rank to wake, and for the hosts to read each other's directories.
     const HostId others = job_.host_count() - 1;
-    const Time lead = 50ms + job_.ranks * 200us + (others > 0 ? 1s + others * 20ms : 0ms);
+    const Time lead =
+        50ms + job_.ranks * 200us + (others > 0 ? 1s + others * 20ms : 0ms) + job_.lead;
     start_ = job_.start.value_or(std::chrono::system_clock::now() + lead);
     if (others > 0) start_ = directory_.emplace(job_, ledger_, start_).gather();
     ledger_.signals().start =
@@ -106,13 +113,15 @@ class Host {
 
   void follow_traffic(const std::function<void(const Record&)>& on_progress) {
     CoreTicks before = core_ticks();
+    const Time until = job_.until.value_or(std::max(ledger_.last_due, ready_) + kGrace);
     wait_until([&] {
+      if (on_tick_) on_tick_(ledger_.now());
       if (ledger_.now() >= (std::ssize(busy_percent_) + 1) * 1s) {
         const CoreTicks ticks = core_ticks();
         busy_percent_.push_back(ticks.busy_percent_since(std::exchange(before, ticks)));
         if (on_progress) on_progress(record(false));
       }
-      return traffic_is_over() || ledger_.now() >= std::max(ledger_.last_due, ready_) + kGrace;
+      return traffic_is_over() || ledger_.now() >= until;
     });
   }
 
@@ -164,6 +173,7 @@ class Host {
   const Job& job_;
   const Ledger& ledger_;
   const replay::Placement placement_;
+  const std::function<void(Time)> on_tick_;
   std::deque<Child> children_;
   std::optional<Directory> directory_;  // These two only among several hosts.
   std::optional<Beacons> beacons_;
@@ -181,6 +191,11 @@ Record run_host(const Job& job, replay::Workload workload,
   workload = {};  // Or every rank would inherit the whole fleet's trace.
   check_memory(ledger);
   return Host(job, ledger).run(on_progress);
+}
+
+Record run_host(const Job& job, const Ledger& ledger, const std::function<void(Time)>& on_tick) {
+  check_memory(ledger);
+  return Host(job, ledger, on_tick).run({});
 }
 
 }  // namespace stile::bench::fleet

@@ -13,4 +13,9 @@ namespace stile::bench::fleet {
 [[nodiscard]] Record run_host(const Job& job, replay::Workload workload,
                               const std::function<void(const Record&)>& on_progress = {});
 
+/// The same, for a caller that reads the ledger itself. `on_tick` is called every 10 ms or so while
+/// the clock runs, and may act on the job's network.
+[[nodiscard]] Record run_host(const Job& job, const Ledger& ledger,
+                              const std::function<void(Time)>& on_tick);
+
 }  // namespace stile::bench::fleet

@@ -8,9 +8,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "bench/network.hpp"
 #include "bench/replay/plan.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
@@ -21,6 +23,17 @@ using replay::NodeId;
 using replay::Time;
 using HostId = std::uint32_t;
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Time>;
+
+/// How a rank's program uses its endpoints.
+struct Habit {
+  enum class Endpoints : std::uint8_t {
+    kept,   ///< One for each peer, from its first train on.
+    warm,   ///< The same, but each has been used before the clock starts.
+    fresh,  ///< One for each train, as if no two were for the same peer.
+  };
+  Endpoints endpoints = Endpoints::kept;
+  std::size_t most_trains = SIZE_MAX;  ///< Under way at once. The rest wait, though they are due.
+};
 
 struct Job {
   /// Each with the first of its ports. Empty if this is the only one, and the lanes are on
@@ -35,6 +48,18 @@ struct Job {
 
   replay::Options options{};  ///< Only `check` counts.
   Config settings{};
+
+  /// If set, the ranks of the only host are on these machines, and not on loopback.
+  std::shared_ptr<const Network> network{};
+  std::vector<unsigned> machines{};  ///< By node.
+  std::vector<Habit> habits{};       ///< By node, unless all have the usual ones.
+  /// What has no outcome by then is left unfinished. Empty: ten seconds after the last train.
+  std::optional<Time> until{};
+  Time lead{};  ///< Before the clock starts, for endpoints to get warm.
+
+  [[nodiscard]] Habit habit_of(NodeId node) const {
+    return habits.empty() ? Habit{} : habits[node];
+  }
 
   [[nodiscard]] HostId host_count() const {
     return hosts.empty() ? 1 : static_cast<HostId>(hosts.size());

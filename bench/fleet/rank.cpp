@@ -30,6 +30,7 @@ void Rank::run() const {
   own.handle = region.handle();
   own.stage = Stage::ready;
   signals.await(Phase::running);
+  sender.warm_up();
 
   for (;;) {
     const std::uint32_t rings = own.doorbell.rings();

@@ -19,6 +19,7 @@ std::uint64_t operations_in(const replay::Train& train) {
 Sender::Sender(const Rank& rank, Node& node)
     : rank_(rank),
       node_(node),
+      habit_(rank.job.habit_of(rank.node)),
       trains_(rank.entry().departures),
       completions_(&rank.entry().doorbell) {
   for (const Departure& each : trains_.first(std::min(kSourcesToPrefault, trains_.size()))) {
@@ -26,7 +27,21 @@ Sender::Sender(const Rank& rank, Node& node)
   }
 }
 
+// Adding nothing to a counter of its own disturbs no check.
+void Sender::warm_up() {
+  if (habit_.endpoints != Habit::Endpoints::warm) return;
+  for (const Departure& each : trains_) {
+    if (peers_.contains(each.train.dst)) continue;
+    const RemoteAddress counter = rank_.ledger.directory[each.train.dst].at(each.offset);
+    or_throw(peer_for(each.train.dst).endpoint.add(counter, 0, Tag{0}));
+    const auto done = completions_.wait(std::chrono::seconds(10));
+    if (!done || !done->ok()) throw std::runtime_error("an endpoint could not be warmed up");
+  }
+}
+
 Time Sender::step() {
+  // Receivers are about to take stock, so no later success could be held against their counters.
+  if (rank_.ledger.now() >= rank_.job.until.value_or(replay::kNever)) return replay::kNever;
   std::array<Completion, 64> completions;
   while (const std::size_t count = completions_.poll(completions)) {
     for (const Completion& each : std::span(completions).first(count)) handle(each);
@@ -34,6 +49,7 @@ Time Sender::step() {
   if (next_ == trains_.size()) return replay::kNever;
   const replay::Train& train = trains_[next_].train;
   if (train.due > rank_.ledger.now()) return train.due;
+  if (under_way_.size() >= habit_.most_trains) return replay::kNever;
   // So no queue is ever full, and a train is never left half issued.
   if (!under_way_.empty() &&
       operations_under_way_ + operations_in(train) > rank_.job.settings.queue_depth) {
@@ -69,23 +85,27 @@ void Sender::issue(std::size_t index) {
   const replay::Train& train = departure.train;
   const Pattern pattern{rank_.job.options.check, train.piece_bytes};
   Buffer source = take_source(train.blocks * train.block_bytes);
-  const auto data_of = [&](std::uint64_t block) {
-    return source.bytes().subspan(block * train.block_bytes, train.block_bytes);
+  const auto data_of = [&, bytes = source.bytes()](std::uint64_t block) {
+    return bytes.subspan(block * train.block_bytes, train.block_bytes);
   };
   for (std::uint64_t block = 0; block < train.blocks; ++block) {
     pattern.fill(data_of(block), rank_.seed_of(train.dst, departure.row, block));
   }
 
   departure.issued = rank_.ledger.now();
-  Peer& peer = peer_for(train.dst);
+  UnderWay under_way{std::move(source), 0};
+  if (habit_.endpoints == Habit::Endpoints::fresh)
+    under_way.own = node_.connect(rank_.placement.addresses[train.dst], completions_);
+  Endpoint& endpoint = under_way.own ? *under_way.own : peer_for(train.dst).endpoint;
+  if (!under_way.own) under_way.resets = peers_.at(train.dst).resets;
   operations_under_way_ += operations_in(train);
   for (std::uint64_t block = 0; block < train.blocks; ++block) {
-    const Status status = hand_off(peer.endpoint, index, block, data_of(block));
+    const Status status = hand_off(endpoint, index, block, data_of(block));
     if (status) continue;
-    if (!peer.endpoint.error()) or_throw(status);
-    or_throw(peer.endpoint.flush(Tag{index}));  // Its completion stands for the add's.
+    if (!endpoint.error()) or_throw(status);
+    or_throw(endpoint.flush(Tag{index}));  // Its completion stands for the add's.
   }
-  under_way_[index] = {std::move(source), peer.resets};
+  under_way_[index] = std::move(under_way);
 }
 
 Status Sender::hand_off(Endpoint& endpoint, std::size_t index, std::uint64_t block,
@@ -110,12 +130,15 @@ void Sender::handle(const Completion& completion) {
     if (completion.value != departure.done || departure.failed > 0) ++rank_.entry().wrong.fetches;
     ++departure.done;
   } else if (departure.failed++ == 0) {
-    Peer& peer = peers_.at(departure.train.dst);
-    if (std::exchange(peer.resets_at_failure, under_way.resets) != under_way.resets) {
-      peer.waiting_since = departure.issued;
-    }
     departure.error = completion.code;
-    departure.waiting_since = peer.waiting_since;
+    departure.waiting_since = departure.issued;
+    if (!under_way.own) {
+      Peer& peer = peers_.at(departure.train.dst);
+      if (std::exchange(peer.resets_at_failure, under_way.resets) != under_way.resets) {
+        peer.waiting_since = departure.issued;
+      }
+      departure.waiting_since = peer.waiting_since;
+    }
   }
   if (departure.done + departure.failed < departure.train.blocks) return;
   departure.ended = rank_.ledger.now();

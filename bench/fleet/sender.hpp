@@ -16,6 +16,8 @@ class Sender {
  public:
   Sender(const Rank& rank, Node& node);
 
+  /// Uses each endpoint once, if that is the rank's habit, and waits for that.
+  void warm_up();
   /// Never waits, and says when it next has work, unless the doorbell rings.
   [[nodiscard]] Time step();
   [[nodiscard]] bool finished() const { return next_ == trains_.size() && under_way_.empty(); }
@@ -30,6 +32,7 @@ class Sender {
   struct UnderWay {
     Buffer source;
     unsigned resets;  ///< Trains between the same two resets fail together.
+    std::optional<Endpoint> own{};
   };
 
   [[nodiscard]] Peer& peer_for(NodeId dst);
@@ -41,6 +44,7 @@ class Sender {
 
   const Rank& rank_;
   Node& node_;
+  const Habit habit_;
   const std::span<Departure> trains_;
   std::size_t next_ = 0;
   std::uint64_t operations_under_way_ = 0;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "bench/congestion/command.hpp"
 #include "bench/fleet/command.hpp"
 #include "bench/node_flags.hpp"
 #include "bench/replay/command.hpp"
@@ -188,6 +189,7 @@ void add_scenario_command(CLI::App& app) {
   for (const Scenario& each : scenarios()) add_scenario(command, each);
   add_pooled_scenarios(command);
   add_star_scenarios(command);
+  add_congestion_scenarios(command);
   std::string names;
   for (const CLI::App* each : command.get_subcommands({})) names += " " + each->get_name();
   command.require_subcommand(0, 1)->callback([&command, names] {
