@@ -43,8 +43,8 @@ void Link::check_user(const LocalUsers& users) {
   if (stream_.socket().has_ended()) {
     checked({.error = ECONNRESET});
   } else {
-    failure_ = std::make_unique<Error>(Errc::access_denied,
-                                       "it is another user's; give both nodes a cluster key");
+    failure_ = std::make_unique<Error>(
+        Errc::access_denied, "it is another user's, or `nobody`'s; give both nodes a cluster key");
   }
 }
 

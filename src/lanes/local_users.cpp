@@ -10,6 +10,8 @@
 
 #include <cstring>
 
+#include "values/text.hpp"
+
 namespace stile::lanes {
 namespace {
 
@@ -25,12 +27,19 @@ void write_ip(const SocketAddress& address, void* into) {
   std::memcpy(into, ip.data(), ip.size());
 }
 
+uid_t overflow_user() {
+  constexpr uid_t kUsual = 65534;
+  const std::string text = os::read_small_file("/proc/sys/kernel/overflowuid", 16).value_or("");
+  return values::parse_digits<uid_t>(text.substr(0, text.find('\n'))).value_or(kUsual);
+}
+
 }  // namespace
 
 LocalUsers::LocalUsers()
     : diagnostics_(os::File::closed_on_fork(
           [] { return ::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG); })),
-      first_user_(::geteuid()) {}
+      first_user_(::geteuid()),
+      overflow_user_(overflow_user()) {}
 
 bool LocalUsers::can_tell() const {
   const auto probe = SocketAddress::parse("127.0.0.1:0").and_then(Socket::listen);
@@ -39,7 +48,8 @@ bool LocalUsers::can_tell() const {
 
 bool LocalUsers::trusts(const Socket& accepted) const {
   const auto user = owner_of(accepted.remote_address(), accepted.local_address());
-  return user && (*user == 0 || *user == first_user_ || *user == ::geteuid());
+  if (!user || *user == overflow_user_) return false;
+  return *user == 0 || *user == first_user_ || *user == ::geteuid();
 }
 
 std::optional<uid_t> LocalUsers::owner_of(const SocketAddress& local,

@@ -20,6 +20,7 @@ class LocalUsers {
   /// False in a sandbox that has no socket diagnostics.
   [[nodiscard]] bool can_tell() const;
   /// The other end is open in a process of root, or of this process's user, now or at its start.
+  /// The overflow user, `nobody`, never counts: every user that a namespace lacks is shown as that.
   [[nodiscard]] bool trusts(const Socket& accepted) const;
 
  private:
@@ -28,6 +29,7 @@ class LocalUsers {
 
   const os::File diagnostics_;
   const uid_t first_user_;
+  const uid_t overflow_user_;
   mutable std::mutex asking_;
 };
 
