@@ -301,6 +301,10 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
       sought.claim != kNoName && (claimed == nullptr || !claimed->has(sought.claim));
   const bool named_before =
       once_had(credentials_, [&](const Identity& old) { return was_sought(old, sought); });
+  // A relay on another port leads here because somebody has pointed it here.
+  const bool is_port_chosen = (terms_.features & kTellsChosenPorts) != 0 &&
+                              (self.chosen_ports >> lane_ & 1U) != 0 &&
+                              sought.dialled.port == local_.port;
   return {.address = pack(self.address),
           .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
           .recognition = lacks_claim ? Recognition::someone_else
@@ -308,7 +312,8 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
           .outgrown = once_had(credentials_,
                                [&](const Identity& old) { return old.address == sought.address; }),
           .lacks_claim = lacks_claim,
-          .absent_lanes = absent_lanes(self.address, host_.get())};
+          .absent_lanes = absent_lanes(self.address, host_.get()),
+          .is_port_chosen = is_port_chosen};
 }
 
 Status Handshake::handle_verdict() {
@@ -341,7 +346,8 @@ Answerer Handshake::answerer() const {
           .recognition = verdict_->recognition,
           .outgrown = verdict_->outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
-          .absent_lanes = verdict_->absent_lanes};
+          .absent_lanes = verdict_->absent_lanes,
+          .is_port_chosen = verdict_->is_port_chosen != 0};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

@@ -65,6 +65,8 @@ struct Answerer {
   bool outgrown = false;      ///< The address that was sought was once the whole of its own.
   bool has_claim = false;     ///< A name was sought, and it has claimed that.
   unsigned absent_lanes = 0;  ///< A bit for each whose IP address is not on its machine.
+  /// The port that was dialled was chosen for it, so it is there by chance and by nobody's wish.
+  bool is_port_chosen = false;
 };
 
 class Handshake {
@@ -124,7 +126,8 @@ class Handshake {
     std::uint8_t outgrown = 0;
     std::uint8_t lacks_claim = 0;  ///< That is why it is someone else.
     std::uint16_t absent_lanes = 0;
-    std::array<std::uint8_t, 6> unused{};
+    std::uint8_t is_port_chosen = 0;  ///< With kTellsChosenPorts.
+    std::array<std::uint8_t, 5> unused{};
     LinkParameters link{};
     Mac mac{};
     std::uint64_t checksum = 0;

@@ -50,6 +50,8 @@ struct Identity {
   std::vector<std::uint16_t> awaited_ports{};
   /// By the node's own number for a lane: where that is in `address`, if not in the same place.
   std::vector<std::uint8_t> places{};
+  /// By the same number, a bit for each lane whose advertised port might have gone to any node.
+  unsigned chosen_ports = 0;
 
   [[nodiscard]] unsigned place_of(unsigned lane) const {
     return lane < places.size() ? places[lane] : lane;

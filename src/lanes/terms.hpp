@@ -36,6 +36,9 @@ template <typename Choice>
   return 1U << static_cast<unsigned>(choice);
 }
 
+/// A feature: a handshake's verdict says whether the acceptor's port was chosen for it.
+inline constexpr std::uint64_t kTellsChosenPorts = 1U << 2U;
+
 /// A feature: the origin understands a welcome that has wire::kPutOffUnwelcomed.
 inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
 

@@ -16,6 +16,7 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes,
   }
 
   lanes::Credentials edition = common;
+  edition.offer.features |= lanes::kTellsChosenPorts;
   lanes::Identity& identity = edition.identity;
   identity.places.resize(lanes.size());
   std::vector<LaneAddress>& listed = identity.address.lanes;
@@ -24,6 +25,7 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes,
     identity.places[lane] = static_cast<std::uint8_t>(listed.size());
     listed.push_back(lanes[lane]->advertised);
     identity.listening.push_back(lanes[lane]->listening);
+    if (lanes[lane]->is_port_chosen) identity.chosen_ports |= 1U << lane;
   };
   list(*first_lane_);
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {

@@ -19,6 +19,7 @@ class Editions {
   struct Lane {
     LaneAddress advertised;
     SocketAddress listening;
+    bool is_port_chosen = false;
   };
 
   /// What every edition has, but for the identity. Set before the first is issued.

@@ -140,7 +140,8 @@ void Roster::describe(Snapshot& snapshot) const {
   lock.unlock();
 
   for (const Member& member : endpoints) {
-    snapshot.endpoints.emplace_back(member.endpoint->describe()).id = member.id;
+    if (!member.endpoint->is_unreported())
+      snapshot.endpoints.emplace_back(member.endpoint->describe()).id = member.id;
     member.endpoint->add_to(snapshot);
   }
   for (const auto& session : sessions) snapshot.origins.push_back(add_up(*session, snapshot));

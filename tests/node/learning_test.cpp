@@ -149,11 +149,7 @@ class Learning : public testing::Test {
     peer = must(Node::start(config_for(lanes)));
     must(endpoint->reset());
     ASSERT_EQ(ping(), Errc::ok);
-    // A reset may add the first process's lanes behind the new ones, until the next handshake.
-    Address learnt = state().peer;
-    learnt.lanes.resize(count);
-    ASSERT_EQ(learnt, peer->address());
-    await("the old lanes to be dropped", [&] { return state().peer == peer->address(); });
+    ASSERT_EQ(state().peer, peer->address());
   }
   void expect_it_goes_on_without(unsigned lane) {
     EXPECT_EQ(state().peer, peer->address());
@@ -174,6 +170,18 @@ TEST_F(Learning, APeerThatRestartsWithOtherLanesIsLearntAfresh) {
   expect_it_goes_on_without(1);
   restart(6, /*kept=*/1, /*as=*/4);
   expect_it_goes_on_without(4);
+}
+
+TEST_F(Learning, APredecessorsLanesAreDialledOnlyWhileItsSuccessorIsSilent) {
+  endpoint = origin.connect(only(peer->address(), 2));
+  ASSERT_EQ(ping(), Errc::ok);
+  restart(1, /*kept=*/2, /*as=*/0);
+  must(peer->inject({.action = FaultAction::stall}));
+  must(endpoint->ping(Tag{}));
+  await("the old lanes to be dialled", [&] { return state().peer != peer->address(); });
+  peer->clear_faults();
+  ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+  EXPECT_EQ(state().peer, peer->address());
 }
 
 TEST_F(Learning, AWholeAddressFollowsAPeerThatRestartsOnItsFirstPortAlone) {

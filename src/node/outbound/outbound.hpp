@@ -76,6 +76,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
       if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
+      if (outbound_.lanes_.has_restored_for_silence()) outbound_.drop_restored_lanes(channel);
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
       if (outbound_.origin_.may_be_overtaken(channel)) return;  // The later dial will tell.
@@ -138,6 +139,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   [[nodiscard]] const Address& peer() const { return lanes_.original(); }
   [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
+  [[nodiscard]] bool is_unreported() const { return lanes_.is_unreported(); }
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
   [[nodiscard]] FailureReport failure_report() const;
@@ -189,6 +191,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void recall_lanes();
   void borrow_lanes();
   void restore_lanes();
+  void drop_restored_lanes(const protocol::OriginChannel& read);
   [[nodiscard]] bool presumes_pin() const;
   void turn_to(Layout layout);
   [[nodiscard]] PeerIdentity::Situation situation() const;

@@ -53,7 +53,7 @@ void OutboundHealth::note_closing(const protocol::OriginChannel& channel, std::s
 }
 
 void OutboundHealth::note_failure(Errc code) {
-  if (code == Errc::cancelled) return;
+  if (code == Errc::cancelled || peer_.is_unreported()) return;
   news_.count_endpoint_error(code);
   if (code != Errc::peer_failed && code != Errc::origin_failed) return;
   failed_ = true;
@@ -82,7 +82,7 @@ void OutboundHealth::note_down(unsigned lane, std::string_view reason) {
 void OutboundHealth::tell(unsigned lane, LaneEvent event, std::string_view reason) {
   // Memory may run out before the lanes are paired. Then the usual pairing will have to do.
   const ports::Partner own_lane = partners_.knows(lane) ? partners_[lane] : lane;
-  if (!own_lane) return;
+  if (!own_lane || peer_.is_unreported()) return;
   news_.tell({.event = event,
               .lane = *own_lane,
               .peer = peer_.name(),

@@ -82,6 +82,13 @@ void Outbound::restore_lanes() {
   if (auto layout = lanes_.restore_given(presumes_pin())) adopt(std::move(*layout));
 }
 
+// They were for a successor, and a silence that has ended needs none.
+void Outbound::drop_restored_lanes(const protocol::OriginChannel& read) {
+  if (!read.is_up() || read.proved != identity_.pin()) return;
+  if (origin_.idle() || clock_now() - origin_.silent_since() < protocol::kLapse)
+    turn_to(lanes_.without_restored());
+}
+
 void Outbound::turn_to(Layout layout) {
   adopt(std::move(layout));
   identity_.note_other_lanes();
@@ -136,8 +143,14 @@ lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
 bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
   using Verdict = PeerIdentity::Verdict;
   const protocol::Incarnation who{answerer.address.incarnation};
-  const Match match = peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_new = who != outbound_.identity_.pin();
+  // Ranks that share a range get one another's old ports, so to have those succeeds nobody.
+  const bool is_there_by_chance = answerer.is_port_chosen && !answerer.has_claim && is_new &&
+                                  outbound_.identity_.pin() != protocol::Incarnation::unknown;
+  const Match match =
+      is_there_by_chance
+          ? Match::none
+          : peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_relayed = answerer.recognition == lanes::Recognition::translated;
   PeerIdentity::Situation situation = outbound_.situation();
   situation.known_successor =

@@ -215,6 +215,13 @@ std::optional<Layout> PeerLanes::restore_given(bool is_presumed) const {
   return layout.restored > 0 ? std::optional(std::move(layout)) : std::nullopt;
 }
 
+Layout PeerLanes::without_restored() const {
+  Layout layout = layout_;
+  layout.address = learnt();
+  layout.restored = 0;
+  return layout;
+}
+
 void PeerLanes::inherit(protocol::Incarnation process) {
   turn_to(process);
   follows_ = true;

@@ -50,6 +50,7 @@ class PeerLanes {
     transfer,  ///< Likewise, and all of it is for the process that the address names.
     question,  ///< Any node could answer, so it must be clear that the right one has.
     address,   ///< The question of what its lanes are. They are not followed.
+    notice,    ///< Work for a process that is probably dead. Logs and metrics leave it out.
   };
 
   /// With a `claim`, only a node that has claimed that name will do.
@@ -83,6 +84,7 @@ class PeerLanes {
   /// What it was made with. These never change.
   [[nodiscard]] const Address& original() const { return original_; }
   [[nodiscard]] const lanes::NameDigest& claim() const { return claim_; }
+  [[nodiscard]] bool is_unreported() const { return purpose_ == Purpose::notice; }
   /// The original, or what it was last redirected to. It is what a successor must match.
   [[nodiscard]] const Address& given() const { return redirected_ ? *redirected_ : original_; }
   /// How often it has been redirected. It wraps.
@@ -120,6 +122,12 @@ class PeerLanes {
   /// Another process may be wanted. Gives the layout to adopt, if the present one lacks some of the
   /// lanes that were given. It keeps its own, since its process may still answer.
   [[nodiscard]] std::optional<Layout> restore_given(bool is_presumed) const;
+  /// Lanes have been restored only because the process was silent.
+  [[nodiscard]] bool has_restored_for_silence() const {
+    return layout_.restored > 0 && !layout_.is_presumed;
+  }
+  /// The layout to adopt once it answers again.
+  [[nodiscard]] Layout without_restored() const;
   /// Whether that process has told it its lanes, or another endpoint's have been taken for them.
   [[nodiscard]] bool is_laid_out_for(protocol::Incarnation process) const {
     return laid_out_for_ == process;

@@ -123,7 +123,10 @@ Status PortKeeper::read_names(const Config& config) {
   auto names = names_in(config);
   if (!names) return tl::unexpected(names.error());
   names_ = std::move(*names);
-  lanes_.resize(names_.size());
+  for (const PortName& name : names_) {
+    const bool advertises_a_port = name.advertise && name.advertise->port != 0;
+    lanes_.push_back({.has_any_port = name.tcp_port == 0 && !advertises_a_port});
+  }
   return ports::PortRange::parse(config.ports).map([&](ports::PortRange range) { range_ = range; });
 }
 
@@ -290,10 +293,21 @@ void PortKeeper::issue_address() {
     }
     SocketAddress advertised = names_[lane].advertise.value_or(*listening);
     if (advertised.port == 0) advertised.port = listening->port;
-    lanes[lane] = {{advertised, names_[lane].fallback}, *listening};
+    lanes[lane] = {{advertised, names_[lane].fallback},
+                   *listening,
+                   lanes_[lane].has_any_port && !fills_range_at(*listening)};
   }
   context_.editions.issue(lanes, std::move(awaited_ports));
   directory_.publish_address(context_.address());
+}
+
+// A range that leaves no room for a neighbour is as good as fixed ports.
+bool PortKeeper::fills_range_at(const SocketAddress& at) const {
+  const auto is_there = [&](const Lane& lane) {
+    return lane.at && lane.at->ip == at.ip && range_.first <= lane.at->port &&
+           lane.at->port <= range_.last;
+  };
+  return std::ranges::count_if(lanes_, is_there) == range_.size();
 }
 
 void PortKeeper::follow() {

@@ -42,6 +42,7 @@ class PortKeeper {
     std::shared_ptr<Listener> listener;
     std::shared_ptr<Listener> bound;  // For what comes in by the lane's own card.
     unsigned bound_index = 0;         // That card's.
+    bool has_any_port = false;        // Its settings leave the port to us.
   };
 
   // Until the thread starts, and then on it alone.
@@ -55,6 +56,7 @@ class PortKeeper {
   void retire(std::shared_ptr<Listener>& slot);
   void publish(ports::Host host, std::vector<ports::Port> ports);
   void issue_address();
+  [[nodiscard]] bool fills_range_at(const SocketAddress& at) const;
   void follow();
   [[nodiscard]] bool refresh();
   void watch_neighbours();
