@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -104,6 +105,10 @@ struct Caller {
   /// The same for all calls of one endpoint, and no other's, until this node forgets that endpoint:
   /// at least 40 s after its last connection.
   std::uint64_t session = 0;
+  /// A fencing token, by this machine's CLOCK_BOOTTIME. From then on the caller may have reset its
+  /// endpoint and gone on with a successor. This process can be paused at any point, so what the
+  /// handler changes outside it should refuse the change after that time.
+  std::chrono::nanoseconds expires_at{};
 };
 
 class CallHandler {
