@@ -1,6 +1,6 @@
 # A write to a dead process's buffer landed in its successor, with no probe
 
-**Status:** fixed in part: for every buffer that the process had at the sender's last call to it.
+**Status:** fixed in part: not for a sender that never met the dead process, and has only a bare port or a name in etcd.
 
 **Found by** an independent model that tested Mooncake and names.
 
@@ -8,12 +8,12 @@
 
 **Cause.** The table's edition counted only removals, so the sender never read the table again, and did not know to refuse that buffer.
 
-**Fix.** The edition counts additions too. So each registration now costs each sender one reading of the table, as each removal did.
+**Fix.** At first the edition counted additions too, which missed what was registered after the sender's last call. Now a sender that has seen a restart refuses every address until a probe, and [a fixed port has a tag](../chosen-ports.md#mooncake), which shows the restart to one that had never called.
 
-**What remains.** A buffer that was registered after the sender's last call cannot be known to it. To refuse every address until a probe would lock out all successors of senders that never probe, and would still not cover a sender that had never called the dead process. A name that belongs to one process has neither fault.
+**What remains.** A first call by a name that both processes had.
 
 **Attempts to refute it.** An independent model tried having a process tell its senders of each buffer before `register_memory` returns, and having it leave its table in a file for its successor. The first makes registering wait for a sender that is cut off, and misses one that has yet to call. The second misses a new container.
 Neither tells two runs apart. In both, each process registers address *a*, and the sender then writes there. In one its program had *a* from the dead process, and in the other from the successor. The engines see the same, so to refuse the first fails the second, which is correct and works today.
 
-**Test.** `test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too` in bindings/python/tests/mooncake_reuse_test.py, which fails without the fix.
-`test_a_mooncake_write_for_a_dead_processs_newest_buffer_…` in bindings/python/tests/known_issues_test.py shows what is left.
+**Test.** `test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_too` and the two after it, in bindings/python/tests/mooncake_reuse_test.py.
+`test_a_first_mooncake_write_by_a_bare_port_…` in bindings/python/tests/known_issues_test.py shows what is left.

@@ -1,6 +1,6 @@
 # After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory
 
-**Status:** fixed in part: managed buffers now seldom overlap, and a port from a range names one process. For memory that the caller places under a fixed name, no cure is possible that does not bring back wrong answers.
+**Status:** fixed in part: the name from `get_rpc_port()` is one process's. Under a bare fixed port or a name in etcd, no cure is possible that does not bring back wrong answers, and [every address is now refused](../chosen-ports.md#mooncake).
 
 **Found by** independent testing of the reworked Mooncake engine.
 
@@ -31,10 +31,10 @@ Only the caller knows which process it means, and `send_probe` is how it says so
 **A range of ports had brought it to engines that never probe.** Eight ranks that restart within 64 ports each take a dead rank's name one time in eight, and more often with each restart.
 Worse, a sender that had a dead rank's name and addresses, and had not yet written, could reach the rank that now had the port. So with a range, `get_rpc_port()` puts a tag of the process before the port's digits.
 The name then says which process is meant. The connectors of vLLM, SGLang and LMCache only join that number to a host. But a program may check that it is below 65,536, as SGLang's parser of other addresses does.
-That fails at once and says why. It is still a reason to leave ports bare where there is no range: the kernel chooses among 28,000.
+That fails at once and says why. It is still a reason to leave a chosen port bare where there is no range: the kernel chooses among 28,000.
 
 **Where the caller is known, it can be cured.** Stile's plugin for vLLM gives Mooncake's connector a tagged port always, so a fixed port needs no probe there.
 
-**Test.** `test_a_port_of_a_range_names_one_process_so_its_next_owner_needs_no_probe` has the range. In bindings/python/tests/mooncake_test.py, `test_a_successors_managed_buffers_are_usable_without_a_probe` fails without the fix.
+**Test.** `test_a_port_of_a_range_names_one_process_so_its_next_owner_needs_no_probe` has the range. In bindings/python/tests/mooncake_test.py, `test_a_restart_costs_no_failure_to_a_sender_that_takes_the_new_name` has a fixed port.
 `test_a_successors_memory_is_usable_without_a_probe_where_it_overlaps_the_dead_ones` is expected to fail. It is the second run above, and
 `test_a_dead_processs_addresses_are_refused_until_a_probe` is the first.

@@ -14,7 +14,7 @@ notifications.
 reads the clock first. The clock is also read before each call, and each call to a GPU's driver.
 For a notification it is read under the queue's lock, and whoever looks at the queue meanwhile waits for that lock. So no look after a reset can miss one that a later look finds. One that has expired is held, or refused with `try_again` if a call brought it. That costs one more reading of the clock.
 
-**Attempts to refute it.** An independent model found no fix for a call. A handler is the program's own code, so a pause can come after any check and before its effect. A reset that waited for the old process would never end if that were dead.
+**Attempts to refute it.** An independent model found no fix for a call. A handler is the program's own code, so a pause can come after any check and before its effect. A reset that waited for the old process would never end if that were dead. So a handler is given the lease's end, `Caller::expires_at`, for whatever it changes to refuse a late change by. `CallExpiry.*` in tests/calls checks that it has passed by the reset.
 
 **Test.** `StoppedTarget.*` in tests/protocol, `LateNotification.*` in tests/calls and `Timely.*` in tests/values. The device history now excuses
 only an unconfirmed put into a stopped and replaced process, whose copy the driver had before the reset completed, by

@@ -1,6 +1,6 @@
 # A node that takes a lost peer's ports answers for it
 
-**Status:** open.
+**Status:** fixed in part: [not for fixed ports](../chosen-ports.md), typed text or a copy of a machine.
 
 **Found by** an independent model that read the manual's limits against its promises.
 

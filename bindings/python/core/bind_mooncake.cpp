@@ -404,10 +404,7 @@ void bind_peers(py::module_& module) {
            [](PeerRecord& self, std::string_view peer) {
              self.address.lanes = must(Address::parse(peer)).lanes;
            })
-      .def("keep_copy", &PeerRecords::keep_copy)
-      .def_property_readonly("ever_registered", [](const std::shared_ptr<PeerRecord>& self) {
-        return std::shared_ptr<Ranges>(self, &self->ever_registered);
-      });
+      .def("keep_copy", &PeerRecords::keep_copy);
 
   py::class_<TableCopy, std::shared_ptr<TableCopy>>(module, "TableCopy")
       .def(py::init(
@@ -425,14 +422,6 @@ void bind_peers(py::module_& module) {
       .def("add_rows", [](TableCopy& self,
                           const Request& asked) { return self.add_rows(answer_or_throw(asked)); })
       .def("oldest_address", &TableCopy::oldest_address);
-
-  py::class_<Ranges, std::shared_ptr<Ranges>>(module, "Ranges")
-      .def(py::init([] { return std::make_shared<Ranges>(); }))
-      .def("add_table", [](Ranges& self, const TableCopy& table) { self.add(table.buffers()); })
-      .def("add_ranges", [](Ranges& self, const Ranges& others) { self.add(others); })
-      .def("first_among", [](const Ranges& self, const Spans& spans) {
-        return self.first_among(spans.remote, spans.sizes_bytes);
-      });
 }
 
 }  // namespace

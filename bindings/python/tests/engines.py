@@ -9,7 +9,7 @@ from unittest import mock
 
 import numpy as np
 from stile import _core
-from stile.mooncake import TransferEngine, _setup
+from stile.mooncake import TransferEngine, _names, _setup
 from support import MIB, noise
 
 SIZE = 32 * MIB
@@ -35,7 +35,10 @@ class Worker:
             if metadata_server != "P2PHANDSHAKE" and not self.waits:
                 patches.enter_context(mock.patch.object(_core.Engine, "outlast_predecessor"))
             assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
-        self.name = f"{name.partition(':')[0]}:{self.engine.get_rpc_port()}"
+        host, _, given_port = name.partition(":")
+        self.own_name = f"{host}:{self.engine.get_rpc_port()}"
+        # One that is given a port is called by that, as by peers that have it in their settings.
+        self.name = _names.untagged(self.own_name)[0] if given_port else self.own_name
         self.pool = np.zeros(SIZE, np.uint8)
         self.base = self.pool.ctypes.data
         self.node = self.engine._running().node  # For faults and counters.

@@ -28,15 +28,14 @@ def test_a_mooncake_write_for_an_abandoned_buffer_spares_the_next_one_at_its_add
 
 
 @known_issue("dead-peers-later-buffer-is-not-refused")
-def test_a_mooncake_write_for_a_dead_processs_newest_buffer_spares_its_successor(near):
-    peer = Worker(private_host())
-    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
-    assert peer.engine.register_memory(peer.base + MIB, MIB) == 0
+def test_a_first_mooncake_write_by_a_bare_port_for_a_dead_process_spares_its_successor(near):
+    peer = Worker(f"{private_host()}:7000")
+    assert peer.engine.register_memory(peer.base, MIB) == 0
     peer.engine = None
     peer.engine = TransferEngine()
     assert peer.engine.initialize(peer.name, "P2PHANDSHAKE", "tcp", "") == 0
     assert peer.engine.register_memory(peer.base, SIZE) == 0
-    if near.write(peer, MIB) == 0 and peer.pool[MIB:].any():
+    if near.write(peer) == 0 and peer.pool.any():
         raise StillOpen
 
 

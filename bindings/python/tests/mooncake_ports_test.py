@@ -12,7 +12,7 @@ from support import private_host
 def port_of_a_new_engine(host="127.0.0.1"):
     engine = TransferEngine()
     assert engine.initialize(host, "P2PHANDSHAKE", "", "") == 0
-    return engine.get_rpc_port()
+    return engine.get_rpc_port() % 100_000
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from engines import PAGE, SIZE, Worker
+from engines import PAGE, SIZE, Near, Worker
 from stile.mooncake import ScatterTransferCompletionStatus, TransferEngine
 from support import MIB, private_host
 
@@ -50,6 +50,46 @@ def test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_
     assert peer.engine.register_memory(peer.base, SIZE) == 0
     assert near.write(peer, MIB) == -1
     assert not peer.pool[MIB:].any()
+
+
+def restart_until_its_name_is_new(peer: Worker) -> str:
+    host, port = peer.own_name.split(":")
+    while peer.engine.get_rpc_port() == int(port):  # One successor in 20,000 draws the same tag.
+        peer.engine = None
+        peer.engine = TransferEngine()
+        assert peer.engine.initialize(peer.name, "P2PHANDSHAKE", "tcp", "") == 0
+    assert peer.engine.register_memory(peer.base, SIZE) == 0
+    return f"{host}:{peer.engine.get_rpc_port()}"
+
+
+def test_so_is_one_that_it_added_after_the_last(near: Near) -> None:
+    peer = Worker(f"{private_host()}:7000")
+    assert peer.engine.register_memory(peer.base, MIB) == near.write(peer) == 0
+    assert peer.engine.register_memory(peer.base + MIB, MIB) == 0
+    restart_until_its_name_is_new(peer)
+    assert near.write(peer, MIB) == -1
+    assert not peer.pool[MIB:].any()
+    assert near.engine.send_probe(peer.name) == near.write(peer, MIB) == 0
+
+
+@pytest.mark.parametrize("port_is_in", ["the call", "STILE_HOST"])
+def test_a_sender_that_never_met_the_dead_process_of_a_fixed_port_is_refused_until_a_probe(
+    near: Near, monkeypatch: pytest.MonkeyPatch, port_is_in: str
+) -> None:
+    host = private_host()
+    if port_is_in == "STILE_HOST":
+        monkeypatch.setenv("STILE_HOST", f"{host}:7000")
+    peer = Worker(f"{host}:7000" if port_is_in == "the call" else host)
+    peer.name = old_name = peer.own_name
+    new_name = restart_until_its_name_is_new(peer)
+    assert near.write(peer) == near.write(peer) == -1
+    assert not peer.pool.any()
+
+    peer.name = new_name
+    assert near.write(peer) == 0
+    peer.name = old_name
+    assert near.engine.send_probe(old_name) == near.write(peer, PAGE) == 0
+    assert peer.read(0, 2 * PAGE) == near.read(0, 2 * PAGE)
 
 
 @pytest.mark.parametrize("size", [1, MIB])

@@ -524,7 +524,7 @@ def test_a_restarted_peer_is_found_again_and_gets_nothing_meant_for_the_old_one(
     assert new.name == old.name
     assert near.status(in_flight) == -1
     assert new.read() == bytes(SIZE)
-    assert near.write(new) == 0
+    assert near.engine.send_probe(new.name) == near.write(new) == 0
 
     new.process.kill()
     newest = Far(spawn, old.name).register()
@@ -532,12 +532,13 @@ def test_a_restarted_peer_is_found_again_and_gets_nothing_meant_for_the_old_one(
     assert newest.read(0, PAGE) == near.read(0, PAGE)
 
 
-def test_a_restart_costs_no_failure_when_the_new_address_gives_it_away(near):
+def test_a_restart_costs_no_failure_to_a_sender_that_takes_the_new_name(near):
     old = Worker(private_host())
     assert old.engine.register_memory(old.base, SIZE) == near.write(old) == 0
     old.engine = None  # Dropping it stops it, and its pool stays where it is.
     new = Worker(old.name)
     assert new.name == old.name
+    new.name = new.own_name
     assert new.engine.register_memory(new.base, SIZE) == near.write(new) == 0
 
 
@@ -546,7 +547,7 @@ def restart(worker):
     worker.engine = None
     worker.engine = TransferEngine()
     assert worker.engine.initialize(worker.name, "P2PHANDSHAKE", "tcp", "") == 0
-    assert worker.name.endswith(f":{worker.engine.get_rpc_port()}")
+    assert worker.name.endswith(f":{worker.engine.get_rpc_port() % 100_000}")
 
 
 @pytest.mark.parametrize("acknowledge", ["send_probe", "get_first_buffer_address"])
@@ -562,9 +563,9 @@ def test_a_dead_processs_addresses_are_refused_until_a_probe(near, caplog, ackno
         assert peer.engine.register_memory(peer.base, 2 * MIB + PAGE) == 0
         for offset in (MIB, MIB - PAGE + 1, 2 * MIB - 1):
             assert near.write(peer, offset) == -1
-        assert near.write(peer, untouched - 2 * PAGE) == 0  # No other process has had this.
+        assert near.write(peer, untouched - 2 * PAGE) == -1  # Another may have had this too.
         assert near.write(peer, MIB) == -1
-    assert not peer.pool[: 2 * MIB + PAGE].any() and "send_probe" in caplog.text
+    assert not peer.pool.any() and "send_probe" in caplog.text
     assert getattr(near.engine, acknowledge)(peer.name) >= 0
     assert near.write(peer, MIB) == 0
 
@@ -604,12 +605,12 @@ def test_a_port_of_a_range_names_one_process_so_its_next_owner_needs_no_probe(
     assert peer.read(0, PAGE) == near.read(0, PAGE)
 
 
-def test_a_successors_managed_buffers_are_usable_without_a_probe(near):
-    peer = Worker(private_host())
+def test_a_successors_managed_buffers_are_not_where_its_predecessors_were():
+    peer, seen = Worker(private_host()), set()
     for _ in range(10):  # The kernel would give each the address of the last.
-        peer.base = peer.engine.allocate_managed_buffer(PAGE)
-        assert near.write(peer) == 0
+        seen.add(peer.engine.allocate_managed_buffer(PAGE))
         restart(peer)
+    assert len(seen - {0}) == 10
 
 
 @pytest.mark.parametrize("resting_bytes", [0, 64 * MIB])
@@ -636,7 +637,8 @@ def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused
         answer = yield from read(key, *part)
         if key != process.table.key:  # The times come last.
             restart(peer)
-            assert peer.engine.register_memory(peer.base, SIZE) == near.write(peer, MIB) == 0
+            assert peer.engine.register_memory(peer.base, SIZE) == 0
+            assert near.write(peer, MIB) == -1
         return answer
 
     with mock.patch.object(process, "_read", read_and_be_overtaken):

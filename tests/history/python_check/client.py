@@ -44,7 +44,7 @@ class Client:
         self.engine = TransferEngine()
         name = self.engine_name(options.node)
         assert self.engine.initialize(name, "P2PHANDSHAKE", "rdma", "") == 0
-        assert self.engine.get_rpc_port() == ENGINE_PORT
+        assert self.engine.get_rpc_port() % 100_000 == ENGINE_PORT
         self.record("listening")
 
     def _settings(self, port):

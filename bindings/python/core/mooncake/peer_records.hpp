@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 
-#include "ranges.hpp"
 #include "stile/transfers.hpp"
 #include "table.hpp"
 
@@ -14,7 +13,6 @@ namespace stile::python {
 /// The interpreter's lock guards all of this.
 struct PeerRecord {
   Address address;  ///< Where it was last found, with its incarnation.
-  Ranges ever_registered;
   /// It has been seen to fall silent or go, and has answered no question since.
   bool is_lost = false;
   std::shared_ptr<TableCopy> copy;  ///< The newest of its table.

@@ -59,7 +59,8 @@ class EngineBase(Owner):
     def get_rpc_port(self) -> int:
         """The port by which peers find this engine.
 
-        With a range of ports it is the last five digits, and those before them name this process.
+        A port that is fixed, or from a range, is the last five digits. Those before them name this
+        process.
         """
         return self._running().port
 
@@ -71,8 +72,8 @@ class EngineBase(Owner):
     def send_probe(self, peer_server_name: str) -> int:
         """0 if the peer answers.
 
-        Once a peer has restarted, transfers to addresses that the old process had are refused
-        until this has succeeded. It says that nothing more is meant for the old one.
+        Once a peer has restarted, transfers by its old name are refused until this has succeeded.
+        It says that nothing more is meant for the old process.
         """
         self._running().peer(expect(str, peer_server_name)).probe()
         return 0

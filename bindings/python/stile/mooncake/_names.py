@@ -11,6 +11,8 @@ _DEFAULT_PORT = 12001  # Mooncake's.
 _LOOPBACK_FOR = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}
 # A tag goes before the five digits of a port, and the whole fits a signed 32-bit integer.
 _TAGS, _TAG_UNIT = 20_000, 100_000
+# An engine publishes this if its port was given to it, so that it succeeds whoever had that port.
+FIXED_PORT = "mooncake.fixed_port"
 
 
 def tag_of(incarnation: int) -> int:

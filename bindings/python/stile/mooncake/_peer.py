@@ -51,29 +51,26 @@ class Peer:
 
     def request(self, write: bool, spans: _core.Spans, began_at: float) -> Request:
         known = self._process
-        return Request(write, spans, began_at, known, known.inherited if known else ())
+        return Request(write, spans, began_at, known, known is not None and known.awaits_probe)
 
     def bind(self, request: Request) -> Steps[_core.Transfer]:
         """Learns the keys: in one round trip, if nothing has changed."""
-        known, forbidden = request.known, request.forbidden
+        known = request.known
         process, transfer = yield from self._bind(known, request)
         self.is_slow = False
-        if process is not known:
-            forbidden += process.inherited + ((known.ever_registered,) if known else ())
-        for ranges in forbidden:
-            if (address := ranges.first_among(request.spans)) is not None:
-                raise PeerRestarted(
-                    f"peer {self._name} has restarted, and address {address:#x} may be meant for "
-                    "the process that has gone; give up on what was sent to that one, and then "
-                    "call send_probe()"
-                )
+        # No sender knows every address that the old process had, so none is safe.
+        if request.awaited_probe or (process is not known and (known or process.awaits_probe)):
+            raise PeerRestarted(
+                f"peer {self._name} has restarted, and this transfer may be meant for the process "
+                "that has gone; give up on what was sent to that one, and then call send_probe()"
+            )
         return transfer
 
     def probe(self) -> _core.TableCopy:
         """Asks what is registered now. From here on, addresses mean the process that answered."""
         process, asked = run(self._ask_holder(run(self._reach(self._process))))
         copy = run(process.read_table(asked))
-        process.inherited = ()
+        process.awaits_probe = False
         return copy
 
     def _bind(
@@ -88,7 +85,7 @@ class Peer:
             # An address that it lacks may be a successor's.
             process = yield from self._reach(known)
         else:
-            process = yield from self._reach(known, asked, only_known=known.had(request))
+            process = yield from self._reach(known, asked, only_known=True)
         process, asked = yield from self._ask_holder(process, request.write)
         return process, (yield from process.bind(asked, request))
 
@@ -193,12 +190,7 @@ class Peer:
             if last is not None and last.table == found.table:
                 return last
             process = Process(self._engine, found, found_at)
-            if last is not None:
-                older = _core.Ranges()
-                for ranges in last.inherited:
-                    older.add_ranges(ranges)
-                # Not a copy, since another thread may be just about to add to it.
-                process.inherited = older, last.ever_registered
+            process.awaits_probe |= last is not None
             if self._process is last:
                 self._process = process
                 return process

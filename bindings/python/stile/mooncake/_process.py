@@ -23,7 +23,7 @@ class Request(NamedTuple):
     began_at: float  # By _clock.now().
     # As they were then: a probe that is made meanwhile does not speak for this call.
     known: Process | None
-    forbidden: tuple[_core.Ranges, ...]
+    awaited_probe: bool
 
 
 class Question(NamedTuple):
@@ -46,9 +46,8 @@ class Process:
         self.table = found.table
         self.standing = found.standing
         self.found_at = found_at
-        self.ever_registered = found.record.ever_registered
-        # What those before it had. Callers may still mean them, until one has heard of the restart.
-        self.inherited: tuple[_core.Ranges, ...] = ()
+        # Another has had its name. Callers may still mean that one, until they say otherwise.
+        self.awaits_probe = found.is_successor
         self._engine = engine
         self._times = found.times
         self._clock: _clock.PeerClock | None = None
@@ -70,10 +69,6 @@ class Process:
         self._clock = (self._clock or new).improved_by(new) or new
         return Answer(answer[: _core.EDITION_BYTES], answer[_core.EDITION_BYTES :])
 
-    def had(self, request: Request) -> bool:
-        """Whether the request names any address that this process has been seen to register."""
-        return self.ever_registered.first_among(request.spans) is not None
-
     def read_table(self, question: Question) -> Steps[_core.TableCopy]:
         """It has every buffer that was registered throughout the call."""
         yield from until_done(question.transfer)
@@ -86,7 +81,6 @@ class Process:
         if copy.rows:
             size_bytes = copy.rows * _core.TIME_BYTES
             copy.set_times((yield from self._read(self._times.key, 0, size_bytes)))
-        self.ever_registered.add_table(copy)
         self.record.keep_copy(copy)
         return copy
 

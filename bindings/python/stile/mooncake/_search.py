@@ -33,6 +33,7 @@ class Found(NamedTuple):
     times: RegionHandle
     record: _core.PeerRecord
     standing: int | None  # See stile/leased_names.hpp.
+    is_successor: bool  # The name's tag is that of another process that had the same fixed port.
 
 
 def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
@@ -48,13 +49,14 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table = RegionHandle.parse(published[_core.TABLE_NAME])
     times = RegionHandle.parse(published[_core.TIMES_NAME])
-    if tag is not None and tag != _names.tag_of(table.owner):
+    has_other_tag = tag is not None and tag != _names.tag_of(table.owner)
+    if has_other_tag and _names.FIXED_PORT not in published:
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
     if holder and holder.incarnation() not in (0, table.owner):
         # The key of its standing would be asked of its successor, for good.
         raise PeerRestarted(f"peer {name} restarted while it was being looked up")
     standing = holder.standing() if holder else None
-    return Found(address, table, times, engine.record_of(table.owner), standing)
+    return Found(address, table, times, engine.record_of(table.owner), standing, has_other_tag)
 
 
 def was_silence(error: Exception) -> bool:

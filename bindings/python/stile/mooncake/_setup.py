@@ -39,7 +39,7 @@ class Etcd(NamedTuple):
 
 def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
     """Listens on that host if it can, and otherwise, as Mooncake always does, on every address."""
-    host, port = _names.split(local_hostname)
+    host, port = _host_and_port(local_hostname)
     config = Config.from_environment()
     if _has_lanes(config):
         config = dataclasses.replace(config, cards=config.cards or cards)
@@ -67,12 +67,15 @@ def start_node(local_hostname: str, etcd: Etcd | None, cards: str) -> Node:
 
 
 def port_for_peers(node: Node, local_hostname: str, in_etcd: bool) -> int:
-    """Engines join it to the host that they gave us, so it is that of a lane on that host."""
+    """Engines join it to the host that they gave us, so it is that of a lane on that host.
+
+    If it is a fixed one, the node publishes that.
+    """
     lanes = [(host, port or 0) for host, port in map(_names.split, node.address.lanes)]
     config, port = Config.from_environment(), lanes[0][1]
     if in_etcd:
         return port
-    if _has_lanes(config) and (named := _address_of(local_hostname)):
+    if _has_lanes(config) and (named := _address_of(_names.untagged(local_hostname)[0])):
         if ports := [its_port for host, its_port in lanes if host == named]:
             port = ports[0]
         elif _address_of(config.lanes[0].listen) != "":
@@ -81,8 +84,22 @@ def port_for_peers(node: Node, local_hostname: str, in_etcd: bool) -> int:
     elif others := {host for host, _ in lanes} - {host for host, its in lanes if its == port}:
         line = "no lane at %s has port %d, so peers cannot reach this engine by that host"
         log.warning(line, " or ".join(sorted(others)), port)
-    # A range's few ports soon pass from one process to another, whose name must not be the same.
-    return _names.tagged(port, node.address.incarnation) if config.ports else port
+    is_fixed = not config.ports and port in _given_ports(config, local_hostname)
+    if is_fixed:
+        node.publish(_names.FIXED_PORT, str(port))
+    # Such ports soon pass from one process to another, whose name must not be the same.
+    return _names.tagged(port, node.address.incarnation) if is_fixed or config.ports else port
+
+
+def _host_and_port(local_hostname: str) -> tuple[str, int | None]:
+    """A program may start an engine under the name that an earlier one gave out."""
+    return _names.split(_names.untagged(local_hostname)[0])
+
+
+def _given_ports(config: Config, local_hostname: str) -> set[int | None]:
+    sockets = [it for lane in config.lanes for it in (lane.listen, lane.advertise or "")]
+    in_settings = {int(port) for it in sockets if (port := it.rpartition(":")[2]).isdecimal()}
+    return in_settings | {_host_and_port(local_hostname)[1]}
 
 
 def _address_of(name: str) -> str | None:
