@@ -1,6 +1,6 @@
 # After etcd loses data, a name can lead to a replaced node that still runs
 
-**Status:** fixed in part: not for a registry that has yet to connect to the successor.
+**Status:** fixed in part: not for a new registry while the successor can reach neither etcd nor the old node.
 
 **Found by** an independent model that read the manual's limits against its promises.
 
@@ -16,15 +16,14 @@ A registry now remembers for a day the latest claim that it has connected to, an
 
 **What is left.** A longer wait for the successor moves the bound, and nothing bounds a partition. Nothing helps a new sender while the successor is cut off from everyone, since no process that can be reached then knows of the claim.
 
-**Tried, and not kept: the successor tells the old node** while it cannot renew, by setting a word there. Two prototypes ran twice each, with real agents and a restored etcd that the successor could not reach.
+**The successor tells the old node** while it cannot renew. Two prototypes ran twice each, with real agents and a restored etcd that the successor could not reach.
 
 | The old node | Adds that reached it, of a new registry's five | A standby then |
 |---|---|---|
-| Is not told, as now (one run) | 5 | Was refused |
+| Is not told (one run) | 5 | Was refused |
 | Ends its claim | 0 | Took the name from the living successor |
 | Stays unsure | 0 | Was refused |
 
-The last is worth finishing, but has two faults. Most predecessors are dead, so their successors dial for as long as etcd is away: 8 more `peer_failed` in 20 s, which in five minutes would fire a critical alert. That needs an endpoint that is left out of metrics and logs.
-And if the successor dies, the old node bars the name and is never sure, so the word must be repeated and must lapse.
+The last [has been finished](../notices-to-a-predecessor.md).
 
-**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix. `NamesKnownIssue.ARestoreLeads…` shows what is left.
+**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix, as does `ASuccessorWithoutEtcd.KeepsItsPredecessorUnsure…`. `NamesKnownIssue.ARestoreLeads…` shows what is left.

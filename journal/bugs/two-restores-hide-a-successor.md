@@ -1,6 +1,6 @@
 # Two restores of etcd can let writes reach a replaced Mooncake engine
 
-**Status:** fixed in part: with lease checkpoints, a backup and two restores within about 2 s can be missed.
+**Status:** fixed, for name leases of up to four minutes.
 
 **Found by** reasoning about the fix for [short outages of etcd](x25-flapping-etcd-fails-transfers.md), which made it possible.
 
@@ -9,12 +9,12 @@
 **Cause.** The predecessor found its claim intact, so its name lease runs on past the successor's wait.
 
 **Fix.** A restored etcd has a new leader, and the age of a lease that nobody renews tells since when. The successor's wait counts only from then.
-Lease checkpoints keep that age through a restore, which at first hid it. But a backup's lease does not age on the shelf. So the successor reads the age before its claim and after its wait, and begins afresh if it has fallen behind its own clock.
-Etcd tells whole seconds, so this can miss a backup and both restores within about 2 s, plus the time that the two answers took.
+Lease checkpoints keep that age through a restore, which at first hid it. So [the lease is the successor's own](../notices-to-a-predecessor.md#two-restores-within-a-successors-wait), and too young for one.
+In a longer wait, the successor begins afresh if the age has fallen behind its clock. Etcd tells whole seconds, so that can miss a checkpoint, a backup and both restores within about 2 s.
 
 **Not chosen.** To count no renewal after an outage [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps. To begin afresh after each lapse of the successor's would never end on an etcd that flaps, or whose answers take a renewal's time.
 
-**Cost.** Two more requests. An election during `initialize` makes its wait begin afresh, with checkpoints from when it would have ended. It gives -1 if elections go on for five such waits.
+**Cost.** Two more requests. An election during `initialize` makes its wait begin afresh. It gives -1 if elections go on for five such waits.
 
-**Test.** `NewEtcd.MakesTheWaitForAPredecessorBeginAfresh` and `Succession.ARestoreThatKeepsLeasesAgesRestartsTheWaitToo` in tests/registry, whose etcd only seems old, and `test_a_replaced_engine_gets_no_write_after_two_restores` in bindings/python/tests/mooncake_restore_timed_test.py.
-That one was also run by hand on etcd 3.4.23 with persistent checkpoints, 15 minutes old. The write reached the replaced engine without the fix, and gave -1 with it.
+**Test.** `TheWaitForAPredecessor.BeginsAfresh…`, `NewEtcd.MakesTheWaitForAPredecessorBeginAfresh` and `Succession.ARestoreThatKeepsLeasesAgesRestartsTheWaitToo` in tests/registry, whose etcd only seems old, and `test_a_replaced_engine_gets_no_write_after_two_restores` in bindings/python/tests/mooncake_restore_timed_test.py.
+That one was also run by hand on etcd 3.4.23 with persistent checkpoints, 15 minutes old. The write reached the replaced engine without the first fix, and gave -1 with it. The successor's own lease has met only the stand-in for checkpoints.

@@ -252,17 +252,8 @@ Result<LeaseAge> Etcd::age(LeaseId lease, const Deadline& deadline) {
 }
 
 // Each new leader gives every lease its whole time again, after a restore too.
-Result<std::chrono::seconds> Etcd::uptime(const Deadline& deadline) {
-  constexpr std::chrono::seconds kNone{0};
-  constexpr std::chrono::seconds kRounding{1};
-  const auto found = age(kUptimeLease, deadline);
-  if (!found) return tl::unexpected(found.error());
-  if (found->left >= kNone) return std::max(kUptimeLength - found->left - kRounding, kNone);
-  return grant(kUptimeLength, deadline, kUptimeLease).map([&](LeaseId /*id*/) { return kNone; });
-}
-
-// An election leaves the two leases equal. The one that is read later can then have more left only
-// if it has been renewed, or if there has just been another election.
+// So an election leaves the two leases equal. The one that is read later can then have more left
+// only if it has been renewed, or if there has just been another election.
 Result<std::optional<std::chrono::seconds>> Etcd::time_in_reach(const Deadline& deadline) {
   constexpr std::chrono::seconds kNone{0};
   constexpr std::chrono::seconds kRounding{1};

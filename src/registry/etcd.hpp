@@ -59,9 +59,9 @@ struct LeaseAge {
 
 class Etcd {
  public:
-  /// The lease by which uptime() tells. Nobody renews it, and it has no key.
+  /// Its age tells how long etcd has had its leader. Nobody renews it, and it has no key.
   static constexpr LeaseId kUptimeLease{0x5374696c65};
-  /// That by which time_in_reach() does. It is as long, and is renewed once under each leader.
+  /// That by which time_in_reach() tells. It is as long, and is renewed once under each leader.
   static constexpr LeaseId kReachLease{0x5374696c66};
   static constexpr std::chrono::seconds kUptimeLength = std::chrono::years(100);
 
@@ -90,8 +90,6 @@ class Etcd {
   /// False if the lease is no more.
   [[nodiscard]] Result<bool> renew(LeaseId lease, const Deadline& deadline = {});
   [[nodiscard]] Result<LeaseAge> age(LeaseId lease, const Deadline& deadline = {});
-  /// At least so long has etcd had its data and its leader. The first to ask starts the count.
-  [[nodiscard]] Result<std::chrono::seconds> uptime(const Deadline& deadline = {});
   /// At least so long ago was mark_reached() last called. Nothing, if not under this leader, or so
   /// soon after its election that the two cannot be told apart.
   [[nodiscard]] Result<std::optional<std::chrono::seconds>> time_in_reach(

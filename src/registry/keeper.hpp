@@ -3,9 +3,11 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <thread>
 
+#include "registry/notices.hpp"
 #include "registry/tenure.hpp"
 #include "stile/registry.hpp"
 
@@ -28,6 +30,7 @@ class Keeper {
   void run();
 
   Tenure tenure_;  // Only the thread changes it.
+  std::optional<Notices> notices_;
   const NameClaim::OnChange on_change_;
   mutable std::mutex mutex_;
   Status status_;

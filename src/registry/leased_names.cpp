@@ -89,13 +89,12 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
   const nanoseconds wait = length_ + renewals;
   const nanoseconds give_up_at = os::boot_time() + kMostWaits * wait;
   nanoseconds elected_by{};
-  const auto due_at = [&] {
-    return std::max({claimed_at, keeper.forgotten_at(), elected_by}) + wait;
-  };
+  const auto kept_since = [&] { return std::max(claimed_at, keeper.forgotten_at()); };
+  const auto due_at = [&] { return std::max(kept_since(), elected_by) + wait; };
   registry::Etcd& etcd = *registry_.etcd_;
   registry::Uptime last = keeper.first_uptime();
   const auto note_uptime = [&] {
-    return registry::Uptime::read(etcd, etcd.within_timeout(stop)).map([&](const auto& uptime) {
+    return last.read_again(etcd, etcd.within_timeout(stop)).map([&](const auto& uptime) {
       elected_by = std::max(elected_by, uptime.restored_by(std::exchange(last, uptime)));
     });
   };
@@ -108,7 +107,8 @@ Status LeasedNames::outlast_predecessor(const std::stop_token& stop) const {
     const nanoseconds asked_at = os::boot_time();
     if (!kept && asked_at > due_at() + length_) return kept;
     kept = keeper.confirm(etcd.within_timeout(stop)).and_then(note_uptime);
-    if (kept && asked_at >= due_at()) return {};
+    const bool has_one_leader_seen_it = asked_at >= elected_by && last.answered_at >= due_at();
+    if (kept && asked_at >= kept_since() + wait && has_one_leader_seen_it) return {};
     if (elected_by > give_up_at)
       return fail(Errc::system, "cannot use etcd: its leader keeps changing");
   }

@@ -42,16 +42,29 @@ nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& clai
   return done && done->ok() ? asked_at - (now - made_at) : 0ns;
 }
 
+Region offer_counter(const std::shared_ptr<node::RegionTable>& regions,
+                     std::atomic<std::uint64_t>& counter) {
+  const auto memory = std::as_writable_bytes(std::span(&counter, 1));
+  auto registration = std::make_shared<node::Registration>(
+      regions, protocol::RegionView{RegionKey{}, memory, Rights::blind_atomic}, nullptr);
+  regions->add(*registration);
+  return Region(std::move(registration));
+}
+
 }  // namespace
 
 Standing::Standing(std::shared_ptr<node::RegionTable> regions, nanoseconds window,
                    nanoseconds transfer_lease)
-    : regions_(std::move(regions)), window_(window), transfer_lease_(transfer_lease) {
+    : regions_(std::move(regions)),
+      notices_region_(offer_counter(regions_, notices_)),
+      window_(window),
+      transfer_lease_(transfer_lease) {
   publish(0ns, 0ns);
 }
 
 void Standing::publish(nanoseconds sure_at, nanoseconds sure_until) {
-  auto words = std::make_unique<Words>(Words{sure_at, sure_until, made_at_});
+  auto words =
+      std::make_unique<Words>(Words{sure_at, sure_until, made_at_, notices_region_.handle().key});
   const auto memory = std::as_writable_bytes(std::span(words.get(), 1));
   auto registration = std::make_shared<node::Registration>(
       regions_, protocol::RegionView{key_, memory, Rights::read}, nullptr);
@@ -91,6 +104,8 @@ void Standing::note_forgotten() {
 // etcd has kept its own for longer than the lease, so a shorter outage has hidden none that
 // matters.
 void Standing::note_renewal(nanoseconds asked_at) {
+  if (const std::uint64_t count = notices_; std::exchange(notices_seen_, count) != count)
+    note_forgotten();
   const nanoseconds last = words_->sure_at;
   if (asked_at >= unsure_until_) {
     publish(asked_at, asked_at + window_);

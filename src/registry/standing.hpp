@@ -26,12 +26,14 @@ struct Reading {
   [[nodiscard]] bool is_sure() const { return !has_ended() && now < sure_until; }
 };
 
-/// The first two words of a Reading, and then when the claim was made, in a region that peers may
-/// get. One thread changes it, by putting new memory under the same key, so that a get never sees
-/// half a change.
+/// The first two words of a Reading, when the claim was made, and the key of a counter of notices,
+/// in a region that peers may get. One thread changes it, by putting new memory under the same key,
+/// so that a get never sees half a change.
 class Standing {
  public:
   static constexpr std::size_t kBytes = offsetof(Reading, now);
+  /// Where that key is. A successor adds to the counter while it cannot tell etcd of its claim.
+  static constexpr std::size_t kNoticesKeyAt = kBytes + sizeof(std::chrono::nanoseconds);
 
   /// `window` is the time of kRenewalsToMiss renewals. See Claim for `transfer_lease`.
   Standing(std::shared_ptr<node::RegionTable> regions, std::chrono::nanoseconds window,
@@ -60,13 +62,17 @@ class Standing {
   struct Words {
     std::chrono::nanoseconds sure_at;
     std::chrono::nanoseconds sure_until;
-    std::chrono::nanoseconds made_at;  // Earlier releases lack it.
+    std::chrono::nanoseconds made_at;  // Earlier releases lack these two.
+    RegionKey notices;
   };
-  static_assert(offsetof(Words, made_at) == kBytes);
+  static_assert(offsetof(Words, made_at) == kBytes && offsetof(Words, notices) == kNoticesKeyAt);
 
   void publish(std::chrono::nanoseconds sure_at, std::chrono::nanoseconds sure_until);
 
   std::shared_ptr<node::RegionTable> regions_;
+  std::atomic<std::uint64_t> notices_{0};
+  std::uint64_t notices_seen_ = 0;
+  Region notices_region_;
   std::unique_ptr<Words> words_;
   std::optional<Region> region_;
   RegionKey key_{};

@@ -105,10 +105,14 @@ Status Tenure::take(Node& node, const Deadline& deadline) {
       deadline.sleep(holding->claim->transfer_lease - terms_.transfer_lease);
     }
     if (terms_.transfer_lease != 0ms) {
-      const auto uptime = Uptime::read(*etcd_, deadline);
+      const auto wait =
+          std::chrono::ceil<std::chrono::seconds>(terms_.transfer_lease + terms_.lease);
+      const auto uptime = Uptime::begin(*etcd_, 2 * wait, deadline);
       if (!uptime) return tl::unexpected(uptime.error());
       first_uptime_ = *uptime;
     }
+    if (holding->claim && holding->claim->incarnation != claim_.incarnation)
+      predecessor_ = holding->claim;
     if (Status chosen = choose_generation(*holding, deadline); !chosen) return chosen;
     // First, so that whoever finds the entry is answered.
     if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
@@ -233,11 +237,11 @@ Status Tenure::renew(Deadline deadline) {
 
 Status Tenure::check_entry(const Deadline& deadline) {
   for (int race = 0; race < kMaxRaces; ++race) {
+    const auto last_looked_at = looked_at_;
     const auto holding = look(deadline);
     if (!holding) return tl::unexpected(holding.error());
-    if (holding->has_ended(claim_)) {
-      ousted_ = held_by(key_, holding->latest().value_or(Claim{}).address,
-                        "which took it while this node was out of touch; this claim has ended");
+    ousted_ = check_not_replaced(*holding, os::boot_time() - last_looked_at);
+    if (!ousted_) {
       withdraw(deadline);
       return ousted_;
     }
@@ -266,6 +270,21 @@ Status Tenure::check_entry(const Deadline& deadline) {
     return tl::unexpected(written.error());
   }
   return lost_races(key_);
+}
+
+// A later claim shows for the life of its record. After an absence that may have outlasted one,
+// only our own record shows that there has been none.
+Status Tenure::check_not_replaced(const Holding& holding, std::chrono::nanoseconds absence) const {
+  if (holding.has_ended(claim_)) {
+    return held_by(key_, holding.latest().value_or(Claim{}).address,
+                   "which took it while this node was out of touch; this claim has ended");
+  }
+  if (absence < terms_.longest_absence || (holding.claim && holding.claim->standing == id_))
+    return {};
+  return fail(Errc::access_denied,
+              fmt::format("this node has been out of touch with etcd for so long that another may "
+                          "have had {} meanwhile; this claim has ended",
+                          key_));
 }
 
 // Others take our silence for our absence: an earlier claim's node grows sure, and a claimant's

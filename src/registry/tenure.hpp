@@ -7,6 +7,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "node/context.hpp"
@@ -27,6 +28,8 @@ class Tenure {
     std::chrono::milliseconds transfer_lease{};  ///< See LeasedNames. Zero for a plain claim.
     /// How often the life of the claim's record begins afresh.
     std::chrono::seconds record_renewal = std::chrono::hours(1);
+    /// A holder that is away for less cannot miss the record of a later claim.
+    std::chrono::seconds longest_absence = kRecordLife - std::chrono::hours(1);
   };
 
   /// `address` stands in for the node's own, which may change. It is called from any thread.
@@ -45,6 +48,9 @@ class Tenure {
   [[nodiscard]] std::chrono::milliseconds interval() const {
     return renewal_interval(terms_.lease);
   }
+  [[nodiscard]] const std::shared_ptr<node::Context>& node() const { return node_; }
+  /// The claim of another process that this one was written over, if any.
+  [[nodiscard]] const std::optional<Claim>& predecessor() const { return predecessor_; }
   /// How often to renew. After a restore we must be back before a replaced node is sure, so this is
   /// no longer than that node's interval.
   [[nodiscard]] std::chrono::milliseconds pace() const;
@@ -62,6 +68,8 @@ class Tenure {
   [[nodiscard]] Status check_transfer_lease(const Deadline& deadline);
   [[nodiscard]] Status choose_generation(const Holding& holding, const Deadline& deadline);
   [[nodiscard]] Status check_entry(const Deadline& deadline);
+  [[nodiscard]] Status check_not_replaced(const Holding& holding,
+                                          std::chrono::nanoseconds absence) const;
   [[nodiscard]] Result<Holding> look(const Deadline& deadline);
   [[nodiscard]] Result<Holding> look_in_turn(const Deadline& deadline);
   [[nodiscard]] bool is_current(const Holding& holding) const;
@@ -81,6 +89,7 @@ class Tenure {
   std::unique_ptr<Standing> standing_;
   Claim claim_;
   RegionKey id_{};  // The claim's standing, for other threads.
+  std::optional<Claim> predecessor_;
   Replaced replaced_;
   Uptime first_uptime_;
   Status ousted_;               // An error, once a later claim has been met.

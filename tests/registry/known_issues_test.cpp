@@ -29,16 +29,6 @@ TEST_F(NamesKnownIssue, ARestoreLeadsTheNameToAReplacedNodeUntilItsSuccessorRene
   EXPECT_EQ(reached_by_name(), node_.incarnation());
 }
 
-// docs/internals/names.md, "What no registry can promise"
-TEST_F(NamesKnownIssue, AReplacedNodeGetsItsNameBackAfterADayOutOfTouch) {
-  must(first_.begin(node_));
-  expire_for_a_day();
-  must(second_.begin(other_));
-  expire_for_a_day();
-  must(first_.renew());
-  EXPECT_EQ(must(registry_.find("a")), node_.address());
-}
-
 // journal/bugs/standby-ousts-living-holder-in-emptied-etcd.md
 TEST_F(NamesKnownIssue, AStrangerTakesALivingHoldersNameInAnEmptiedEtcd) {
   must(first_.begin(node_));
