@@ -1,9 +1,11 @@
 // Keeps an abandoned write from landing on a later one, where several writers share memory and its
-// owner does not know of their requests, as in Mooncake's API. An owner that knows can use grants.
+// owner does not know of their requests, as in NIXL and Mooncake. One that knows can use grants.
 //
 // A write first takes a ticket, and tickets rise. The target refuses an older ticket's bytes where
 // another writer's newer one has written. A writer that is alive then takes a new ticket and writes
 // again. One that has died or given up cannot.
+//
+// What the owner's own process pulls through Transfers counts as a write with the newest ticket.
 #pragma once
 
 #include <cstdint>
@@ -22,9 +24,15 @@ class Ledger;
 }
 
 /// The owner's side. A node can have one at a time. Tickets are ordered across all the nodes of a
-/// process, which may therefore register the same memory.
+/// process, which may therefore register the same memory, or map the same file.
 class Tickets {
  public:
+  struct RegionOptions {
+    std::uint64_t first_offset = 0;  ///< As for Node::register_region().
+    /// For peers that know nothing of tickets. Their writes are not kept apart from any others.
+    bool admits_plain_writes = false;
+  };
+
   [[nodiscard]] static Result<Tickets> serve(Node& node);
   Tickets(Tickets&&) noexcept = default;
   Tickets& operator=(Tickets&& other) noexcept {
@@ -37,6 +45,8 @@ class Tickets {
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
   /// Tickets take up half of its key, so use it for memory that any admitted peer may write.
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory) const;
+  [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory,
+                                               const RegionOptions& options) const;
 
  private:
   Tickets(std::shared_ptr<node::Ledger> ledger, Serving serving);
@@ -60,6 +70,11 @@ class Ticket {
 
   /// A call that waits for nothing issued before it. `answer` must last until it completes.
   [[nodiscard]] static Status ask(Endpoint& endpoint, Request request, CallResult& answer, Tag tag);
+  /// The same, for a standing ticket. That serves any number of writes, even later ones, and lapses
+  /// once it has gone unused for two seconds. It is refused wherever another writer has written
+  /// since it was given. A peer before 0.4.0 answers invalid_argument.
+  [[nodiscard]] static Status ask_standing(Endpoint& endpoint, std::uint64_t writer,
+                                           CallResult& answer, Tag tag);
   /// Gives try_again during another writer's exclusive write.
   [[nodiscard]] static Result<Ticket> from(const CallResult& answer);
 
@@ -68,6 +83,8 @@ class Ticket {
   [[nodiscard]] Status write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
   /// The same, for a batch that more will follow. It does not spend the ticket.
   [[nodiscard]] Status write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
+  /// Makes these puts, however they are then issued, like those of write_part().
+  void mark(std::span<Put> puts) const;
 
  private:
   [[nodiscard]] std::vector<Put> marked(std::span<const Put> puts) const;

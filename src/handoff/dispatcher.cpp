@@ -7,6 +7,7 @@
 #include <array>
 
 #include "node/node_core.hpp"
+#include "node/tickets/ledger.hpp"
 #include "os/thread.hpp"
 #include "os/uncancellable.hpp"
 
@@ -46,8 +47,9 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   const std::uint64_t owner = job->pages.owner();
   const std::uint64_t process = owner != 0 ? owner : peer.incarnation;
   Feeder& first = feeder_for(peer, {process, false});
+  if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {
-    job->tickets = std::make_unique<Ticketing>(first.writer());
+    job->tickets = first.tickets_for(*job);
     const Job* const opening = extras.opening;
     if (opening != nullptr && opening->tickets && process != 0) {
       job->tickets->inherit(*opening->tickets);

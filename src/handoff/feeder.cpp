@@ -6,6 +6,7 @@
 #include <new>
 #include <utility>
 
+#include "handoff/pull_entries.hpp"
 #include "node/lane_news.hpp"
 #include "node/outbound/failure_report.hpp"
 #include "protocol/wire.hpp"
@@ -19,6 +20,12 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMostAtOnce = 8 * kBatchWeight;
 /// A push of up to so much is one batch, if its notification can then end that.
 constexpr std::uint64_t kMostWithNotification = 2 * kBatchWeight;
+/// A longer push loses less by a round trip for its own ticket than by being sent twice.
+constexpr std::uint64_t kMostByStandingTicket = 8 << 20;
+
+/// For a pull into bytes that a peer's write is being copied to.
+constexpr Duration kBarredPause = 1ms;
+constexpr Duration kLongestBarred = 30s;
 
 /// How often a peer is asked whether it is there, while transfers wait at their gates.
 constexpr Duration kProbeInterval = 100ms;
@@ -74,6 +81,11 @@ Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared)
 Feeder& Feeder::of(const Completion& completion) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): issue() made it from a pointer.
   return *reinterpret_cast<Feeder*>(completion.tag);
+}
+
+std::unique_ptr<Ticketing> Feeder::tickets_for(const Job& job) {
+  const bool is_short = job.is_push() && job.pages.size_bytes() <= kMostByStandingTicket;
+  return std::make_unique<Ticketing>(writer_, is_short ? &standing_ : nullptr);
 }
 
 void Feeder::redirect(const Address& peer) {
@@ -160,6 +172,8 @@ void Feeder::feed(Instant now) noexcept {
   while (may_send() && window_.used() < most_used && !backlog_.empty() && window_.has_room() &&
          issue_next(backlog_.next(), now)) {
   }
+  if (standing_.is_due() && state_ == State::sound)
+    issue({Kind::renewal}, [this](Tag tag) { return standing_.renew(endpoint_, writer_, tag); });
   if ((jobs_.empty() && expiring_.empty()) || !issued_.empty()) return;
   const auto ping = [this](Tag tag) { return endpoint_.ping(tag); };
   if (state_ == State::fresh) issue({}, ping);
@@ -180,6 +194,10 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
     }
     if (accepted) return true;
     issued_.pop_back();
+    if (issued.kind == Kind::pages && issued.job->barred_since != kNever) {
+      handle_barred(*issued.job, issued.at);
+      return true;
+    }
     if (issued.kind == Kind::pages && is_about_memory(accepted.error()) && !endpoint_.error()) {
       issued.job->error = accepted.error();
       advance(*issued.job);
@@ -209,14 +227,13 @@ void Feeder::issue_reset() noexcept {
 }
 
 bool Feeder::issue_next(Job& job, Instant now) noexcept {
+  if (job.tickets) job.tickets->borrow(now);
   if (!job.tickets || !job.tickets->must_ask() || (!job.is_push() && job.fed_bytes > 0)) {
     return issue({.kind = Kind::pages, .job = &job, .at = now},
-                 [&](Tag tag) { return send_pages(job, tag); });
+                 [&](Tag tag) { return send_pages(job, tag, now); });
   }
   if (now < job.tickets->ask_at()) {
-    Backlog::remove(job);
-    paused_.push_back(job);
-    paused_until_ = std::min(paused_until_, job.tickets->ask_at());
+    pause(job, job.tickets->ask_at());
     return true;
   }
   return issue({Kind::ticket, &job}, [&](Tag tag) {
@@ -226,31 +243,16 @@ bool Feeder::issue_next(Job& job, Instant now) noexcept {
   });
 }
 
-Status Feeder::send_pages(Job& job, Tag tag) {
-  Ticketing* const tickets = job.writes_by_ticket() ? job.tickets.get() : nullptr;
-  const std::uint64_t weight =
-      std::min(kBatchWeight, tickets != nullptr ? tickets->room() : UINT64_MAX);
+Status Feeder::send_pages(Job& job, Tag tag, Instant now) {
   Batch batch;
   Status accepted;
   endpoint_.assume(job.pages.device() ? Buffers::anywhere : Buffers::on_host);
-  if (job.pages.is_sliced() && tickets == nullptr) {
-    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.strided);
-    accepted = job.is_push() ? endpoint_.put_strided(shared_.strided, tag)
-                             : endpoint_.get_strided(shared_.strided, tag);
-  } else if (may_announce_with_pages(job)) {
-    batch = job.pages.expand(job.fed_bytes, kMostWithNotification, process_, shared_.puts);
-    const bool is_last = issued_.back().announces = batch.bytes == job.unfed_bytes();
-    accepted = is_last ? announcer_.send(job, endpoint_, tag, shared_.puts)
-                       : endpoint_.put(shared_.puts, tag);
-  } else if (job.is_push()) {
-    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
-    const bool is_last = batch.bytes == job.unfed_bytes();
-    accepted = tickets != nullptr
-                   ? tickets->write(endpoint_, shared_.puts, batch.weight, is_last, tag)
-                   : endpoint_.put(shared_.puts, tag);
+  if (job.is_push()) {
+    accepted = send_puts(job, tag, batch);
+  } else if (job.pages.is_sliced()) {
+    accepted = send_gets(job, tag, batch, shared_.strided, now);
   } else {
-    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.gets);
-    accepted = endpoint_.get(shared_.gets, tag);
+    accepted = send_gets(job, tag, batch, shared_.gets, now);
   }
   return accepted.map([&] {
     issued_.back().batch = batch;
@@ -258,24 +260,74 @@ Status Feeder::send_pages(Job& job, Tag tag) {
     issued_pulls_ += job.is_push() ? 0 : 1;
     window_.take(batch.weight);
     backlog_.handle_fed(job, batch);
-    if (tickets != nullptr && tickets->awaits_answers()) Backlog::remove(job);
+    if (job.writes_by_ticket() && job.tickets->awaits_answers()) Backlog::remove(job);
   });
+}
+
+Status Feeder::send_puts(Job& job, Tag tag, Batch& batch) {
+  Ticketing* const tickets = job.tickets.get();
+  if (tickets == nullptr && job.pages.is_sliced()) {
+    batch = job.pages.expand(job.fed_bytes, kBatchWeight, process_, shared_.strided);
+    return endpoint_.put_strided(shared_.strided, tag);
+  }
+  if (tickets != nullptr && !tickets->is_standing()) {
+    const std::uint64_t weight = std::min(kBatchWeight, tickets->room());
+    batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
+    const bool is_last = batch.bytes == job.unfed_bytes();
+    return tickets->write(endpoint_, shared_.puts, batch.weight, is_last, tag);
+  }
+  const bool may_announce = may_announce_with_pages(job);
+  const std::uint64_t weight = may_announce ? kMostWithNotification : kBatchWeight;
+  batch = job.pages.expand(job.fed_bytes, weight, process_, shared_.puts);
+  if (tickets != nullptr) tickets->mark(shared_.puts);
+  issued_.back().announces = may_announce && batch.bytes == job.unfed_bytes();
+  return issued_.back().announces ? announcer_.send(job, endpoint_, tag, shared_.puts)
+                                  : endpoint_.put(shared_.puts, tag);
+}
+
+template <typename Operation>
+Status Feeder::send_gets(Job& job, Tag tag, Batch& batch, std::vector<Operation>& gets,
+                         Instant now) {
+  batch = job.pages.expand(job.fed_bytes, kBatchWeight, process_, gets);
+  if (job.ledger && !enter(*job.ledger, gets, now)) {
+    job.barred_since = std::min(job.barred_since, now);
+    return fail(Errc::try_again);
+  }
+  job.barred_since = kNever;
+  if constexpr (std::is_same_v<Operation, Get>) {
+    return endpoint_.get(gets, tag);
+  } else {
+    return endpoint_.get_strided(gets, tag);
+  }
+}
+
+void Feeder::handle_barred(Job& job, Instant now) noexcept {
+  if (now - job.barred_since < kLongestBarred) return pause(job, now + kBarredPause);
+  job.error = explain(Errc::access_denied, ": for 30 s a peer's bytes were being copied there");
+  advance(job);
+}
+
+void Feeder::pause(Job& job, Instant until) noexcept {
+  Backlog::remove(job);
+  job.resume_at = until;
+  paused_.push_back(job);
+  paused_until_ = std::min(paused_until_, until);
 }
 
 // That saves a round trip, but a call speaks only for its own batch. And it cannot leave before
 // earlier gets have their replies, so it would hold up all that is behind it.
 bool Feeder::may_announce_with_pages(const Job& job) const {
-  return job.notification && job.is_push() && !job.tickets && !job.pages.device() &&
-         job.in_flight == 0 && job.unfed_bytes() <= kMostWithNotification &&
-         state_ == State::sound && issued_pulls_ == 0 && announcer_.is_clear();
+  return job.notification && !job.pages.device() && job.in_flight == 0 &&
+         job.unfed_bytes() <= kMostWithNotification && state_ == State::sound &&
+         issued_pulls_ == 0 && announcer_.is_clear();
 }
 
 void Feeder::end_pauses(Instant now) noexcept {
   paused_until_ = kNever;
   for (auto next = paused_.begin(); next != paused_.end();) {
     Job& job = *next++;
-    if (now < job.tickets->ask_at()) {
-      paused_until_ = std::min(paused_until_, job.tickets->ask_at());
+    if (now < job.resume_at) {
+      paused_until_ = std::min(paused_until_, job.resume_at);
     } else {
       Backlog::remove(job);
       backlog_.add(job);
@@ -315,6 +367,8 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
     if (issued_.empty()) handle_failure(now);
   } else if (issued.kind == Kind::probe) {
     note_progress(0);
+  } else if (issued.kind == Kind::renewal) {
+    standing_.handle_renewal(now);
   } else if (issued.job == nullptr) {
     handle_greeted();
   } else {
@@ -377,6 +431,7 @@ void Feeder::handle_greeted() noexcept {
   if (!pinned_) process_ = answered;
   state_ = process_ == answered ? State::sound : State::broken;
   writes_in_doubt_ = false;
+  standing_ = {};
   report_expiring();
   const Duration outage = recovery_.is_in_outage() ? recovery_.counted() : Duration();
   recovery_.end_outage();
@@ -586,6 +641,7 @@ void Feeder::report(Job& job) noexcept {
   job.MemberHook::unlink();
   job.feeder = nullptr;
   job.pages = {};
+  job.ledger.reset();
   job.notification.reset();
   job.state.end(!job.error);
   job.doorbell.ring();

@@ -49,8 +49,8 @@ class Feeder {
   Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared);
 
   [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
-  /// Its number, for tickets. Its own pushes are kept apart by its resets.
-  [[nodiscard]] std::uint64_t writer() const { return writer_; }
+  /// It is one writer, since its own pushes are kept apart by its resets.
+  [[nodiscard]] std::unique_ptr<Ticketing> tickets_for(const Job& job);
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
   /// The same process is at that address now. peer() stays as it is.
   void redirect(const Address& peer);
@@ -91,7 +91,7 @@ class Feeder {
 
  private:
   enum class State : std::uint8_t { fresh, sound, draining, broken, resetting };
-  enum class Kind : std::uint8_t { pages, notification, ticket, greeting, probe };
+  enum class Kind : std::uint8_t { pages, notification, ticket, renewal, greeting, probe };
 
   struct Issued {
     Kind kind = Kind::greeting;  ///< A greeting is a first ping or a reset. It has no job.
@@ -111,7 +111,13 @@ class Feeder {
   void issue_reset() noexcept;
   Issued take_issued(const Completion& completion) noexcept;
   bool issue_next(Job& job, Instant now) noexcept;
-  [[nodiscard]] Status send_pages(Job& job, Tag tag);
+  [[nodiscard]] Status send_pages(Job& job, Tag tag, Instant now);
+  [[nodiscard]] Status send_puts(Job& job, Tag tag, Batch& batch);
+  template <typename Operation>
+  [[nodiscard]] Status send_gets(Job& job, Tag tag, Batch& batch, std::vector<Operation>& gets,
+                                 Instant now);
+  void pause(Job& job, Instant until) noexcept;
+  void handle_barred(Job& job, Instant now) noexcept;
   [[nodiscard]] bool may_announce_with_pages(const Job& job) const;
   void end_pauses(Instant now) noexcept;
 
@@ -154,9 +160,10 @@ class Feeder {
   Instant expiring_until_ = kNever;
   std::size_t expected_ = 0;
   Backlog backlog_;
-  JobList<QueueHook> paused_;  // Before they ask again for a ticket.
+  JobList<QueueHook> paused_;  // Before they try again for a ticket, or to enter the ledger.
   Instant paused_until_ = kNever;
   Window window_;
+  StandingTicket standing_;
   Announcer announcer_;
   std::deque<Issued> issued_;  // Completions come in this order.
   std::size_t issued_pulls_ = 0;

@@ -1,6 +1,7 @@
 #include "handoff/ticketing.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "handoff/window.hpp"
 
@@ -20,14 +21,27 @@ constexpr unsigned kMostRefusals = 250;
 void Ticketing::inherit(Ticketing& opening) {
   if (opening.stage_ != Stage::holding || opening.writer_ != writer_) return;
   ticket_ = opening.ticket_;
+  standing_ = nullptr;
   stage_ = Stage::holding;
   opening.stage_ = Stage::spent;
 }
 
+void Ticketing::borrow(Instant now) {
+  if (!must_ask() || !is_standing()) return;
+  ticket_ = standing_->lend(now);
+  if (ticket_) stage_ = Stage::holding;
+  if (!standing_->is_offered()) standing_ = nullptr;
+}
+
+void Ticketing::mark(std::span<Put> puts) const {
+  if (ticket_) ticket_->mark(puts);
+}
+
 Status Ticketing::ask(Endpoint& endpoint, Tag tag) {
-  return Ticket::ask(endpoint, {writer_, refusals_ >= kExclusiveAfter}, answer_, tag).map([this] {
-    stage_ = Stage::asking;
-  });
+  const Ticket::Request request{writer_, refusals_ >= kExclusiveAfter};
+  const Status asked = is_standing() ? Ticket::ask_standing(endpoint, writer_, answer_, tag)
+                                     : Ticket::ask(endpoint, request, answer_, tag);
+  return asked.map([this] { stage_ = Stage::asking; });
 }
 
 Status Ticketing::write(Endpoint& endpoint, std::span<const Put> puts, std::uint64_t weight,
@@ -44,16 +58,19 @@ Status Ticketing::write(Endpoint& endpoint, std::span<const Put> puts, std::uint
 Errc Ticketing::handle_answer(Instant now) {
   const Result<Ticket> ticket = Ticket::from(answer_);
   stage_ = ticket ? Stage::holding : Stage::lacking;
-  if (ticket) {
-    ticket_ = *ticket;
-    return Errc::ok;
-  }
+  if (ticket) ticket_ = *ticket;
+  if (is_standing()) standing_->handle_answer(answer_, now);
+  if (ticket || (is_standing() && !standing_->is_offered())) return Errc::ok;
   ask_at_ = now + kPause;
   return ticket.error().code() == Errc::try_again ? Errc::ok : ticket.error().code();
 }
 
 bool Ticketing::handle_refusal(Instant now) {
   stage_ = Stage::overtaken;
+  if (is_standing()) {  // Most likely the other write is long over.
+    std::exchange(standing_, nullptr)->handle_refusal(now);
+    return true;
+  }
   const std::uint64_t refused = std::min(sent_, limit_);
   limit_ = std::clamp(refused / 4, kShortestSlice, kBatchWeight);
   if (refused <= kShortestSlice) ++refusals_;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "handoff/page_map.hpp"
+#include "handoff/standing_ticket.hpp"
 #include "stile/tickets.hpp"
 #include "values/time.hpp"
 
@@ -15,13 +16,24 @@ namespace stile::handoff {
 /// batch in slices, which shrink until one gets through and then grow again. So a long push ends
 /// without ever holding other writers back for more than one short slice.
 ///
+/// A short push goes under its peer's standing ticket, until that is refused.
+///
 ///     lacking --> asking --> holding --> spent or overtaken --all is answered--> lacking
 class Ticketing {
  public:
-  explicit Ticketing(std::uint64_t writer) : writer_(writer) {}
+  /// `standing` is null for a pull, and for a push that is long.
+  Ticketing(std::uint64_t writer, StandingTicket* standing)
+      : writer_(writer), standing_(standing) {}
 
   /// Takes the ticket that a pull has brought, if that is the same writer's.
   void inherit(Ticketing& opening);
+
+  /// Takes the standing ticket, if it lacks one and may.
+  void borrow(Instant now);
+
+  /// Then its puts need only mark(), and their batch is free to end in another call.
+  [[nodiscard]] bool is_standing() const { return standing_ != nullptr; }
+  void mark(std::span<Put> puts) const;
 
   [[nodiscard]] bool must_ask() const { return stage_ == Stage::lacking; }
   [[nodiscard]] Instant ask_at() const { return ask_at_; }
@@ -47,6 +59,7 @@ class Ticketing {
   enum class Stage : std::uint8_t { lacking, asking, holding, spent, overtaken };
 
   std::uint64_t writer_;
+  StandingTicket* standing_;  // Its feeder's.
   Stage stage_ = Stage::lacking;
   CallResult answer_;
   std::optional<Ticket> ticket_;

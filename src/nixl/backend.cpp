@@ -86,12 +86,16 @@ Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) tr
   return std::make_shared<Backend>(node, std::move(name), *deadline);
 } catch (const std::system_error& error) {
   return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+} catch (const tl::bad_expected_access<Error>& refusal) {
+  return tl::unexpected(refusal.error());
 }
 
 Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
     : node_(node),
       deadline_(deadline),
-      self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process())),
+      self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process(),
+                                   true)),
+      tickets_(Tickets::serve(node).value()),
       transfers_(node, &doorbell_),
       sequencer_(transfers_, doorbell_, self_->address_space, deadline),
       messenger_(self_->name, transfers_, doorbell_, deadline),
@@ -102,15 +106,17 @@ Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline
 Result<Metadata> Backend::metadata() const {
   const std::lock_guard lock(mutex_);
   if (closed_) return closed();
-  return Metadata{self_->name, node_.address(), host_, 0, {}, this_process()};
+  return Metadata{self_->name, node_.address(), host_, 0, {}, this_process(), {}, true};
 }
 
 Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  if (closed_) return closed();
+  if (closed_ || !tickets_) return closed();
   if (size_bytes == 0) return Registration{address};  // Engines list buffers that they do not use.
-  Result<Region> region = node_.register_region(memory_at(address, size_bytes),
-                                                Rights::read | Rights::write, nullptr, address);
+  // Agents before 0.4.0 write with no ticket.
+  Result<Region> region =
+      tickets_->register_region(node_, memory_at(address, size_bytes),
+                                {.first_offset = address, .admits_plain_writes = true});
   if (!region) return tl::unexpected(region.error());
   const RegionKey key = region->handle().key;
   if (const auto device = device_of(memory_at(address, size_bytes)).value_or(std::nullopt))
@@ -165,8 +171,8 @@ Result<std::shared_ptr<const Peer>> Backend::add_peer(const Metadata& metadata) 
                             "lanes with STILE_HOST or STILE_CONFIG",
                             name));
   }
-  const auto fresh =
-      std::make_shared<Peer>(metadata.name, metadata.address, metadata.address_space());
+  const auto fresh = std::make_shared<Peer>(metadata.name, metadata.address,
+                                            metadata.address_space(), metadata.gives_tickets);
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Peer>& peer = peers_.try_emplace(metadata.name, fresh).first->second;
   if (peer == fresh) transfers_.redirect(peer->address);  // It may have been known by another.
@@ -332,6 +338,7 @@ Status Backend::close() {
       if (const Status revoked = region.revoke(); !revoked) status = revoked;
     }
     regions_.clear();
+    tickets_.reset();
     memory_map_.reset();
   }
   messenger_.flush(TransferOptions::kLeastDeadline);

@@ -19,6 +19,7 @@
 #include "os/memory_map.hpp"
 #include "stile/device.hpp"
 #include "stile/node.hpp"
+#include "stile/tickets.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -44,6 +45,7 @@ class Backend {
  public:
   /// `node` must last until close().
   [[nodiscard]] static Result<std::shared_ptr<Backend>> start(Node& node, std::string name);
+  /// Throws if the node serves tickets already, or no thread can be started.
   Backend(Node& node, std::string name, std::chrono::nanoseconds deadline);
   ~Backend() { close(); }
 
@@ -104,6 +106,7 @@ class Backend {
   const std::chrono::nanoseconds deadline_;
   const std::shared_ptr<const Peer> self_;
   const std::uint64_t host_ = this_host();
+  std::optional<Tickets> tickets_;  // Until it is closed.
   Doorbell doorbell_;
   Transfers transfers_;
   Sequencer sequencer_;

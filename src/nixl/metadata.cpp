@@ -18,7 +18,9 @@ constexpr std::uint16_t kVersion = 1;
 
 /// The rest of its word names the process. A reader that knows nothing of that still sees it grow.
 constexpr unsigned kEditionBits = 40;
-constexpr std::uint64_t kEditionMask = (std::uint64_t{1} << kEditionBits) - 1;
+/// The highest of those. An agent sets it always or never, so the same holds.
+constexpr std::uint64_t kGivesTickets = std::uint64_t{1} << (kEditionBits - 1);
+constexpr std::uint64_t kEditionMask = kGivesTickets - 1;
 
 /// The name, the address and the registrations follow it.
 struct Header {
@@ -48,6 +50,7 @@ std::optional<Metadata> parse(std::string_view bytes) {
 
   Metadata metadata{std::string(*name), *address, header.host, header.edition & kEditionMask};
   metadata.process = static_cast<std::uint32_t>(header.edition >> kEditionBits);
+  metadata.gives_tickets = (header.edition & kGivesTickets) != 0;
   std::string words;
   for (Registration each; unpack(bytes, each);) {
     if (each.end() < each.address) return std::nullopt;
@@ -69,9 +72,11 @@ std::string Metadata::encode() const {
   const std::string lanes = address.to_string();
   std::string bytes(kMagic);
   pack(bytes, kVersion);
-  pack(bytes,
-       Header{host, edition | std::uint64_t{process} << kEditionBits,
-              static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
+  pack(
+      bytes,
+      Header{host,
+             edition | (gives_tickets ? kGivesTickets : 0) | std::uint64_t{process} << kEditionBits,
+             static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
   bytes.append(name).append(lanes);
   for (const FileWindow& each : windows) {
     for (const std::uint64_t word : {each.begin, each.end, each.file, each.offset})

@@ -49,6 +49,7 @@ struct Metadata {
   std::vector<Registration> registrations{};
   std::uint32_t process = 0;  ///< As this_process(), or 0 if the agent does not say.
   std::vector<FileWindow> windows{};
+  bool gives_tickets = false;  ///< As agents do from 0.4.0 on.
 
   /// The same for agents whose addresses mean the same bytes. Rarely, for others on their host too.
   [[nodiscard]] std::uint64_t address_space() const {

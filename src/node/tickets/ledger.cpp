@@ -17,48 +17,118 @@ bool never(std::uint64_t /*ticket*/) {
   return false;
 }
 
+struct Holder {
+  Birth birth;
+  Mutex mutex;
+  std::weak_ptr<Ledger> ledger;
+};
+std::atomic<Holder*> current_holder{nullptr};
+
 }  // namespace
+
+std::shared_ptr<Ledger> Ledger::of_this_process() {
+  Holder* holder = current_holder.load();
+  // A forked child leaves its parent's alone, since the lock may be held.
+  while (holder == nullptr || holder->birth.inherited()) {
+    auto fresh = std::make_unique<Holder>();
+    if (current_holder.compare_exchange_strong(holder, fresh.get())) holder = fresh.release();
+  }
+  const std::lock_guard lock(holder->mutex);
+  std::shared_ptr<Ledger> ledger = holder->ledger.lock();
+  // By the clock, since a writer may still have a standing ticket of an earlier ledger.
+  if (!ledger)
+    holder->ledger = ledger = std::make_shared<Ledger>(clock_now().time_since_epoch().count());
+  return ledger;
+}
+
+std::shared_ptr<Ledger> Ledger::of_this_process_if_any() {
+  Holder* const holder = current_holder.load();
+  if (holder == nullptr || holder->birth.inherited()) return nullptr;
+  const std::lock_guard lock(holder->mutex);
+  return holder->ledger.lock();
+}
 
 CallResult Ledger::handle(const Caller& /*caller*/, std::span<const std::byte> request) noexcept {
   using Verb = TicketCall::Verb;
   const auto call = protocol::wire::exactly<TicketCall>(request);
-  if (!call || call->verb > Verb::close) return {.status = Errc::invalid_argument};
+  if (!call || call->verb > Verb::open_standing) return {.status = Errc::invalid_argument};
   if (call->verb == Verb::close) {
     close(call->subject);
     return {};
   }
   try {
-    const auto ticket = open(call->subject, call->verb == Verb::open_exclusive, clock_now());
+    const auto ticket = call->verb == Verb::open_standing
+                            ? open_standing(call->subject, clock_now())
+                            : open(call->subject, call->verb == Verb::open_exclusive, clock_now());
     return ticket ? CallResult::of(*ticket) : CallResult{.status = Errc::try_again};
   } catch (const std::bad_alloc&) {
     return {.status = Errc::try_again};
   }
 }
 
+void Ledger::note_files(AddressRange memory, std::span<const os::SharedFile> files) {
+  const std::lock_guard lock(mutex_);
+  files_ = FilePlaces::with(files_, memory, files);
+}
+
 std::optional<std::uint64_t> Ledger::open(std::uint64_t writer, bool exclusive, Instant now) {
   const std::lock_guard lock(mutex_);
+  const auto ticket = add_ticket(writer, now);
+  if (ticket == open_.end()) return std::nullopt;
+  if (!exclusive) return ticket->first;
+  exclusive_ = ticket->first;
+  // They would go on overtaking it.
+  for (auto next = open_.begin(); next != ticket;) {
+    const auto other = next++;
+    if (other->second.stamp != 0 && other->second.writer != writer) close(other, next);
+  }
+  return exclusive_;
+}
+
+std::optional<std::uint64_t> Ledger::open_standing(std::uint64_t writer, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto ticket = add_ticket(writer, now);
+  if (ticket == open_.end()) return std::nullopt;
+  return ticket->second.stamp = ticket->first;
+}
+
+Ledger::OpenTickets::iterator Ledger::add_ticket(std::uint64_t writer, Instant now) {
   if (const auto found = open_.find(exclusive_); found != open_.end()) {
     const Open& holder = found->second;
-    if (holder.writer != writer && now - holder.used_at < kStalledAfter) return std::nullopt;
+    if (holder.writer != writer && now - holder.used_at < kStalledAfter) return open_.end();
   }
+  close_lapsed(writer, now);
+  const auto ticket = open_.emplace_hint(open_.end(), take_number(writer), Open{writer, now});
+  newest_given_ = ticket->first;
+  forget_unless_contested();
+  return ticket;
+}
+
+std::uint64_t Ledger::take_number(std::uint64_t writer) {
+  const bool begins_run = writer != newest_.writer;
+  if (begins_run && !young_ && !(open_.empty() && copies_.empty())) begin_generation();
+  std::uint64_t number = newest_.ticket + 1;
+  if (static_cast<std::uint32_t>(number) == 0) ++number;
+  newest_ = {number, writer};
+  if (begins_run) run_start_ = number;
+  return number;
+}
+
+std::uint64_t Ledger::stamp_of(Open& standing) {
+  if (standing.stamp < newest_given_) standing.stamp = take_number(standing.writer);
+  return standing.stamp;
+}
+
+/// And makes room for one more.
+void Ledger::close_lapsed(std::uint64_t writer, Instant now) {
   const auto has_lapsed = [&](std::uint64_t number, const Open& ticket) {
+    if (ticket.stamp != 0) return now - ticket.used_at >= kStandingLapsesAfter;
     return (number < run_start_ || ticket.writer != writer) && now - ticket.used_at >= kLapsesAfter;
   };
   while (!open_.empty() &&
          (open_.size() >= kMaxTickets || std::apply(has_lapsed, *open_.begin()))) {
     close(open_.begin(), std::next(open_.begin()));
   }
-
-  const bool begins_run = writer != newest_.writer;
-  if (begins_run && !young_ && !(open_.empty() && copies_.empty())) begin_generation();
-  std::uint64_t number = newest_.ticket + 1;
-  if (static_cast<std::uint32_t>(number) == 0) ++number;
-  open_.emplace_hint(open_.end(), number, Open{writer, now});
-  newest_ = {number, writer};
-  if (begins_run) run_start_ = number;
-  if (exclusive) exclusive_ = number;
-  forget_unless_contested();
-  return number;
 }
 
 void Ledger::close(std::uint64_t ticket) {
@@ -72,21 +142,49 @@ void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {
   const std::uint32_t age = static_cast<std::uint32_t>(newest_.ticket) - low_bits;
   const auto found = open_.find(newest_.ticket - age);
   if (found == open_.end()) return;
-  ++copying_[found->first];
-  found->second.used_at = now;
-  copy.author_ = {found->first, found->second.writer};
+  auto& [number, ticket] = *found;
+  ticket.used_at = now;
+  copy.ticket_ = number;
+  copy.is_standing_ = ticket.stamp != 0;
+  copy.author_ = {copy.is_standing_ ? stamp_of(ticket) : number, ticket.writer};
+  enlist(copy);
+}
+
+bool Ledger::begin_own(Copy& copy, Instant now) {
+  const std::lock_guard lock(mutex_);
+  close_lapsed(kOwner, now);
+  if (open_.empty() && copies_.empty()) {
+    forget_unless_contested();
+    return false;
+  }
+  copy.ticket_ = newest_.writer == kOwner ? newest_.ticket : take_number(kOwner);
+  copy.author_ = {copy.ticket_, kOwner};
+  enlist(copy);
+  return true;
+}
+
+void Ledger::enlist(Copy& copy) {
+  ++copying_[copy.ticket_];
+  copy.files_ = files_;
   copy.oldest_live_ = young_ ? oldest_live() : run_start_;
   copy.has_chores_ =
-      young_ && (young_->size >= kFewRanges || !young_->writers.contains(found->first));
+      young_ && (young_->size >= kFewRanges || !young_->writers.contains(copy.author_.ticket));
   copy.is_open_.store(true, std::memory_order_relaxed);
   copies_.push_back(copy);
 }
 
 bool Ledger::admit(Copy& copy, AddressRange range) {
+  if (!copy.files_ || range.begin == range.end) return admit_place(copy, range);
+  return copy.files_->all_places_of(range, [&](auto place) { return admit_place(copy, place); });
+}
+
+bool Ledger::admit_place(Copy& copy, AddressRange range) {
+  // These bytes may be of a write that has begun since the copy did.
+  const bool is_stale = has_stale_stamp(copy);
   // Nobody can have overtaken what this copy still holds.
-  if (!copy.ranges_.empty() && copy.ranges_.back() == range) return true;
+  if (!is_stale && !copy.ranges_.empty() && copy.ranges_.back() == range) return true;
   if (range.begin == range.end) return copy.is_open_;
-  if (!copy.has_chores_ && admit_if_uncontested(copy, range)) return true;
+  if (!is_stale && !copy.has_chores_ && admit_if_uncontested(copy, range)) return true;
 
   const std::lock_guard lock(mutex_);
   if (young_) {
@@ -94,6 +192,7 @@ bool Ledger::admit(Copy& copy, AddressRange range) {
     age();
   }
   if (!copy.is_open_) return false;
+  if (is_stale) copy.author_.ticket = stamp_of(open_.at(copy.ticket_));
   if (young_) {
     if (!young_->ranges.can_hold(copy.author_.ticket)) return false;
     young_->introduce(copy.author_);
@@ -102,9 +201,7 @@ bool Ledger::admit(Copy& copy, AddressRange range) {
   if (admit_if_uncontested(copy, range)) return true;
 
   stop_copies();
-  if (is_barred(*young_, copy.author_, range) || (old_ && is_barred(*old_, copy.author_, range))) {
-    return false;
-  }
+  if (is_barred(*young_, copy, range) || (old_ && is_barred(*old_, copy, range))) return false;
   std::ignore = young_->ranges.record_unless(range, copy.author_.ticket, never, young_->size);
   copy.ranges_.push_back(range);
   return true;
@@ -115,7 +212,7 @@ bool Ledger::admit_if_uncontested(Copy& copy, AddressRange range) {
   const std::lock_guard lock(copy.mutex_);
   if (copy.is_stopped_ || !copy.is_open_ || copy.uncounted_ >= kFewRanges) return false;
   const std::uint64_t own = copy.author_.ticket;
-  const auto is_newer = [&](std::uint64_t other) { return other > own; };
+  const auto is_newer = [&](std::uint64_t other) { return other > copy.ticket_ && other != own; };
   const auto may_matter = [&](std::uint64_t other) {
     return other != own && other >= copy.oldest_live_;
   };
@@ -131,8 +228,7 @@ void Ledger::end(Copy& copy) {
   if (!copy.is_linked()) return;
   if (young_) young_->size += copy.uncounted_;
   copies_.erase(copies_.iterator_to(copy));
-  if (const auto count = copying_.find(copy.author_.ticket); --count->second == 0)
-    copying_.erase(count);
+  if (const auto count = copying_.find(copy.ticket_); --count->second == 0) copying_.erase(count);
   forget_unless_contested();
 }
 
@@ -147,11 +243,11 @@ void Ledger::Generation::introduce(const Author& author) {
 }
 
 /// Every copy must have been stopped.
-bool Ledger::is_barred(Generation& generation, const Author& own, AddressRange range) {
+bool Ledger::is_barred(Generation& generation, const Copy& own, AddressRange range) {
   return generation.ranges.any_ticket_in(range, [&](std::uint64_t ticket) {
     const std::uint64_t writer = generation.writers.at(ticket);
-    if (writer == own.writer) return false;
-    if (ticket > own.ticket) return true;
+    if (writer == own.author_.writer) return false;
+    if (ticket > own.ticket_) return true;
     return std::any_of(copies_.begin(), copies_.end(), [&](const Copy& copy) {
       return copy.author_.writer == writer &&
              std::ranges::any_of(copy.ranges_,
@@ -162,9 +258,9 @@ bool Ledger::is_barred(Generation& generation, const Author& own, AddressRange r
 
 void Ledger::close(OpenTickets::iterator first, OpenTickets::iterator last) {
   if (first == last) return;
-  const std::uint64_t end = last != open_.end() ? last->first : UINT64_MAX;
+  const std::uint64_t newest = std::prev(last)->first;
   for (Copy& copy : copies_) {
-    if (first->first <= copy.author_.ticket && copy.author_.ticket < end) copy.is_open_ = false;
+    if (first->first <= copy.ticket_ && copy.ticket_ <= newest) copy.is_open_ = false;
   }
   open_.erase(first, last);
 }

@@ -3,6 +3,10 @@
 // Whatever was given up before a write began has an older ticket than that write. So it is enough
 // that no bytes land on those of another writer's newer ticket. Two rules see to that: such bytes
 // are refused, and so are the newer ticket's while the older ones are being copied.
+//
+// A standing ticket may be older than the write that uses it. So its bytes are recorded under a
+// stamp: a number that is newer than every ticket given so far, and with which nobody can write.
+// The bytes that this process pulls into its own memory get one too.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -10,9 +14,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <unordered_map>
 
 #include "node/mutex.hpp"
+#include "node/tickets/file_places.hpp"
 #include "node/tickets/written_ranges.hpp"
 #include "stile/calls.hpp"
 #include "values/time.hpp"
@@ -21,7 +27,7 @@ namespace stile::node {
 
 /// A call to Service::tickets. The answer to an opening is the ticket's number.
 struct TicketCall {
-  enum class Verb : std::uint8_t { open, open_exclusive, close };
+  enum class Verb : std::uint8_t { open, open_exclusive, close, open_standing };
 
   std::uint64_t subject = 0;  ///< The writer, or the ticket to close.
   Verb verb = Verb::open;
@@ -44,6 +50,8 @@ class Ledger final : public CallHandler {
   static constexpr std::chrono::seconds kStalledAfter{1};
   /// A ticket that goes unused for so long is closed, once that lets ranges be forgotten.
   static constexpr std::chrono::seconds kLapsesAfter{30};
+  /// Nobody closes a standing one. A writer stops using it well before this.
+  static constexpr std::chrono::seconds kStandingLapsesAfter{2};
   static constexpr std::size_t kMaxTickets = 1 << 18;
   /// In each of two generations. To stay within it, the oldest tickets are closed.
   static constexpr std::size_t kMaxRanges = 1 << 20;
@@ -51,7 +59,10 @@ class Ledger final : public CallHandler {
   /// The bytes that one thread may be writing under one ticket, from begin() to end().
   class Copy : public boost::intrusive::list_base_hook<> {
     friend class Ledger;
-    Author author_;
+    std::uint64_t ticket_ = 0;
+    Author author_;  // What its bytes are recorded under: that ticket, or a stamp.
+    bool is_standing_ = false;
+    std::shared_ptr<const FilePlaces> files_;
     std::uint64_t oldest_live_ = 0;  // No ticket below it was open or copying as this began.
     bool has_chores_ = false;        // Its first admission must take the ledger's lock.
     std::atomic<bool> is_open_{false};
@@ -63,24 +74,42 @@ class Ledger final : public CallHandler {
     std::size_t uncounted_ = 0;  // What it has added to the young generation.
   };
 
+  /// Two nodes may register the same memory, so a process has one. It lasts while it is held.
+  [[nodiscard]] static std::shared_ptr<Ledger> of_this_process();
+  /// Null if there is none.
+  [[nodiscard]] static std::shared_ptr<Ledger> of_this_process_if_any();
+
+  /// Its numbers begin after this one.
+  explicit Ledger(std::uint64_t last_number = 0) : newest_{last_number} {}
+
+  /// Before `memory` is first written by tickets or pulled into.
+  void note_files(AddressRange memory, std::span<const os::SharedFile> files);
+
   CallResult handle(const Caller& caller, std::span<const std::byte> request) noexcept override;
 
   /// Nothing during another writer's exclusive write.
   [[nodiscard]] std::optional<std::uint64_t> open(std::uint64_t writer, bool exclusive,
                                                   Instant now);
+  [[nodiscard]] std::optional<std::uint64_t> open_standing(std::uint64_t writer, Instant now);
   void close(std::uint64_t ticket);
 
   /// A put carries the low 32 bits of its ticket's number, which are never zero.
   void begin(Copy& copy, std::uint32_t low_bits, Instant now);
+  /// For bytes that this process is about to write itself. No ticket given so far writes on what
+  /// admit() allows, even after end(). False, with nothing begun, if none can write anywhere.
+  [[nodiscard]] bool begin_own(Copy& copy, Instant now);
   [[nodiscard]] bool admit(Copy& copy, AddressRange range);
   void end(Copy& copy);
 
   [[nodiscard]] std::size_t remembered_ranges() const;
 
  private:
+  static constexpr std::uint64_t kOwner = UINT64_MAX;  ///< As a writer.
+
   struct Open {
     std::uint64_t writer = 0;
     Instant used_at;
+    std::uint64_t stamp = 0;  ///< Only a standing one has any. At first it is its own number.
   };
 
   struct Generation {
@@ -94,8 +123,17 @@ class Ledger final : public CallHandler {
   };
   using OpenTickets = std::map<std::uint64_t, Open>;
 
+  [[nodiscard]] OpenTickets::iterator add_ticket(std::uint64_t writer, Instant now);
+  [[nodiscard]] std::uint64_t take_number(std::uint64_t writer);
+  [[nodiscard]] std::uint64_t stamp_of(Open& standing);
+  void close_lapsed(std::uint64_t writer, Instant now);
+  void enlist(Copy& copy);
+  [[nodiscard]] bool has_stale_stamp(const Copy& copy) const {
+    return copy.is_standing_ && copy.author_.ticket < newest_given_;
+  }
+  [[nodiscard]] bool admit_place(Copy& copy, AddressRange range);
   [[nodiscard]] bool admit_if_uncontested(Copy& copy, AddressRange range);
-  [[nodiscard]] bool is_barred(Generation& generation, const Author& own, AddressRange range);
+  [[nodiscard]] bool is_barred(Generation& generation, const Copy& own, AddressRange range);
   void close(OpenTickets::iterator first, OpenTickets::iterator last);
   void stop_copies();
   [[nodiscard]] std::uint64_t oldest_live() const;
@@ -107,9 +145,11 @@ class Ledger final : public CallHandler {
   OpenTickets open_;
   boost::intrusive::list<Copy> copies_;
   std::map<std::uint64_t, std::size_t> copying_;  // How many of those each ticket has.
-  Author newest_;
+  Author newest_;                                 // A ticket or a stamp.
+  std::atomic<std::uint64_t> newest_given_{0};    // A ticket. It changes under the lock.
+  std::shared_ptr<const FilePlaces> files_;
   std::uint64_t exclusive_ = 0;
-  std::uint64_t run_start_ = 0;  // Every ticket from this one on is of one writer.
+  std::uint64_t run_start_ = 0;  // Every number from this one on is of one writer.
   // Both are null unless an earlier ticket than that is open or copying: a lone writer pays
   // nothing.
   std::unique_ptr<Generation> young_;
