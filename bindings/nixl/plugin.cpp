@@ -42,14 +42,19 @@ T or_throw(Result<T> result) {
 }
 
 struct Memory : nixlBackendMD {
-  Memory(bool is_local, const Registration& what, std::shared_ptr<const Peer> whose)
-      : nixlBackendMD(is_local), registration(what), owner(std::move(whose)) {}
+  Memory(bool is_local, const Registration& what, std::vector<FileWindow> files,
+         std::shared_ptr<const Peer> whose)
+      : nixlBackendMD(is_local),
+        registration(what),
+        windows(std::move(files)),
+        owner(std::move(whose)) {}
 
   static const Memory& of(const nixlBackendMD* memory) {
     return *static_cast<const Memory*>(memory);
   }
 
   Registration registration;
+  std::vector<FileWindow> windows;
   std::shared_ptr<const Peer> owner;
 };
 
@@ -71,12 +76,13 @@ Result<std::shared_ptr<const Plan>> plan(nixl_xfer_op_t operation, const nixl_me
   for (int at = 0; at < local.descCount(); ++at) {
     const nixlMetaDesc& here = local[at];
     const nixlMetaDesc& there = remote[at];
+    const Memory& ours = Memory::of(here.metadataP);
     const Memory& theirs = Memory::of(there.metadataP);
     if (theirs.owner != peer) {
       return fail(Errc::not_found, "the descriptors are of an agent that has been removed");
     }
-    const Status added = planner.add({Memory::of(here.metadataP).registration, here.addr, here.len},
-                                     {theirs.registration, there.addr, there.len});
+    const Status added = planner.add({ours.registration, here.addr, here.len, ours.windows},
+                                     {theirs.registration, there.addr, there.len, theirs.windows});
     if (!added) return tl::unexpected(added.error());
   }
   return planner.finish();
@@ -116,7 +122,7 @@ class Engine : public nixlBackendEngine {
   }
 
   nixl_status_t getConnInfo(std::string& bytes) const override {
-    return describe({}, bytes);
+    return describe({}, {}, bytes);
   }
 
   nixl_status_t loadRemoteConnInfo(const std::string& agent, const std::string& bytes) override {
@@ -138,7 +144,8 @@ class Engine : public nixlBackendEngine {
   nixl_status_t registerMem(const nixlBlobDesc& memory, const nixl_mem_t& /*type*/,
                             nixlBackendMD*& out) override {
     return report(backend_->register_memory(memory.addr, memory.len).map([&](Registration made) {
-      out = new Memory(true, made, backend_->self());
+      out =
+          new Memory(true, made, backend_->windows_in({memory.addr, memory.len}), backend_->self());
     }));
   }
 
@@ -148,7 +155,7 @@ class Engine : public nixlBackendEngine {
   }
 
   nixl_status_t getPublicData(const nixlBackendMD* memory, std::string& bytes) const override {
-    return describe({Memory::of(memory).registration}, bytes);
+    return describe({Memory::of(memory).registration}, Memory::of(memory).windows, bytes);
   }
 
   nixl_status_t loadRemoteMD(const nixlBlobDesc& memory, const nixl_mem_t& /*type*/,
@@ -156,12 +163,13 @@ class Engine : public nixlBackendEngine {
     const Result<Metadata> metadata = decode(agent, memory.metaInfo, 1);
     if (!metadata) return report(metadata);
     return report(backend_->add_peer(*metadata).map([&](const std::shared_ptr<const Peer>& peer) {
-      out = new Memory(false, metadata->registrations.front(), peer);
+      out = new Memory(false, metadata->registrations.front(), metadata->windows, peer);
     }));
   }
 
   nixl_status_t loadLocalMD(nixlBackendMD* memory, nixlBackendMD*& out) override {
-    out = new Memory(false, Memory::of(memory).registration, backend_->self());
+    const Memory& local = Memory::of(memory);
+    out = new Memory(false, local.registration, local.windows, backend_->self());
     return NIXL_SUCCESS;
   }
 
@@ -212,9 +220,11 @@ class Engine : public nixlBackendEngine {
   }
 
  private:
-  nixl_status_t describe(std::vector<Registration> registrations, std::string& bytes) const {
+  nixl_status_t describe(std::vector<Registration> registrations, std::vector<FileWindow> windows,
+                         std::string& bytes) const {
     return report(backend_->metadata().map([&](Metadata metadata) {
       metadata.registrations = std::move(registrations);
+      metadata.windows = std::move(windows);
       bytes = metadata.encode();
     }));
   }

@@ -192,6 +192,11 @@ bool Agent::remove_peer(std::string_view name) {
   return backend_->remove_peer(name);
 }
 
+std::shared_ptr<const Coverage> Agent::coverage() const {
+  const std::lock_guard lock(mutex_);
+  return coverage_ ? coverage_ : std::make_shared<const Coverage>(registrations());
+}
+
 Result<PreparedList> Agent::new_list(std::string_view name) {
   const std::lock_guard lock(mutex_);
   return backend_->find_peer(name).map([&](const std::shared_ptr<const Peer>& peer) {

@@ -31,6 +31,8 @@ class Agent {
   [[nodiscard]] Result<std::string> add_peer(std::string_view metadata);
   bool remove_peer(std::string_view name);
 
+  /// What it has registered now, to stamp a list with. It gives no key out.
+  [[nodiscard]] std::shared_ptr<const Coverage> coverage() const;
   /// An empty list for the memory that this peer, or this agent itself, now has.
   [[nodiscard]] Result<PreparedList> new_list(std::string_view name);
   [[nodiscard]] Result<std::shared_ptr<const Plan>> plan(Operation operation,

@@ -74,6 +74,8 @@ class Backend {
   /// As Messenger::send().
   [[nodiscard]] Status send(std::string_view peer, std::string_view message);
   [[nodiscard]] bool has_messages() const { return notifications_.size() > 0; }
+  /// As Notifications::descriptor(). It may be readable for the start of a long message.
+  [[nodiscard]] Result<int> descriptor() const { return notifications_.descriptor(); }
   /// Appends what has arrived.
   void receive(Messages& messages);
 
@@ -86,7 +88,7 @@ class Backend {
   [[nodiscard]] bool awaits_a_peer();
   /// For such a process. Logs what has failed unheard, and what its end would cut off.
   void log_unfinished();
-  /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
+  /// Cancels its transfers, deregisters all memory, and waits for messages as flush() does.
   /// It can fail only as Region::revoke() does.
   Status close();
   /// The error of any message that was lost, and of which send() has not told. It forgets them.

@@ -62,7 +62,35 @@ const Registration* Coverage::find_outermost(std::uint64_t address,
   return &*std::prev(after);
 }
 
-Status PreparedList::append(const Strided& more) {
+// A descriptor that is exactly a view works while either that or its pool is registered.
+Stamp Coverage::stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const {
+  const Registration* const outer = find_outermost(bytes.offset, bytes.size_bytes);
+  if (outer == nullptr || bytes.size_bytes == 0) return device;
+  const Registration* const inner = find_nested(bytes.offset, bytes.size_bytes);
+  return device.with(owner_tag, *outer, inner != nullptr ? *inner : *outer);
+}
+
+const Registration* Coverage::find_stamped(Stamp stamp, ByteRange bytes) const {
+  for (const auto* const list : {&sorted_, &nested_}) {
+    for (const Registration& each : *list) {
+      if (each.covers(bytes.offset, bytes.size_bytes) && stamp.names(each)) return &each;
+    }
+  }
+  return nullptr;
+}
+
+bool PreparedList::is_current(Stamp stamp, ByteRange bytes) {
+  const auto fits = [&](const Registration* memory) {
+    return memory != nullptr && memory->covers(bytes.offset, bytes.size_bytes) &&
+           stamp.names(*memory);
+  };
+  if (fits(last_stamped_)) return true;
+  last_stamped_ = coverage_->find(bytes.offset, bytes.size_bytes);
+  if (!fits(last_stamped_)) last_stamped_ = coverage_->find_stamped(stamp, bytes);
+  return last_stamped_ != nullptr;
+}
+
+Status PreparedList::append(const Strided& more, Stamp stamp) {
   if (more.count == 0) return {};
   std::uint64_t extent_bytes = 0;
   if (__builtin_mul_overflow(more.count - 1, more.stride_bytes, &extent_bytes) ||
@@ -70,6 +98,13 @@ Status PreparedList::append(const Strided& more) {
       more.count > UINT64_MAX - size_) {
     return fail(Errc::invalid_argument,
                 fmt::format("descriptor {} does not fit in 64 bits", size_));
+  }
+  if (stamp.is_by(owner_tag_) && !is_current(stamp, {more.address, extent_bytes})) {
+    return fail(Errc::not_found,
+                fmt::format("descriptor {}, {} bytes at {:#x}, was serialized for a registration "
+                            "that agent {} is not known to have: either the list or that agent's "
+                            "metadata is stale",
+                            size_, extent_bytes, more.address, values::quote(owner_->name)));
   }
   if (!extend_last_run(more)) {
     const Registration* const memory =

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "nixl/request.hpp"
+#include "nixl/stamps.hpp"
 
 namespace stile::nixl {
 
@@ -27,6 +28,11 @@ class Coverage {
                                                    std::uint64_t size_bytes) const;
   /// The first of those two that there is.
   [[nodiscard]] const Registration* find(std::uint64_t address, std::uint64_t size_bytes) const;
+
+  /// That of a descriptor of these bytes, if any registration covers them.
+  [[nodiscard]] Stamp stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const;
+  /// One that the stamp names and that covers these bytes, or null. It looks at them all.
+  [[nodiscard]] const Registration* find_stamped(Stamp stamp, ByteRange bytes) const;
 
  private:
   std::vector<Registration> sorted_;  // None is inside another, so their ends are sorted too.
@@ -49,8 +55,8 @@ class PreparedList {
   PreparedList(std::shared_ptr<const Peer> owner, std::shared_ptr<const Coverage> coverage)
       : owner_(std::move(owner)), coverage_(std::move(coverage)) {}
 
-  /// Gives not_found unless one registration covers them all.
-  [[nodiscard]] Status append(const Strided& more);
+  /// Gives not_found unless one registration covers them all, or if their stamp is stale.
+  [[nodiscard]] Status append(const Strided& more, Stamp stamp = {});
 
   [[nodiscard]] const std::shared_ptr<const Peer>& owner() const { return owner_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
@@ -65,10 +71,13 @@ class PreparedList {
     const Registration* memory = nullptr;
   };
 
+  [[nodiscard]] bool is_current(Stamp stamp, ByteRange bytes);
   [[nodiscard]] bool extend_last_run(const Strided& more);
 
   std::shared_ptr<const Peer> owner_;
   std::shared_ptr<const Coverage> coverage_;
+  std::uint64_t owner_tag_ = Stamp::tag_of(owner_->name);
+  const Registration* last_stamped_ = nullptr;
   std::vector<Run> runs_;
   std::uint64_t size_ = 0;
 };

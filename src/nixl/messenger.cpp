@@ -44,6 +44,7 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
     return fail(Errc::system, fmt::format("agent {} has yet to take {} MiB of notifications",
                                           values::quote(peer->name), kMostQueuedBytes >> 20));
   }
+  message.serial = ++last_serial_;
   queue.cost_bytes += queue.messages.emplace_back(std::move(message)).cost_bytes();
   if (queue.in_flight) return {};
   changed_.notify_all();
@@ -56,6 +57,7 @@ void Messenger::send_after(Transfer transfer, const std::shared_ptr<const Peer>&
   Message message{peer, std::string(text), std::move(receipt), std::move(transfer)};
   const std::lock_guard lock(mutex_);
   if (closed_) return message.end(fail(Errc::cancelled, "the agent has been closed"));
+  message.serial = ++last_serial_;
   followers_.push_back(std::move(message));
   changed_.notify_all();
   doorbell_.ring();
@@ -67,13 +69,26 @@ Status Messenger::take_losses() {
   return losses.empty() ? Status() : tl::unexpected(losses.begin()->second);
 }
 
-void Messenger::wait(std::chrono::nanoseconds timeout) {
+void Messenger::wait(std::chrono::nanoseconds standstill) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, timeout, [this] { return queues_.empty() && followers_.empty(); });
+  // Other threads may never stop sending.
+  const auto is_awaited = [last = last_serial_](const Message& each) {
+    return each.serial <= last;
+  };
+  const auto is_empty = [this] { return queues_.empty() && followers_.empty(); };
+  auto moved_at = std::chrono::steady_clock::now();
+  while (!changed_.wait_until(lock, moved_at + standstill, is_empty)) {
+    const auto before = moved_at;
+    for (const auto& [incarnation, queue] : queues_) {
+      if (queue.moved_at > moved_at && std::ranges::any_of(queue.messages, is_awaited))
+        moved_at = queue.moved_at;
+    }
+    if (moved_at == before) return;
+  }
 }
 
-void Messenger::flush(std::chrono::nanoseconds timeout) {
-  wait(timeout);
+void Messenger::flush(std::chrono::nanoseconds standstill) {
+  wait(standstill);
   std::unique_lock lock(mutex_);
   try {
     for (auto& [incarnation, queue] : queues_) {
@@ -200,6 +215,7 @@ void Messenger::release_followers() {
 void Messenger::take_outcomes(Queue& queue) {
   if (queue.in_flight && queue.in_flight->done()) {
     const Status outcome = queue.in_flight->wait({});
+    if (outcome) queue.moved_at = std::chrono::steady_clock::now();
     if (!outcome && queue.is_lone) {
       lose_lone_messages(queue, outcome.error());
     } else {

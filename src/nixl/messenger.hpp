@@ -48,10 +48,10 @@ class Messenger {
   /// One of the errors that send() has yet to give. It forgets them all.
   [[nodiscard]] Status take_losses();
 
-  /// Waits until nothing is queued.
-  void wait(std::chrono::nanoseconds timeout);
-  /// The same. Lone messages that take longer than this fail.
-  void flush(std::chrono::nanoseconds timeout);
+  /// Waits until nothing is queued, or what was queued before the call has stood still for so long.
+  void wait(std::chrono::nanoseconds standstill);
+  /// The same. Lone messages that are then left fail.
+  void flush(std::chrono::nanoseconds standstill);
   /// Whether any message is worth waiting for. A lone one is not while it, or one ahead of it,
   /// has been logged: its peer has had the deadline already.
   [[nodiscard]] bool awaits_a_peer();
@@ -66,8 +66,9 @@ class Messenger {
     std::string text;
     std::shared_ptr<Receipt> receipt{};
     std::optional<Transfer> after{};
-    bool has_ended = false;  ///< Then it only waits to reach the front of its queue.
-    bool is_logged = false;  ///< By log_waiting().
+    std::uint64_t serial = 0;  ///< Among those to all peers.
+    bool has_ended = false;    ///< Then it only waits to reach the front of its queue.
+    bool is_logged = false;    ///< By log_waiting().
 
     [[nodiscard]] std::size_t cost_bytes() const { return sizeof(Message) + text.size(); }
     void end(const Status& outcome);
@@ -95,6 +96,8 @@ class Messenger {
     std::uint64_t sent_end = 0;    ///< Of those that have left whole.
     std::size_t sent_offset = 0;   ///< How much of the next has left.
     std::uint64_t waited_end = 0;  ///< Of those that need no probe.
+
+    std::chrono::steady_clock::time_point moved_at{};  ///< When its peer last took any.
 
     std::list<Probe> probes{};
     std::chrono::steady_clock::time_point probe_at{};
@@ -127,6 +130,7 @@ class Messenger {
   std::map<std::uint64_t, Queue> queues_;  // By incarnation.
   std::map<std::string, Error> losses_;    // By name, since that is all that a caller knows.
   std::string complaints_;
+  std::uint64_t last_serial_ = 0;
   bool closed_ = false;
   std::once_flag joined_;
   std::thread thread_;

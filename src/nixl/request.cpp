@@ -25,6 +25,9 @@ Status Planner::add(const Piece& local, const Piece& remote) {
   }
   local_.add(local.memory, local.address, local.size_bytes);
   remote_.add(remote.memory, remote.address, remote.size_bytes);
+  const auto windows = (operation_ == Operation::read ? local : remote).windows;
+  if (std::exchange(last_windows_, windows.data()) != windows.data())
+    windows_.insert(windows_.end(), windows.begin(), windows.end());
   ++pairs_;
   return {};
 }
@@ -32,7 +35,7 @@ Status Planner::add(const Piece& local, const Piece& remote) {
 std::shared_ptr<const Plan> Planner::finish(std::span<const FileWindow> windows) {
   PageList& destination = operation_ == Operation::read ? local_ : remote_;
   Footprint footprint = destination.take_footprint();
-  FileRanges files(windows, footprint.bounds());
+  FileRanges files(windows.empty() ? windows_ : windows, footprint.bounds());
   return std::make_shared<const Plan>(Plan{operation_, peer_, local_.pages(), remote_.pages(),
                                            local_.keys(), std::move(footprint), std::move(files)});
 }

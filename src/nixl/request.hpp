@@ -16,6 +16,7 @@ struct Piece {
   const Registration& memory;
   std::uint64_t address = 0;
   std::uint64_t size_bytes = 0;
+  std::span<const FileWindow> windows{};  ///< The registration's, unless finish() is given all.
 };
 
 /// Makes a plan from pairs of descriptors.
@@ -32,6 +33,8 @@ class Planner {
   std::shared_ptr<const Peer> peer_;
   PageList local_;
   PageList remote_;
+  std::vector<FileWindow> windows_;  // Of the destination.
+  const FileWindow* last_windows_ = nullptr;
   std::size_t pairs_ = 0;
   std::uint64_t size_bytes_ = 0;
 };

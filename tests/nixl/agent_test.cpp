@@ -81,6 +81,17 @@ TEST_F(NixlAgent, RegistersAndDescribesMemoryOfNoBytes) {
   EXPECT_TRUE(backend.deregister_memory(metadata.registrations.front().key));
 }
 
+TEST_F(NixlAgent, WritesWithNoTicketToAPeerThatOffersNoneAsEarlierReleasesDo) {
+  Metadata metadata = Metadata::decode(receiver.agent.metadata().value()).value();
+  EXPECT_TRUE(std::exchange(metadata.gives_tickets, false));
+  EXPECT_TRUE(sender.agent.remove_peer("receiver"));
+  ASSERT_TRUE(sender.agent.add_peer(metadata.encode()));
+  sender.pool.front() = 'a';
+  EXPECT_TRUE(backend.post(sender.write_to(receiver, 0), "done").value().transfer.wait(1min));
+  EXPECT_EQ(receiver.hear(1).size(), 1U);
+  EXPECT_EQ(receiver.pool.front(), 'a');
+}
+
 TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {
   Metadata metadata = receiver.agent.backend().metadata().value();
   metadata.address.incarnation = 0;

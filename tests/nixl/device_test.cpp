@@ -30,6 +30,18 @@ class NixlOnADevice : public Scene {
     must(must(near.backend().post(plan, "done")).transfer.wait());
   }
 
+  /// As a write that the network has held since `ticket` was given.
+  Errc write_late(const Ticket& ticket, ConstBytes from, ConstBytes into) {
+    const Metadata known = must(Metadata::decode(must(near.metadata())));
+    const Registration& memory = known.registrations.front();
+    const Put put{from, {memory.key, address_of(into)}};
+    must(ticket.write(dead, {&put, 1}, {}));
+    EXPECT_FALSE(next_completion(third.completions()).ok());
+    return dead.error().value_or(Error(Errc::ok)).code();
+  }
+
+  Node third = must(Node::start({}));
+  Endpoint dead = third.connect(origin.address());
   Agent near{must(Backend::start(origin, "near"))};
   Agent far{must(Backend::start(target, "far"))};
 };
@@ -42,6 +54,18 @@ TEST_F(NixlOnADevice, WritesAndReadsItsPages) {
   EXPECT_EQ(read(between.first(kPageBytes)), read(source.subspan(3 * kPageBytes, kPageBytes)));
   move(nixl::Operation::read, back, between);
   EXPECT_TRUE(holds(back, 1));
+}
+
+TEST_F(NixlOnADevice, AnEarlierWriteDoesNotLandOnWhatItHasRead) {
+  const auto pool = allocate(kPoolBytes);
+  CallResult answer;
+  must(Ticket::ask(dead, {third.incarnation()}, answer, {}));
+  ASSERT_TRUE(next_completion(third.completions()).ok());
+  move(nixl::Operation::read, pool, block(kPoolBytes, 1));
+  const Contents before = read(pool);
+  EXPECT_EQ(write_late(must(Ticket::from(answer)), block(kPageBytes, 2, Where::host), pool),
+            Errc::access_denied);
+  EXPECT_TRUE(same(read(pool), before));
 }
 
 }  // namespace

@@ -21,6 +21,16 @@ class Ledgers : public testing::Test {
   std::uint64_t open(std::uint64_t writer, bool exclusive = false) {
     return ledger_.open(writer, exclusive, now_).value_or(0);
   }
+  std::uint64_t standing(std::uint64_t writer) {
+    return ledger_.open_standing(writer, now_).value_or(0);
+  }
+  bool pull(AddressRange range) {
+    Ledger::Copy copy;
+    if (!ledger_.begin_own(copy, now_)) return true;
+    const bool admitted = ledger_.admit(copy, range);
+    ledger_.end(copy);
+    return admitted;
+  }
   bool begin(Ledger::Copy& copy, std::uint64_t ticket, AddressRange range) {
     ledger_.begin(copy, static_cast<std::uint32_t>(ticket), now_);
     return ledger_.admit(copy, range);
@@ -145,6 +155,130 @@ TEST_F(Ledgers, TooManyTicketsCloseTheOldest) {
   for (std::size_t count = 0; count < Ledger::kMaxTickets; ++count) open(kAlice);
   EXPECT_FALSE(write(oldest, {0, 1}));
   EXPECT_TRUE(write(oldest + 1, {0, 1}));
+}
+
+TEST_F(Ledgers, WhatAStandingTicketWritesIsSafeFromEveryTicketGivenBeforeThat) {
+  const std::uint64_t living = standing(kAlice);
+  const std::array dead{standing(kBob), open(3)};
+  EXPECT_TRUE(write(living, {0, 8}));
+  for (const std::uint64_t each : dead) EXPECT_FALSE(write(each, {7, 9}));
+  EXPECT_TRUE(write(living, {0, 8}));
+  EXPECT_TRUE(write(dead[0], {8, 16}));
+  EXPECT_FALSE(write(living, {8, 16}));
+  EXPECT_TRUE(write(standing(kAlice), {8, 16}));
+}
+
+TEST_F(Ledgers, ThatHoldsForATicketGivenDuringItsCopy) {
+  Ledger::Copy slow;
+  EXPECT_TRUE(begin(slow, standing(kAlice), {0, 8}));
+  const std::uint64_t dead = open(kBob);
+  EXPECT_TRUE(ledger_.admit(slow, {0, 8}));
+  ledger_.end(slow);
+  EXPECT_FALSE(write(dead, {0, 8}));
+}
+
+TEST_F(Ledgers, ALoneWritersStandingTicketsLapseAndNothingIsRemembered) {
+  const std::uint64_t first = standing(kAlice);
+  EXPECT_TRUE(write(standing(kAlice), {0, 8}));
+  EXPECT_TRUE(write(first, {0, 8}));
+  EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+  now_ += Ledger::kStandingLapsesAfter;
+  EXPECT_TRUE(pull({0, 8}));
+  EXPECT_EQ(ledger_.remembered_ranges(), 0U);
+  EXPECT_FALSE(write(first, {8, 16}));
+}
+
+TEST_F(Ledgers, AStandingTicketCannotOvertakeAnExclusiveOne) {
+  const std::uint64_t busy = standing(kAlice);
+  const std::uint64_t starved = open(kBob, true);
+  EXPECT_FALSE(write(busy, {0, 8}));
+  EXPECT_EQ(standing(kAlice), 0U);
+  EXPECT_TRUE(write(starved, {0, 8}));
+}
+
+TEST_F(Ledgers, APullWaitsForACopyUnderWayAndIsThenSafeFromEarlierTickets) {
+  const std::uint64_t dead = open(kAlice);
+  Ledger::Copy slow;
+  EXPECT_TRUE(begin(slow, dead, {0, 8}));
+  EXPECT_FALSE(pull({4, 12}));
+  ledger_.end(slow);
+  EXPECT_TRUE(pull({4, 12}));
+  EXPECT_FALSE(write(dead, {11, 16}));
+  EXPECT_TRUE(write(dead, {12, 16}));
+  EXPECT_TRUE(write(open(kAlice), {0, 16}));
+}
+
+TEST_F(Ledgers, TwoMappingsOfOneFileAreTheSameBytesUntilOneIsReplaced) {
+  const std::array first{os::SharedFile{1000, 2000, 1, 7, 0}};
+  const std::array second{os::SharedFile{5000, 5500, 1, 7, 500},
+                          os::SharedFile{5500, 6000, 1, 8, 0}};
+  ledger_.note_files({1000, 2000}, first);
+  ledger_.note_files({4000, 6000}, second);
+  const std::uint64_t dead = open(kAlice);
+  EXPECT_TRUE(write(open(kBob), {4990, 5010}));
+  EXPECT_FALSE(write(dead, {1509, 1510}));
+  EXPECT_FALSE(write(dead, {4990, 4991}));
+  EXPECT_TRUE(write(dead, {900, 1500}));
+  EXPECT_TRUE(write(dead, {1510, 2100}));
+  EXPECT_TRUE(write(dead, {5500, 6000}));
+  ledger_.note_files({1500, 1505}, {});
+  EXPECT_TRUE(write(dead, {1500, 1505}));
+  EXPECT_FALSE(write(dead, {1505, 1506}));
+}
+
+// Writers live for a while, and use any ticket that they have. Their puts are admitted at any later
+// time, and land at any time until their copy ends.
+TEST_F(Ledgers, NoDeadWritersByteLandsOnAWriteOrAPullThatBeganAfterItsDeath) {
+  struct Write {
+    std::uint64_t writer = 0;  // 0 for a pull.
+    std::uint64_t ticket = 0;
+    unsigned began = 0;
+    AddressRange range;
+    Ledger::Copy copy;
+  };
+  std::mt19937 dice(1);
+  constexpr unsigned kSteps = 200'000;
+  std::vector<unsigned> latest_began(100'000);
+  std::vector<unsigned> died_at(kSteps + 4, kSteps);
+  std::array<Author, 4> living{{{0, 0}, {0, kSteps + 1}, {0, kSteps + 2}, {0, kSteps + 3}}};
+  std::list<Write> held;
+  std::list<Write> copying;
+  const auto any_of = [&](auto& list) { return std::next(list.begin(), dice() % list.size()); };
+  unsigned landed = 0;
+  unsigned overwritten = 0;
+  for (unsigned step = 1; step < kSteps; ++step, now_ += 1ms) {
+    Author& author = living.at(dice() % living.size());
+    if (author.writer != 0 && dice() % 20 == 0) {
+      died_at[std::exchange(author, {0, step}).writer] = step;
+      continue;
+    }
+    if (author.writer != 0 && (author.ticket == 0 || dice() % 10 == 0))
+      author.ticket = standing(author.writer);
+    Write& added = held.emplace_back();
+    const std::uintptr_t at = dice() % (dice() % 2 == 0 ? 500 : latest_began.size() - 40);
+    added.writer = author.writer;
+    added.ticket = author.writer != 0 && dice() % 50 == 0 ? open(author.writer) : author.ticket;
+    added.began = step;
+    added.range = {at, at + dice() % 40};
+    if (held.size() < 50) continue;
+
+    copying.splice(copying.end(), held, any_of(held));
+    Write& next = copying.back();
+    const bool admitted =
+        next.writer != 0 ? begin(next.copy, next.ticket, next.range) : pull(next.range);
+    if (!admitted) next.range = {};
+    if (copying.size() < 8) continue;
+    const auto done = any_of(copying);
+    for (std::uintptr_t byte = done->range.begin; byte < done->range.end; ++byte, ++landed) {
+      if (latest_began[byte] > died_at[done->writer]) ++overwritten;
+      latest_began[byte] = done->began;
+    }
+    ledger_.end(done->copy);
+    copying.erase(done);
+  }
+  for (Write& each : copying) ledger_.end(each.copy);
+  EXPECT_EQ(overwritten, 0U);
+  EXPECT_GT(landed, 1'000'000U);
 }
 
 // Admitted bytes land at any time until their copy ends. Each ticket has a writer of its own.

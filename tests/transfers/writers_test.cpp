@@ -2,6 +2,7 @@
 #include <future>
 #include <thread>
 
+#include "node/tickets/ledger.hpp"
 #include "stile/tickets.hpp"
 #include "transfers/sender.hpp"
 
@@ -84,6 +85,53 @@ TEST_F(TwoWriters, AnAbandonedPushNeedsNoAnswerAndNeverLandsOnALaterOne) {
   sender.clear_faults();
   transfers.quiesce(kPatience);
   EXPECT_TRUE(same(Bytes(memory).first(kMiB), theirs));
+}
+
+TEST_F(TwoWriters, AShortPushWhereAnotherWriterHasJustWrittenLandsAndNotifiesOnce) {
+  TransferOptions options = notifying("done");
+  options.ticketed = true;
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(outcome_of(push(0, kMiB, options)), Errc::ok);
+    EXPECT_TRUE(has_landed(0, kMiB));
+    EXPECT_THAT(take_notifications(), testing::ElementsAre("done"));
+    EXPECT_EQ(others_push(kMiB / 2, 7), Errc::ok);
+  }
+}
+
+using TwoWritersTimed = TwoWriters;
+
+TEST_F(TwoWritersTimed, AShortPushSoonAfterAnotherLandsAndNotifiesBeforeAnyAnswer) {
+  TransferOptions options = notifying("done");
+  options.ticketed = true;
+  EXPECT_EQ(outcome_of(push(0, 8, kTicketed)), Errc::ok);
+  must(sender.inject({.action = FaultAction::stall, .direction = FaultDirection::received}));
+  const Transfer deaf = push(8, 8, options);
+  EXPECT_TRUE(receiver.notifications().receive(kPatience));
+  EXPECT_TRUE(has_landed(8, 8));
+  sender.clear_faults();
+  EXPECT_EQ(outcome_of(deaf), Errc::ok);
+}
+
+TEST_F(TwoWriters, APullWaitsForAPeersCopyIntoItsPagesAndHoldsUpNoOther) {
+  const Region source_region = must(sender.register_region(source));
+  Transfers pulls(receiver);
+  const auto pull_slices = [&](std::uint64_t page) {
+    const PagePool pool = must(must(PagePool::local(memory, {4096})).sliced({0, 64, 128, 32}));
+    return must(pulls.pull(sender.address(), {source_region.handle().at(0), 2048},
+                           must(pool.pages(std::array{page}))));
+  };
+  const auto ledger = node::Ledger::of_this_process();
+  const Instant now = std::chrono::steady_clock::now();
+  const auto last_slice = reinterpret_cast<std::uintptr_t>(&memory[4096 - 128]);
+  node::Ledger::Copy slow;
+  ledger->begin(slow, static_cast<std::uint32_t>(ledger->open(1, false, now).value_or(0)), now);
+  EXPECT_TRUE(ledger->admit(slow, {last_slice, last_slice + 1}));
+  const Transfer barred = pull_slices(0);
+  EXPECT_EQ(outcome_of(pull_slices(1)), Errc::ok);
+  EXPECT_FALSE(barred.done());
+  ledger->end(slow);
+  EXPECT_EQ(outcome_of(barred), Errc::ok);
+  EXPECT_TRUE(has_landed(0, 64));
 }
 
 TEST_F(TwoWriters, EveryThreadThatQuiescesWaitsForThePeer) {

@@ -23,6 +23,8 @@ class OwnedAgent {
   OwnedAgent(const OwnedNode& node, const std::string& name)
       : running_("agent", node.node().share(), name) {}
 
+  [[nodiscard]] bool closed() const { return running_.closed(); }
+
   template <typename Call>
   auto unlocked(const Call& call) const {
     const std::shared_ptr<Running> kept = running_.share();
@@ -139,9 +141,25 @@ PreparedList prepare(const OwnedAgent& self, const std::string& name, const Inte
   return self.unlocked([&](Agent& agent) {
     PreparedList list = must(agent.new_list(name));
     for (std::size_t at = 0, rows = descriptors.rows(); at < rows; ++at) {
-      must(list.append(descriptor(descriptors, at)));
+      const nixl::Strided each = descriptor(descriptors, at);
+      must(list.append(each, nixl::Stamp(descriptors.row(at)[device])));
     }
     return list;
+  });
+}
+
+Integers stamp(const OwnedAgent& self, const Integers& descriptors) {
+  if (self.closed()) return descriptors;
+  return self.unlocked([&](Agent& agent) {
+    const auto coverage = agent.coverage();
+    const std::uint64_t owner = nixl::Stamp::tag_of(agent.backend().self()->name);
+    Integers stamped = descriptors;
+    for (std::size_t at = 0, rows = descriptors.rows(); at < rows; ++at) {
+      const nixl::Strided each = descriptor(descriptors, at);
+      std::uint64_t& word = stamped.values[at * stamped.columns + device];
+      word = coverage->stamp(nixl::Stamp(word), owner, {each.address, each.size_bytes}).word();
+    }
+    return stamped;
   });
 }
 
@@ -210,7 +228,9 @@ void bind_requests(py::module_& module) {
       .def("rows", &Integers::rows)
       .def("row", [](const Integers& self, std::size_t index) {
         if (index >= self.rows()) throw py::index_error();
-        return std::vector(self.row(index).begin(), self.row(index).end());
+        std::vector row(self.row(index).begin(), self.row(index).end());
+        if (row.size() > device) row[device] = nixl::Stamp(row[device]).device();
+        return row;
       });
   [[maybe_unused]] const py::class_<PreparedList> list(module, "NixlList");
   py::class_<OwnedRequest>(module, "NixlRequest")
@@ -249,6 +269,7 @@ void bind_nixl(py::module_& module) {
            [](Self self, Text name) {
              return self.unlocked([&](Agent& agent) { return agent.remove_peer(name); });
            })
+      .def("stamp", &stamp)
       .def("prepare", &prepare)
       .def("plan", &plan)
       .def("post", &post)
@@ -257,6 +278,10 @@ void bind_nixl(py::module_& module) {
              must(self.unlocked([&](Agent& agent) { return agent.backend().send(name, message); }));
            })
       .def("receive", &OwnedAgent::receive)
+      .def("descriptor",
+           [](Self self) {
+             return must(self.unlocked([](Agent& agent) { return agent.backend().descriptor(); }));
+           })
       .def("put_back", &OwnedAgent::put_back)
       .def("wait", &OwnedAgent::wait)
       .def("awaits_a_peer", &OwnedAgent::awaits_a_peer)

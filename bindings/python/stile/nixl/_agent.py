@@ -94,8 +94,8 @@ class nixl_agent(Backends, Closing):
     def close(self) -> None:
         """Cancels its transfers and deregisters its memory, as dropping it does.
 
-        Notifications from `send_notif` get two seconds to arrive. Having closed, it raises if any
-        was lost and `send_notif` has not said so.
+        Notifications from `send_notif` are waited for, until none has moved for two seconds. Having
+        closed, it raises if any was lost and `send_notif` has not said so.
         """
         with translated, self.node:
             self._session.close(raises=True)
@@ -120,8 +120,10 @@ class nixl_agent(Backends, Closing):
         return nixlXferDList._of(descs, mem_type)
 
     def get_serialized_descs(self, descs: Descriptors) -> bytes:
-        """For a peer's `deserialize_descs`."""
-        return _descriptors.serialize(descs)
+        """For a peer's `deserialize_descs`. It is good while this agent's registrations last."""
+        with translated:
+            stamped = type(descs)(descs.getType(), self._core.stamp(descs._rows))
+        return _descriptors.serialize(stamped)
 
     def deserialize_descs(self, serialized_descs: bytes) -> Descriptors:
         """Checks the bytes, and does not unpickle them."""
@@ -287,6 +289,14 @@ class nixl_agent(Backends, Closing):
         """
         with translated:
             self._core.send(remote_agent_name, notif_msg)
+
+    def fileno(self) -> int:
+        """For `select` and event loops: readable while `get_new_notifs` has something to take.
+
+        That may be only the start of a long notification. Do not read or close it.
+        """
+        with translated:
+            return self._core.descriptor()
 
     def get_new_notifs(self, backends: Sequence[str] = ()) -> Notifications:
         """Takes what has arrived, by its sender's name. A sender need not have been added."""

@@ -1,0 +1,90 @@
+"""A dead sender's write never lands on a later transfer that has succeeded, by either API."""
+
+import contextlib
+import mmap
+import os
+
+import numpy as np
+import pytest
+from agents import PAGE, Rank
+from engines import Far, Near
+from mooncake_senders_test import ONES, DeliveringRelay
+from support import eventually, private_host
+
+
+class Doomed(Rank):
+    def write(self, metadata, page, fill, waits):
+        self.pool[0] = fill
+        self.there = self.agent.prep_xfer_dlist(
+            self.agent.add_remote_agent(metadata), [page], "DRAM"
+        )
+        (self.move if waits else self.start)("WRITE", [0], [0])
+
+
+@pytest.fixture
+def behind_a_relay(tmp_path, monkeypatch):
+    """Makes a receiver, and the relay before it, which holds a write of ones."""
+
+    def make(kind, *arguments):
+        lane, settings = f"{private_host()}:7000", tmp_path / "stile.toml"
+        relay = relays.enter_context(DeliveringRelay(lane))
+        settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
+        with monkeypatch.context() as patch:
+            patch.setenv("STILE_CONFIG", str(settings))
+            return kind(*arguments), relay
+
+    with contextlib.ExitStack() as relays:
+        yield make
+
+
+def kill_in_mid_write(doomed, receiver, page, relay):
+    doomed.write(receiver.agent.get_agent_metadata(), page, 1, False)
+    eventually(lambda: relay.holds)
+    doomed.kill()
+    relay.refuse(False)
+
+
+@pytest.mark.parametrize("later", ["WRITE", "READ"])
+@pytest.mark.parametrize("is_a_first_contact", [True, False])
+def test_by_nixl(behind_a_relay, rank, spawn, later, is_a_first_contact):
+    receiver, relay = behind_a_relay(rank, "receiver")
+    other, doomed = rank("other", seed=1), spawn(Doomed, "doomed")
+    other.meet(receiver)
+    receiver.meet(other)
+    if not is_a_first_contact:  # Then the living sender's ticket is the older.
+        other.move("WRITE", [1], [1])
+        doomed.write(receiver.agent.get_agent_metadata(), receiver.pages[2], 2, True)
+    kill_in_mid_write(doomed, receiver, receiver.pages[0], relay)
+    (other if later == "WRITE" else receiver).move(later, [0], [0])
+    relay.deliver()
+    assert (receiver.pool[0] == other.pool[0]).all()
+
+
+def test_by_nixl_through_another_mapping_of_the_same_file(behind_a_relay, rank, spawn):
+    receiver, relay = behind_a_relay(rank, "receiver")
+    other, doomed = rank("other", seed=1), spawn(Doomed, "doomed")
+    with open(os.memfd_create("pool"), "r+b") as file:
+        file.truncate(PAGE)
+        views = [np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8) for _ in range(2)]
+    receiver.pages = [(view.ctypes.data, PAGE, 0) for view in views]
+    receiver.views = views  # For as long as its agent lasts.
+    receiver.agent.register_memory(receiver.pages, "DRAM")
+    other.meet(receiver)
+    kill_in_mid_write(doomed, receiver, receiver.pages[0], relay)
+    other.move("WRITE", [0], [1])
+    relay.deliver()
+    assert (views[0] == other.pool[0]).all()
+
+
+def test_by_mooncake_on_the_receivers_own_read(behind_a_relay, spawn):
+    receiver, relay = behind_a_relay(Near)
+    other, doomed = Near(), Far(spawn).register()
+    other.pool[:PAGE] = 2
+    assert doomed.process.call("write_bytes_to_buffer", doomed.base, ONES, PAGE) == 0
+    write = relay.address, doomed.base, receiver.base, PAGE
+    assert doomed.process.call("transfer_submit_write", *write) > 0
+    eventually(lambda: relay.holds)
+    doomed.process.kill()
+    assert receiver.engine.transfer_sync_read(other.name, receiver.base, other.base, PAGE) == 0
+    relay.deliver()
+    assert receiver.read(0, PAGE) == other.read(0, PAGE)
