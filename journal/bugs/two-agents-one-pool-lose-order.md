@@ -1,6 +1,6 @@
 # WRITEs into the same bytes land out of order if they go to two agents of one process
 
-**Status:** fixed in part: writes through two mappings of one file still land out of order in the plugin, and so do those through two mappings of a device or a System V segment.
+**Status:** fixed in part: writes through two mappings of a device or a System V segment still land out of order.
 
 **Found by** an independent model that tested NIXL and vLLM.
 
@@ -28,4 +28,4 @@
 
 **Test.** bindings/python/tests/nixl_mappings_test.py, whose first two fail without the fix.
 
-**Left.** The plugin of 0.3.0 refuses a region's metadata unless it has exactly one registration, so this encoding cannot serve there. No other was tried. It is an expected failure in tests/nixl/known_issues_test.cpp, which plans as the plugin does, without NIXL.
+**The plugin** does the same from 0.4.0 on. That of 0.3.0 refuses a region's metadata unless it has exactly one registration, so it now refuses a newer peer's shared mappings, with an error. tests/nixl/plugin_calls_test.cpp plans as the plugin does, without NIXL. The plugin's own lines were compiled against NIXL's headers, and not run.

@@ -75,6 +75,7 @@ std::optional<std::uint64_t> Ledger::open(std::uint64_t writer, bool exclusive, 
   const std::lock_guard lock(mutex_);
   const auto ticket = add_ticket(writer, now);
   if (ticket == open_.end()) return std::nullopt;
+  unstamped_.insert(unstamped_.end(), ticket->first);
   if (!exclusive) return ticket->first;
   exclusive_ = ticket->first;
   // They would go on overtaking it.
@@ -166,7 +167,9 @@ bool Ledger::begin_own(Copy& copy, Instant now) {
 void Ledger::enlist(Copy& copy) {
   ++copying_[copy.ticket_];
   copy.files_ = files_;
-  copy.oldest_live_ = young_ ? oldest_live() : run_start_;
+  // A standing ticket that is not copying will record nothing below the newest one given.
+  copy.oldest_live_ = std::min(copying_.begin()->first, newest_given_.load());
+  if (!unstamped_.empty()) copy.oldest_live_ = std::min(copy.oldest_live_, *unstamped_.begin());
   copy.has_chores_ =
       young_ && (young_->size >= kFewRanges || !young_->writers.contains(copy.author_.ticket));
   copy.is_open_.store(true, std::memory_order_relaxed);
@@ -262,6 +265,7 @@ void Ledger::close(OpenTickets::iterator first, OpenTickets::iterator last) {
   for (Copy& copy : copies_) {
     if (first->first <= copy.ticket_ && copy.ticket_ <= newest) copy.is_open_ = false;
   }
+  unstamped_.erase(unstamped_.lower_bound(first->first), unstamped_.upper_bound(newest));
   open_.erase(first, last);
 }
 

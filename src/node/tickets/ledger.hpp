@@ -14,6 +14,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -63,8 +64,9 @@ class Ledger final : public CallHandler {
     Author author_;  // What its bytes are recorded under: that ticket, or a stamp.
     bool is_standing_ = false;
     std::shared_ptr<const FilePlaces> files_;
-    std::uint64_t oldest_live_ = 0;  // No ticket below it was open or copying as this began.
-    bool has_chores_ = false;        // Its first admission must take the ledger's lock.
+    std::uint64_t oldest_live_ =
+        0;                     // Nothing was being recorded below it as this began, nor will be.
+    bool has_chores_ = false;  // Its first admission must take the ledger's lock.
     std::atomic<bool> is_open_{false};
 
     // These change under the ledger's lock, or under `mutex_` while it is not stopped.
@@ -143,6 +145,7 @@ class Ledger final : public CallHandler {
 
   mutable Mutex mutex_;
   OpenTickets open_;
+  std::set<std::uint64_t> unstamped_;  // Those of them that are not standing.
   boost::intrusive::list<Copy> copies_;
   std::map<std::uint64_t, std::size_t> copying_;  // How many of those each ticket has.
   Author newest_;                                 // A ticket or a stamp.
