@@ -121,6 +121,18 @@ stile_status stile_outbox_flush(stile_outbox* outbox, int64_t timeout_ns) {
   return guard({outbox}, [&] { return report_outcome(outbox->outbox.flush(timeout(timeout_ns))); });
 }
 
+stile_status stile_outbox_flush_released(stile_outbox* outbox, int64_t timeout_ns, uint64_t* ids,
+                                         size_t capacity, size_t* count) {
+  return guard({outbox, count, capacity > 0 ? ids : static_cast<void*>(count)}, [&] {
+    *count = 0;
+    UntilReleased until;
+    const Status outcome = outbox->outbox.flush(until, timeout(timeout_ns));
+    *count = until.unreleased.size();
+    for (std::size_t at = 0; at < capacity && at < *count; ++at) ids[at] = until.unreleased[at].id;
+    return report_outcome(outcome);
+  });
+}
+
 int stile_outbox_state(const stile_outbox* outbox) {
   return outbox != nullptr ? static_cast<int>(outbox->outbox.state()) : 0;
 }

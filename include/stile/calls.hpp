@@ -42,6 +42,8 @@ enum class Service : std::uint16_t {
   keys,
   /// Every node after 0.3.0 has it. The request is empty, and the result is an Intake.
   intake,
+  /// Which of an outbox's blocks have been released. A node has it from its first inbox on.
+  releases = 16,
   first_free = 1024,
 };
 

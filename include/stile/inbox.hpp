@@ -105,8 +105,9 @@ class Inbox {
   [[nodiscard]] Doorbell& doorbell() const;
 
   /// On return no more bytes land, and senders get not_found. Blocks that had arrived can still be
-  /// received, since their senders were told so. The destructor closes it too.
-  void close();
+  /// received, since their senders were told so. It gives how many of those are left, or 0 if an
+  /// agent keeps them. The destructor closes it too, and reports on stderr any that it drops.
+  std::size_t close();
 
  private:
   explicit Inbox(std::shared_ptr<handoff::BlockStore> store);

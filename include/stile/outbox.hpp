@@ -5,7 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "stile/address.hpp"
 #include "stile/doorbell.hpp"
@@ -29,6 +31,21 @@ struct OutboxOptions {
   Doorbell* doorbell = nullptr;
 };
 
+struct UnreleasedBlock {
+  std::uint64_t number = 0;  ///< As Delivery::number().
+  std::uint64_t id = 0;
+};
+
+/// One flush that waits for the receiver. After try_again, pass it again to go on with that flush.
+struct UntilReleased {
+  /// Its blocks that are not known to have been released, the oldest first. Of those that never
+  /// will be, an outbox remembers 65,536.
+  std::vector<UnreleasedBlock> unreleased;
+  /// The numbers of the blocks that it speaks for. The first call sets them.
+  std::uint64_t from = 0;
+  std::optional<std::uint64_t> to;
+};
+
 /// What becomes of one block. Copies stand for the same one, and any thread may use them. Dropping
 /// the last does not cancel it. They may outlive their Outbox.
 ///
@@ -40,6 +57,9 @@ struct OutboxOptions {
 class Delivery {
  public:
   explicit Delivery(std::shared_ptr<handoff::OutgoingBlock> block);
+
+  /// How many blocks its outbox had accepted before it.
+  [[nodiscard]] std::uint64_t number() const;
 
   /// Once it is, well or badly, its memory is the caller's again.
   [[nodiscard]] bool done() const;
@@ -83,6 +103,16 @@ class Outbox {
   /// first failure among them that no flush had given when it began, not counting
   /// Delivery::cancel().
   [[nodiscard]] Status flush(std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max());
+
+  /// Sleeps until the receiver has released every block sent before it, or gives try_again. If some
+  /// never will be, or that cannot be learnt, it gives why, once the rest have been. Keep a block's
+  /// bytes until then, to be able to send it again; but its receiver may have used it.
+  ///
+  /// It speaks for the blocks since the last such flush that ended, but for Delivery::cancel().
+  [[nodiscard]] Status flush(UntilReleased& until,
+                             std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max());
+  /// What such a flush would list now. It asks nothing, so it can lag by 64 MiB or 256 blocks.
+  [[nodiscard]] std::vector<UnreleasedBlock> unreleased() const;
 
   /// `held` while the inbox has no slot for it, and `done` while it has no block.
   [[nodiscard]] TransferState state() const;

@@ -30,6 +30,12 @@ InboxStatus Tally::inbox() {
   return inbox_status_ ? inbox_status_() : InboxStatus();
 }
 
+std::shared_ptr<void> Tally::release_book(const std::function<std::shared_ptr<void>()>& make) {
+  const std::lock_guard lock(making_);
+  if (!release_book_) release_book_ = make();
+  return release_book_;
+}
+
 void Tally::describe(Snapshot& snapshot) {
   snapshot.transfers = transfers.read();
   snapshot.outbox_blocks = blocks.read();

@@ -36,6 +36,9 @@ class Tally {
   void watch(const void* inbox, std::function<InboxStatus()> status);
   /// All zeros if there is none.
   [[nodiscard]] InboxStatus inbox();
+  /// Keeps what the node's first inbox has made, for its successors and until the node has gone.
+  [[nodiscard]] std::shared_ptr<void> release_book(
+      const std::function<std::shared_ptr<void>()>& make);
   void describe(Snapshot& snapshot);
 
   Work transfers;
@@ -45,6 +48,8 @@ class Tally {
   std::mutex mutex_;
   const void* inbox_ = nullptr;
   std::function<InboxStatus()> inbox_status_;
+  std::mutex making_;
+  std::shared_ptr<void> release_book_;
 };
 
 }  // namespace stile::node

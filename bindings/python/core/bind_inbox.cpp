@@ -131,10 +131,10 @@ class OwnedInbox {
     return Owned<Bell>("inbox", std::shared_ptr<Doorbell>(inbox_, &inbox_->doorbell()));
   }
 
-  void close() {
-    const bool has_blocks =
-        ask([this] { return inbox_->close(), inbox_->wait({}); }, true).has_value();
-    if (!has_blocks) pool_ = std::make_shared<Pool>();  // The caller may now free its memory.
+  std::size_t close() {
+    const std::size_t left = ask([this] { return inbox_->close(); }, true);
+    if (left == 0) pool_ = std::make_shared<Pool>();  // The caller may now free its memory.
+    return left;
   }
 
  private:

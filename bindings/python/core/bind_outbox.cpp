@@ -50,6 +50,14 @@ struct Sent {
   std::uint64_t number = 0;  ///< There.
 };
 
+std::vector<std::pair<std::uint64_t, std::uint64_t>> as_pairs(
+    const std::vector<UnreleasedBlock>& blocks) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> pairs;
+  pairs.reserve(blocks.size());
+  for (const UnreleasedBlock& block : blocks) pairs.emplace_back(block.number, block.id);
+  return pairs;
+}
+
 class OwnedOutbox {
  public:
   using Complaint = std::tuple<std::size_t, std::string_view, py::str>;
@@ -104,6 +112,21 @@ class OwnedOutbox {
     if (flush.error) throw Failure(*flush.error);
   }
 
+  /// False if the time ran out.
+  bool flush_released(UntilReleased& until, double seconds) {
+    UntilReleased own = until;  // Python's may be read only with its lock.
+    const Status outcome = [&] {
+      const Unlocked unlocked;
+      return outbox_.flush(own, from_seconds(seconds));
+    }();
+    until = std::move(own);
+    if (!outcome && outcome.error().code() == Errc::try_again) return false;
+    must(outcome);
+    return true;
+  }
+
+  [[nodiscard]] auto unreleased() const { return as_pairs(outbox_.unreleased()); }
+
   /// In a forked child they are the parent's.
   [[nodiscard]] std::optional<Complaint> loss_to_log() {
     if (losses_->unlogged() == 0 || bell_.inherited()) return std::nullopt;
@@ -141,6 +164,7 @@ class OwnedOutbox {
 void bind_outbox(py::module_& module) {
   py::class_<Sent, std::shared_ptr<Sent>>(module, "Delivery")
       .def(py::init<>())
+      .def("number", [](const Sent& self) { return self.get().number(); })
       .def("is_done", &Sent::is_done)
       .def("wait", &Sent::wait)
       .def("raise_error",
@@ -156,6 +180,9 @@ void bind_outbox(py::module_& module) {
   py::class_<Flush, std::shared_ptr<Flush>>(module, "Flush").def("count", [](const Flush& self) {
     return self.count;
   });
+  py::class_<UntilReleased>(module, "UntilReleased")
+      .def(py::init<>())
+      .def("unreleased", [](const UntilReleased& self) { return as_pairs(self.unreleased); });
   py::class_<OwnedOutbox>(module, "Outbox")
       .def(py::init<const OwnedNode&, std::string_view, double>())
       .def("send", &OwnedOutbox::send)
@@ -164,6 +191,8 @@ void bind_outbox(py::module_& module) {
       .def("wait", &OwnedOutbox::wait)
       .def("begin_flush", &OwnedOutbox::begin_flush)
       .def("raise_loss", &OwnedOutbox::raise_loss)
+      .def("flush_released", &OwnedOutbox::flush_released)
+      .def("unreleased", &OwnedOutbox::unreleased)
       .def("loss_to_log", &OwnedOutbox::loss_to_log)
       .def("has_orphaned_loss", &OwnedOutbox::has_orphaned_loss)
       .def("is_settled", &OwnedOutbox::is_settled)

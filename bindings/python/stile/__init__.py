@@ -36,6 +36,7 @@ from ._errors import (
     SystemFailure,
     Timeout,
     TryAgain,
+    UnreleasedBlock,
 )
 from ._grant import Grant
 from ._inbox import Block, Inbox
@@ -77,6 +78,6 @@ __all__ = [
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",
     "Rejected", "BadKey", "OutOfBounds", "Misaligned", "AccessDenied",
     "OutcomeUnknown", "Cancelled", "PeerFailed", "PeerRestarted", "OriginFailed", "DeviceFailed",
-    "Timeout",
+    "Timeout", "UnreleasedBlock",
 ]
 # fmt: on

@@ -1,8 +1,17 @@
 """One exception for each of Stile's error codes."""
 
-from typing import ClassVar
+from collections.abc import Sequence
+from typing import Any, ClassVar, NamedTuple
 
 from . import _core
+
+
+class UnreleasedBlock(NamedTuple):
+    """A block that its receiver is not known to have released."""
+
+    id: int
+    buffer: Any
+    """As it was sent, if the outbox has `keep_buffers`. Otherwise None."""
 
 
 class Error(Exception):
@@ -10,6 +19,9 @@ class Error(Exception):
 
     code: ClassVar[str] = ""
     """The error's name in the C++ API and in the documents, such as "peer_failed"."""
+
+    unreleased: Sequence[UnreleasedBlock] = ()
+    """From `Outbox.flush(until="released")`: the blocks that it is about, the oldest first."""
 
     __module__ = "stile"  # For tracebacks.
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import logging
 import operator
 import sys
 import time
@@ -23,6 +24,7 @@ from ._values import Address
 # For how long views of released blocks may keep every slot. Another thread may be about to let go.
 _LONGEST_JAM_S = 1
 
+_log = logging.getLogger("stile")
 _address_of = functools.lru_cache(maxsize=8192)(Address)
 
 
@@ -126,6 +128,7 @@ class Inbox(Closing):
         self._slots = core.status()["slots"]
         self._jammed_at: float | None = None
         self._put_back: list[Block] = []
+        self._is_closed = False
 
     def status(self) -> InboxStatus:
         """What its slots hold now."""
@@ -180,9 +183,19 @@ class Inbox(Closing):
                 yield await self.receive_async()
 
     def close(self) -> None:
-        """No more bytes land, and senders get NotFound. What had arrived can still be received."""
-        self._core.close()
+        """No more bytes land, and senders get NotFound.
+
+        What had arrived can still be received. A warning is logged if there is any.
+        """
+        left = self._core.close() + len(self._put_back)
         self._siblings.discard(self)
+        if left and not self._is_closed:
+            _log.warning(
+                "an inbox is closed with %d confirmed blocks in it; unless they are received now, "
+                "they are lost",
+                left,
+            )
+        self._is_closed = True
 
     def _wait(self, seconds: float = 0) -> bool:
         if kept := self._core.kept_by_views():

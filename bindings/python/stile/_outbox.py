@@ -2,19 +2,24 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import operator
 from collections.abc import Callable, Generator, Hashable
-from typing import Any
+from typing import Any, Literal
 
 from . import _core, _waiting
 from ._closing import Closing, Owner
-from ._errors import InvalidArgument, Timeout
+from ._errors import Error, InvalidArgument, Timeout, UnreleasedBlock
 from ._memory import Buffer, borrow
 from ._parent import Parent, expect_node
 from ._transfer import TransferState
 from ._values import Address, to_address
 from ._work import DroppableWork, Room
+
+Until = Literal["arrived", "released"]
+
+_LEAST_KEPT = 32  # Below this, nobody looks whether a kept buffer's block has been released.
 
 
 class _OutboxWork(DroppableWork):
@@ -50,6 +55,40 @@ class _OutboxWork(DroppableWork):
         self.finish()
         if self.dropped or self.core.has_orphaned_loss():
             self.report()
+
+
+class _ReleaseFlush:
+    """One flush that waits for the receiver. It keeps the buffers that it may have to name."""
+
+    def __init__(self, work: _OutboxWork, kept: dict[int, Buffer]):
+        self._work, self._kept = work, dict(kept)
+        self._plain, self._until = work.core.begin_flush(), _core.UntilReleased()
+
+    def wait(self, seconds: float = 0) -> bool:
+        try:
+            if not self._work.core.flush_released(self._until, seconds):
+                return False
+        except Error as error:
+            self._end()
+            raise self.name_blocks_in(error) from None
+        self._end()
+        return True
+
+    def name_blocks_in(self, error: Error) -> Error:
+        blocks = self._until.unreleased()
+        error.unreleased = [UnreleasedBlock(id, self._kept.get(number)) for number, id in blocks]
+        return error
+
+    def _end(self) -> None:
+        self._work.has_sent(self._plain.count())
+        with contextlib.suppress(Error):  # The blocks that failed have been named.
+            self._work.core.raise_loss(self._plain)
+
+
+def _awaits_releases(until: Until) -> bool:
+    if until not in ("arrived", "released"):
+        raise InvalidArgument(f'until must be "arrived" or "released", not {until!r}')
+    return until == "released"
 
 
 class Delivery(Owner):
@@ -93,9 +132,16 @@ class Outbox(Closing):
 
     No error sticks. Blocks go on when the outbox is dropped, and failures that nobody has seen are
     logged. The end of a `with` block flushes it, and then closes it.
+
+    With `keep_buffers` it keeps each buffer until the receiver has released the block, so that
+    `flush(until="released")` can hand back the others. They must not change meanwhile.
     """
 
-    def __init__(self, node: Parent, peer: Address | str, *, deadline: float = 2):
+    def __init__(
+        self, node: Parent, peer: Address | str, *, deadline: float = 2, keep_buffers: bool = False
+    ):
+        self._keeps_buffers, self._most_kept = keep_buffers, _LEAST_KEPT
+        self._kept: dict[int, Buffer] = {}
         address = to_address(peer)
         core = _core.Outbox(expect_node(node)._core, address.text, float(deadline))
         self._work = _OutboxWork(node, address, core)
@@ -122,22 +168,44 @@ class Outbox(Closing):
         if work.core.has_orphaned_loss():
             work.report()
         work.core.send(delivery._core, borrow(buffer, writable=False), id)
+        if self._keeps_buffers:
+            self._kept[delivery._core.number()] = buffer
+            if len(self._kept) > self._most_kept:
+                self._let_go_of_released()
         if work.dropped:  # By a finalizer, in the same garbage as the outbox.
             work.drop()
         return delivery
 
-    def flush(self, timeout: float | None = None) -> None:
+    def flush(self, timeout: float | None = None, *, until: Until = "arrived") -> None:
         """Sleeps until every block sent so far is done, or raises Timeout.
 
         Raises the first failure that no wait and no flush had raised when this one began.
+
+        With `until="released"` it waits until the receiver has released them too. An error's
+        `unreleased` then names each block, since the last such flush, of which that is not known.
         """
+        if _awaits_releases(until):
+            released = _ReleaseFlush(self._work, self._kept)
+            try:
+                if _waiting.block(released.wait, timeout):
+                    return
+            finally:
+                self._let_go_of_released()
+            peer = self._work.peer.lanes[0]
+            raise released.name_blocks_in(Timeout(f"peer {peer}: not released after {timeout} s"))
         work, flush = self._work, self._work.core.begin_flush()
         if not _waiting.block(functools.partial(work.has_sent, flush.count()), timeout):
             raise self._timeout(timeout)
         work.core.raise_loss(flush)
 
-    async def flush_async(self) -> None:
+    async def flush_async(self, *, until: Until = "arrived") -> None:
         """As `flush()`, for a task."""
+        if _awaits_releases(until):
+            released, bell = _ReleaseFlush(self._work, self._kept), self._work.node._bell
+            try:
+                return await _waiting.suspend(bell, released.wait, id(released), 0, polls=True)
+            finally:
+                self._let_go_of_released()
         work, flush = self._work, self._work.core.begin_flush()
         count = flush.count()
         await _waiting.suspend(work.node._bell, lambda: work.has_sent(count), id(self), count)
@@ -159,6 +227,12 @@ class Outbox(Closing):
     def _finalize(self) -> None:
         if hasattr(self, "_work"):  # Unless __init__ raised.
             self._work.drop()
+
+    def _let_go_of_released(self) -> None:
+        if numbers := set(self._kept):  # First, since other threads may send meanwhile.
+            for number in numbers.difference(each for each, _ in self._work.core.unreleased()):
+                self._kept.pop(number, None)
+        self._most_kept = 2 * len(self._kept) + _LEAST_KEPT
 
     def _timeout(self, timeout: float | None) -> Timeout:
         why = ", since its inbox is full" if self.state is TransferState.HELD else ""

@@ -20,7 +20,8 @@ stile_status stile_inbox_open(stile_node* node, size_t slots, size_t block_bytes
 stile_status stile_inbox_attach(const char* socket, stile_inbox** inbox);
 /// No more bytes land. Blocks that had arrived can still be received.
 void stile_inbox_close(stile_inbox* inbox);
-/// Closes it first. Its blocks may outlive it.
+/// Closes it first, and reports on stderr any blocks that nobody has received. The others may
+/// outlive it.
 void stile_inbox_free(stile_inbox* inbox);
 
 /// A block that has arrived, in its slot.
@@ -61,6 +62,12 @@ STILE_NODISCARD stile_status stile_outbox_send(stile_outbox* outbox, const void*
 /// Sleeps until every block sent before it is done, or gives STILE_TIMED_OUT. Otherwise it gives
 /// the first failure that no earlier flush has given.
 stile_status stile_outbox_flush(stile_outbox* outbox, int64_t timeout_ns);
+/// Sleeps until the receiver has released every block sent before it, or gives STILE_TIMED_OUT. If
+/// some never will be, or that cannot be learnt, it gives why, and no later call speaks for them.
+/// `count` gets how many are not known to have been released, and `ids` the oldest `capacity` of
+/// them. Keep a block's bytes until then, to be able to send it again.
+stile_status stile_outbox_flush_released(stile_outbox* outbox, int64_t timeout_ns, uint64_t* ids,
+                                         size_t capacity, size_t* count);
 /// STILE_TRANSFER_HELD while the inbox has no slot for it, and STILE_TRANSFER_DONE while it is
 /// idle.
 int stile_outbox_state(const stile_outbox* outbox);

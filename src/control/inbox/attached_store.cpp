@@ -61,10 +61,10 @@ class AttachedStore final : public handoff::BlockStore {
   }
 
   // The connection stays, since its end would release the blocks that the program still has.
-  void close() override {
+  std::size_t close() override {
     const std::lock_guard lock(asking_);
-    if (std::exchange(closed_, true)) return;
-    doorbell().ring();
+    if (!std::exchange(closed_, true)) doorbell().ring();
+    return 0;
   }
 
   [[nodiscard]] std::span<std::byte> memory() const override { return file_.memory(); }

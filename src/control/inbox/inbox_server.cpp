@@ -81,7 +81,8 @@ class BlockLender {
       programs_.remove_if([&](Program& program) {
         if (polled++->revents == 0 || serve(program)) return false;
         settle();
-        for (std::size_t slot = 0; slot < holders_.size(); ++slot) release(program, slot);
+        for (std::size_t slot = 0; slot < holders_.size(); ++slot)
+          release(program, slot, Kind::abandon);
         return true;
       });
       if (watched_[2].revents != 0) checksummer_.handle_alarm(settled_);
@@ -130,7 +131,7 @@ class BlockLender {
         return true;
       case Kind::release:
       case Kind::abandon:
-        return release(program, request.offset / file_.block_bytes());
+        return release(program, request.offset / file_.block_bytes(), request.kind);
     }
     return false;
   }
@@ -146,11 +147,12 @@ class BlockLender {
   }
 
   /// False unless that program had the slot.
-  bool release(const Program& program, std::size_t slot) {
+  bool release(const Program& program, std::size_t slot, Kind how) {
     if (slot >= holders_.size() || holders_[slot] != program.number) return false;
     holders_[slot] = 0;
     file_.clear(slot);
-    store_->release(slot * file_.block_bytes());
+    const std::size_t offset = slot * file_.block_bytes();
+    how == Kind::abandon ? store_->abandon(offset) : store_->release(offset);
     return true;
   }
 

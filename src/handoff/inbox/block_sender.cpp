@@ -55,12 +55,13 @@ void BlockSender::feed(Instant now) noexcept {
   count_silence(now);
   do {
     if (must_recover_ && issued_.empty()) recover();
-    if (blocks_.empty() || must_recover_) break;
+    if (is_idle() || must_recover_) break;
     try {
       if (must_reset_) {
         if (issued_.empty()) issue({}, [this](CallResult& /*none*/) { return endpoint_.reset(); });
       } else {
-        send_blocks(now);
+        if (!blocks_.empty()) send_blocks(now);
+        ask_about_releases();
       }
     } catch (const std::bad_alloc&) {
       verdict_ = explain(Errc::origin_failed);
@@ -71,6 +72,7 @@ void BlockSender::feed(Instant now) noexcept {
 }
 
 void BlockSender::send_blocks(Instant now) {
+  if (is_asking_ && !is_resumed_) return;  // No claim may pass the resume.
   if (issued_.empty()) {
     const bool is_due = now >= ask_again_at_.value_or(now);
     if (!is_resumed_) {
@@ -127,6 +129,16 @@ void BlockSender::claim_ahead() {
   }
 }
 
+void BlockSender::ask_about_releases() {
+  const std::optional<ReleaseQuestion> question = blocks_.releases().question();
+  if (!question || is_asking_ || must_recover_) return;
+  is_asking_ = issue(Kind::claim, [&](CallResult& result) {
+    return endpoint_.put_then_call(
+        {}, {Service::releases, std::as_bytes(std::span(&*question, 1)), &result});
+  });
+  if (is_asking_) issued_.back().question = question;
+}
+
 bool BlockSender::call(InboxRequest request, std::span<const Put> puts) {
   request.stream = stream_;
   request.window = static_cast<std::uint16_t>(window());
@@ -168,6 +180,7 @@ void BlockSender::handle_completion(const Completion& completion, Instant now) n
   const Issued issued = issued_.front();
   issued_.pop_front();
   if (issued.kind == Kind::commit) --commits_in_flight_;
+  if (issued.question) is_asking_ = false;
 
   if (!completion.ok() && completion.value == 0) {
     is_in_doubt_ |= issued.kind == Kind::commit;
@@ -179,6 +192,8 @@ void BlockSender::handle_completion(const Completion& completion, Instant now) n
   } else if (is_replaced()) {
     verdict_ = explain(Errc::peer_restarted);
     must_recover_ = must_reset_ = true;
+  } else if (issued.question) {
+    handle_releases(issued, now);
   } else if (completion.value != 0) {
     const auto status = static_cast<Errc>(completion.value);
     handle_refusal(status, now);
@@ -198,7 +213,11 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
                            : news != (kind == Kind::commit ? 1 : 0)) {
     return handle_refusal(Errc::invalid_argument, now);
   }
-  for (; arrived_ < answer->arrived; ++arrived_) blocks_.confirm_oldest();
+  for (; arrived_ < answer->arrived; ++arrived_) {
+    const OutgoingBlock& block = *blocks_.sent().front();
+    blocks_.releases().add({block.ordinal, block.id}, block.bytes.size(), {stream_, arrived_ + 1});
+    blocks_.confirm_oldest();
+  }
   if (kind <= Kind::resume) {
     blocks_.mark_all_waiting();
     is_in_doubt_ = false;
@@ -225,6 +244,14 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
   // Not at any answer: a peer that takes claims and no bytes would then be tried for ever.
   if (news > 0 || slots_.empty()) silence_ = {};
   if (news > 0) recovery_.forget_attempts();
+}
+
+void BlockSender::handle_releases(const Issued& issued, Instant now) {
+  blocks_.releases().handle_answer(*issued.question, issued.result, now);
+  blocks_.doorbell().ring();
+  if (!blocks_.empty()) return;  // Only their own progress ends an outage.
+  recovery_.end_outage();
+  silence_ = {};
 }
 
 void BlockSender::handle_refusal(Errc status, Instant now) {
@@ -284,7 +311,7 @@ void BlockSender::handle_failure(Errc code, Instant now) {
 }
 
 void BlockSender::count_silence(Instant now) {
-  if (blocks_.empty()) {
+  if (is_idle()) {
     busy_since_.reset();
     recovery_.end_outage();
     silence_ = {};
@@ -314,6 +341,10 @@ void BlockSender::give_up(const Error& error) {
   for (const OutgoingBlockList* list : {&blocks_.sent(), &blocks_.waiting()}) {
     while (!list->empty()) blocks_.fail(*list->front(), error);
   }
+  if (blocks_.releases().is_awaited()) {
+    blocks_.releases().lose_all(error.code());
+    blocks_.doorbell().ring();
+  }
   verdict_.reset();
   busy_since_.reset();
   recovery_.end_outage();
@@ -334,18 +365,24 @@ void BlockSender::begin_stream() {
 
 void BlockSender::close() noexcept {
   if (!blocks_.empty()) give_up(explain(Errc::cancelled));
+  blocks_.releases().lose_all(Errc::cancelled);
+  blocks_.doorbell().ring();
 }
 
 Instant BlockSender::due_at() const {
-  if (blocks_.empty()) return kNever;
+  if (is_idle()) return kNever;
   if (recovery_.is_in_outage()) return recovery_.counted_to() + Recovery::kTick;
-  return issued_.empty() ? ask_again_at_.value_or(kNever) : kNever;
+  return issued_.empty() && !blocks_.empty() ? ask_again_at_.value_or(kNever) : kNever;
 }
 
 TransferState BlockSender::state() const {
   if (blocks_.empty()) return TransferState::done;
   if (recovery_.is_in_outage()) return TransferState::retrying;
   return ask_again_at_ && blocks_.sent().empty() ? TransferState::held : TransferState::moving;
+}
+
+bool BlockSender::is_idle() const {
+  return blocks_.empty() && !blocks_.releases().is_awaited();
 }
 
 /// How many of the blocks should have slots now.

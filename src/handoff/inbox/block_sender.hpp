@@ -44,6 +44,7 @@ class BlockSender {
   [[nodiscard]] Instant due_at() const;
 
   [[nodiscard]] TransferState state() const;
+  [[nodiscard]] std::string_view peer_name() const { return peer_name_; }
 
   /// Ends every block. The endpoint must have been closed.
   void close() noexcept;
@@ -55,15 +56,18 @@ class BlockSender {
     std::optional<Kind> kind;  ///< A reset has none.
     std::uint64_t added = 0;   ///< OutgoingBlocks::added() at the time.
     CallResult result{};
+    std::optional<ReleaseQuestion> question{};  ///< If it is one. It is otherwise like a claim.
   };
 
   void send_blocks(Instant now);
   void claim_ahead();
+  void ask_about_releases();
   bool call(InboxRequest request, std::span<const Put> puts = {});
   template <typename Issue>
   bool issue(std::optional<Kind> kind, const Issue& make_call);
 
   void handle_answer(Kind kind, const CallResult& result, Instant now);
+  void handle_releases(const Issued& issued, Instant now);
   void handle_refusal(Errc status, Instant now);
   void handle_no_inbox(std::uint64_t added);
   void handle_failure(Errc code, Instant now);
@@ -72,6 +76,7 @@ class BlockSender {
   void give_up(const Error& error);
   void begin_stream();
 
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] std::size_t window() const;
   [[nodiscard]] bool is_replaced() const;
   [[nodiscard]] Error explain(Errc code, std::string_view detail = {}) const noexcept;
@@ -84,6 +89,7 @@ class BlockSender {
 
   std::deque<Issued> issued_;  // Completions come in this order.
   std::size_t commits_in_flight_ = 0;
+  bool is_asking_ = false;     // About releases.
   bool must_recover_ = false;  // Nothing more is issued until all has completed.
   bool must_reset_ = false;
   bool has_failed_ = false;       // A completion has said so, since the last recovery.

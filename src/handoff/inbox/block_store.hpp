@@ -15,12 +15,20 @@
 
 namespace stile::handoff {
 
+/// As its sender knows it.
+struct BlockName {
+  std::uint64_t process = 0;
+  std::uint64_t stream = 0;
+  std::uint64_t serial = 0;
+};
+
 struct Arrival {
   std::uint64_t id = 0;
   std::shared_ptr<const Address> sender;
   std::size_t offset = 0;
   std::size_t size_bytes = 0;
   std::optional<std::uint64_t> checksum{};  ///< Only for Persistence.
+  BlockName name{};                         ///< Likewise.
 };
 
 /// Any thread may use it.
@@ -33,8 +41,13 @@ class BlockStore {
   [[nodiscard]] virtual Status peek() = 0;
   /// Once for each block that was taken.
   virtual void release(std::size_t offset) noexcept = 0;
+  /// In its place, if the block's sender must not think that it has been used.
+  virtual void abandon(std::size_t offset) noexcept { release(offset); }
   [[nodiscard]] virtual Result<InboxStatus> status() = 0;
-  virtual void close() = 0;
+  /// Gives how many blocks are left in it that only this process can receive.
+  virtual std::size_t close() = 0;
+  /// After that, nobody will take another block.
+  virtual void give_up() noexcept {}
 
   [[nodiscard]] virtual std::span<std::byte> memory() const = 0;
   [[nodiscard]] virtual Doorbell& doorbell() const = 0;

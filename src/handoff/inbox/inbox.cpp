@@ -45,7 +45,7 @@ Inbox& Inbox::operator=(Inbox&& other) noexcept {
 }
 
 Inbox::~Inbox() {
-  close();
+  if (close() > 0) store_->give_up();
 }
 
 Result<Block> Inbox::receive(std::chrono::nanoseconds timeout) const {
@@ -74,8 +74,8 @@ Doorbell& Inbox::doorbell() const {
   return store_->doorbell();
 }
 
-void Inbox::close() {
-  if (store_.usable()) store_->close();
+std::size_t Inbox::close() {
+  return store_.usable() ? store_->close() : 0;
 }
 
 }  // namespace stile

@@ -69,4 +69,26 @@ struct InboxAnswer {
 };
 static_assert(sizeof(InboxAnswer) == kMaxResultBytes);
 
+/// To Service::releases, which nodes before 0.4 lack. peer_restarted means that it does not know.
+struct ReleaseQuestion {
+  std::uint64_t stream = 0;
+  std::uint64_t from = 0;  ///< A serial.
+
+  friend bool operator==(const ReleaseQuestion&, const ReleaseQuestion&) = default;
+};
+
+/// A flush that waits asks at least so often.
+inline constexpr Duration kLongestBetweenQuestions = std::chrono::milliseconds(20);
+
+/// Bit i is for the block with serial `first + i`. If it is in neither set it has been released,
+/// and so have all from the question's up to `first`.
+struct ReleaseAnswer {
+  using Bits = std::array<std::uint64_t, 3>;
+  static constexpr std::size_t kBlocks = 8 * sizeof(Bits);
+
+  std::uint64_t first = UINT64_MAX;
+  Bits held{};
+  Bits lost{};  ///< Nobody is expected to release these any more.
+};
+
 }  // namespace stile::handoff

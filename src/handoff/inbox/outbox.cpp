@@ -11,6 +11,10 @@ namespace stile {
 
 Delivery::Delivery(std::shared_ptr<handoff::OutgoingBlock> block) : block_(std::move(block)) {}
 
+std::uint64_t Delivery::number() const {
+  return block_.inherited() ? 0 : block_->ordinal;
+}
+
 bool Delivery::done() const {
   return block_.inherited() || block_->done;
 }
@@ -76,6 +80,15 @@ Result<Delivery> Outbox::send(std::span<const std::byte> block, std::uint64_t id
 Status Outbox::flush(std::chrono::nanoseconds timeout) {
   if (driver_.inherited()) return Birth::refusal();
   return driver_->flush(timeout);
+}
+
+Status Outbox::flush(UntilReleased& until, std::chrono::nanoseconds timeout) {
+  if (driver_.inherited()) return Birth::refusal();
+  return driver_->flush(until, timeout);
+}
+
+std::vector<UnreleasedBlock> Outbox::unreleased() const {
+  return driver_.usable() ? driver_->unreleased() : std::vector<UnreleasedBlock>();
 }
 
 TransferState Outbox::state() const {

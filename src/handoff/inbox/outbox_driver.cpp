@@ -73,6 +73,43 @@ Status OutboxDriver::flush(Duration timeout) {
   });
 }
 
+Status OutboxDriver::flush(UntilReleased& until, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  ReleaseTracker& releases = blocks_.releases();
+  if (!until.to) {
+    until.from = releases.unreported();
+    until.to = blocks_.added();
+  }
+  const auto waits = [&] {
+    return blocks_.has_any_below(*until.to) || releases.holds_any_below(*until.to);
+  };
+  for (const Instant start = Instant::clock::now(); waits();) {
+    const std::uint32_t seen = blocks_.doorbell().rings();
+    const Instant now = Instant::clock::now();
+    const Instant ask_at = releases.await(now);
+    if (link_) feed(now);
+    if (now - start >= timeout) break;
+    lock.unlock();
+    blocks_.doorbell().wait(seen, std::min(timeout - (now - start), ask_at - now));
+    lock.lock();
+  }
+  until.unreleased = blocks_.unreleased(until.from, *until.to);
+  if (waits()) return fail(Errc::try_again);
+  Status outcome = releases.report(until, sender_.peer_name());
+  // Its list has the failed blocks too, so no plain flush needs to give their error.
+  Flush plain;
+  blocks_.begin(plain);
+  blocks_.forget(plain);
+  plain.count = *until.to;
+  std::ignore = blocks_.report_to(plain);
+  return outcome;
+}
+
+std::vector<UnreleasedBlock> OutboxDriver::unreleased() {
+  const std::lock_guard lock(mutex_);
+  return blocks_.unreleased(blocks_.releases().unreported(), blocks_.added());
+}
+
 TransferState OutboxDriver::state() {
   const std::lock_guard lock(mutex_);
   return sender_.state();

@@ -23,6 +23,8 @@ class OutboxDriver final : private InboxEndpoint {
   /// Waits for the block in the thread's place. False, at once, if another caller does so.
   [[nodiscard]] bool drive(OutgoingBlock& block, Duration timeout);
   [[nodiscard]] Status flush(Duration timeout);
+  [[nodiscard]] Status flush(UntilReleased& until, Duration timeout);
+  [[nodiscard]] std::vector<UnreleasedBlock> unreleased();
   [[nodiscard]] TransferState state();
   [[nodiscard]] std::size_t pending();
   /// The thread must not be left to do this, since it may end that thread.

@@ -1,12 +1,14 @@
 // An outbox's blocks that are not done, and how they end.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <list>
 #include <memory>
 #include <optional>
 
+#include "handoff/inbox/release_tracker.hpp"
 #include "node/tally.hpp"
 #include "stile/outbox.hpp"
 #include "values/bytes.hpp"
@@ -89,6 +91,7 @@ class OutgoingBlocks {
       newest_failed_ = block.ordinal;
       newest_failure_ = error;
     }
+    releases_.lose({block.ordinal, block.id}, error.code());
     end(block, error);
   }
 
@@ -101,16 +104,33 @@ class OutgoingBlocks {
     flush.error = unreported_;
     flushes_.push_back(flush);
   }
-  [[nodiscard]] Status report_to(const Flush& flush) {
+  [[nodiscard]] bool has_any_below(std::uint64_t ordinal) const {
     const OutgoingBlockList& oldest = sent_.empty() ? waiting_ : sent_;
-    if (!oldest.empty() && oldest.front()->ordinal < flush.count)
-      return stile::fail(Errc::try_again);
+    return !oldest.empty() && oldest.front()->ordinal < ordinal;
+  }
+  [[nodiscard]] Status report_to(const Flush& flush) {
+    if (has_any_below(flush.count)) return stile::fail(Errc::try_again);
     if (!flush.error) return {};
     // A later block's failure is for a later flush.
     unreported_ = unreported_ && newest_failed_ >= flush.count ? newest_failure_ : std::nullopt;
     return tl::unexpected(*flush.error);
   }
   void forget(Flush& flush) { flushes_.erase(flushes_.iterator_to(flush)); }
+
+  [[nodiscard]] ReleaseTracker& releases() { return releases_; }
+  /// With the pending ones, in order.
+  [[nodiscard]] std::vector<UnreleasedBlock> unreleased(std::uint64_t from,
+                                                        std::uint64_t to) const {
+    std::vector<UnreleasedBlock> blocks;
+    releases_.list(from, to, blocks);
+    for (const OutgoingBlockList* list : {&sent_, &waiting_}) {
+      for (const auto& block : *list) {
+        if (block->ordinal < to) blocks.push_back({block->ordinal, block->id});
+      }
+    }
+    std::ranges::sort(blocks, {}, &UnreleasedBlock::number);
+    return blocks;
+  }
 
  private:
   void end(OutgoingBlock& block, std::optional<Error> error) {
@@ -138,6 +158,7 @@ class OutgoingBlocks {
   std::uint64_t newest_failed_ = 0;  // An ordinal.
   std::optional<Error> newest_failure_;
   boost::intrusive::list<Flush> flushes_;
+  ReleaseTracker releases_;
 };
 
 }  // namespace stile::handoff

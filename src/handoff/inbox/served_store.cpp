@@ -2,17 +2,24 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <cinttypes>
+#include <cstdio>
 #include <mutex>
 
+#include "handoff/inbox/release_book.hpp"
 #include "handoff/inbox/slot_table.hpp"
 #include "node/mutex.hpp"
 #include "node/tally.hpp"
 #include "os/pages.hpp"
+#include "os/uncancellable.hpp"
 #include "stile/node.hpp"
 
 namespace stile {
 namespace handoff {
 namespace {
+
+/// A program may receive what is left once it has closed its inbox. Senders wait so long for that.
+constexpr Duration kTimeToDrain = std::chrono::seconds(2);
 
 class ServedStore final : public BlockStore, public CallHandler {
  public:
@@ -26,10 +33,19 @@ class ServedStore final : public BlockStore, public CallHandler {
       : ground_(std::move(ground)),
         doorbell_(*options.doorbell),
         region_(std::move(region)),
-        table_(region_, options.slots, options.block_bytes) {}
+        table_(region_, options.slots, options.block_bytes),
+        block_bytes_(options.block_bytes),
+        occupants_(options.slots) {}
 
   [[nodiscard]] Status serve(Node& node, Persistence persistence) {
     checksum_ = persistence.checksum;
+    book_ = ReleaseBook::of(node, occupants_.size());
+    persistence.record = [this, record = std::move(persistence.record)](const Arrival& block) {
+      book_->add(block.name);
+      if (record && !record(block)) return false;
+      occupant_at(block.offset) = {block.name, true};
+      return true;
+    };
     table_.persist(std::move(persistence));
     Result<Serving> serving = node.serve(Service::inbox, *this);
     if (!serving) {
@@ -56,7 +72,13 @@ class ServedStore final : public BlockStore, public CallHandler {
 
   Result<Arrival> take() override {
     const std::lock_guard lock(mutex_);
-    return readiness().map([this] { return table_.take(); });
+    return readiness().map([this] {
+      Arrival block = table_.take();
+      Occupant& occupant = occupant_at(block.offset);
+      occupant.is_ready = false;
+      if (is_draining_) book_->lose(occupant.name, kNever);
+      return block;
+    });
   }
   Status peek() override {
     const std::lock_guard lock(mutex_);
@@ -64,6 +86,12 @@ class ServedStore final : public BlockStore, public CallHandler {
   }
   void release(std::size_t offset) noexcept override {
     const std::lock_guard lock(mutex_);
+    book_->release(occupant_at(offset).name);
+    table_.release(offset, Instant::clock::now());
+  }
+  void abandon(std::size_t offset) noexcept override {
+    const std::lock_guard lock(mutex_);
+    book_->lose(occupant_at(offset).name, Instant());
     table_.release(offset, Instant::clock::now());
   }
   Result<InboxStatus> status() override {
@@ -72,17 +100,50 @@ class ServedStore final : public BlockStore, public CallHandler {
   }
 
   // Commits end first, as they do when the node ends. So no block arrives after `closed` is given.
-  void close() override {
+  std::size_t close() override {
     const std::lock_guard lock(closing_);
     serving_.reset();
     tally_->watch(this, nullptr);
     region_.revoke();  // This rings the doorbell.
+    book_->linger();
+    const std::lock_guard table_lock(mutex_);
+    if (!std::exchange(is_draining_, true)) lose_ready(Instant::clock::now() + kTimeToDrain);
+    return table_.ready();
+  }
+
+  void give_up() noexcept override {
+    std::unique_lock lock(mutex_);
+    const std::size_t count = table_.ready();
+    if (count == 0) return;
+    lose_ready(Instant());
+    const Arrival oldest = table_.take();
+    lock.unlock();
+    const os::Uncancellable uncancellable;
+    std::fprintf(
+        stderr,
+        "stile: an inbox is dropped with %zu confirmed blocks that nobody has received; the "
+        "oldest has id %" PRIu64 "\n",
+        count, oldest.id);
   }
 
   [[nodiscard]] std::span<std::byte> memory() const override { return region_.memory(); }
   [[nodiscard]] Doorbell& doorbell() const override { return doorbell_; }
 
  private:
+  struct Occupant {
+    BlockName name;
+    bool is_ready = false;
+  };
+
+  [[nodiscard]] Occupant& occupant_at(std::size_t offset) {
+    return occupants_[offset / block_bytes_];
+  }
+  void lose_ready(Instant at) {
+    for (const Occupant& each : occupants_) {
+      if (each.is_ready) book_->lose(each.name, at);
+    }
+  }
+
   // If the slot changes hands meanwhile, so does its key, and the commit is refused.
   [[nodiscard]] std::optional<std::uint64_t> checksum_of(const Address& sender, Bytes request) {
     if (!checksum_) return std::nullopt;
@@ -105,6 +166,10 @@ class ServedStore final : public BlockStore, public CallHandler {
   std::atomic<bool> must_ring_{false};
   node::Mutex mutex_;
   SlotTable table_;
+  const std::size_t block_bytes_;
+  std::vector<Occupant> occupants_;  // The latest of each slot.
+  bool is_draining_ = false;
+  std::shared_ptr<ReleaseBook> book_;
   std::mutex closing_;
   std::optional<Serving> serving_;
   std::shared_ptr<node::Tally> tally_;

@@ -172,7 +172,12 @@ Errc SlotTable::commit(Stream& stream, const InboxRequest& request,
                        std::optional<std::uint64_t> checksum) {
   if (const Errc status = check_commit(stream, request); status != Errc::ok) return status;
   Slot& slot = stream.granted.front();
-  Arrival arrival{request.id, stream.sender, slot.arrival.offset, request.size_bytes, checksum};
+  Arrival arrival{request.id,
+                  stream.sender,
+                  slot.arrival.offset,
+                  request.size_bytes,
+                  checksum,
+                  {stream.sender->incarnation, stream.number, request.serial}};
   try {
     if (record_ && !record_(arrival)) return Errc::out_of_bounds;
   } catch (const std::bad_alloc&) {

@@ -1,0 +1,136 @@
+"""A sender learns which blocks its receiver has finished with."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+import threading
+import weakref
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stile
+from agent_faults_test import Agent
+from support import PATIENCE_S
+
+Boxes = tuple[stile.Outbox, stile.Inbox]
+
+
+@pytest.fixture
+def boxes() -> Iterator[Boxes]:
+    with stile.Node() as sender, stile.Node() as receiver, stile.Inbox(receiver, 8, 64) as inbox:
+        with stile.Outbox(sender, receiver.address, keep_buffers=True) as outbox:
+            yield outbox, inbox
+
+
+def test_a_close_with_blocks_left_is_logged_and_their_sender_gets_them_back(
+    boxes: Boxes, caplog: pytest.LogCaptureFixture
+) -> None:
+    outbox, inbox = boxes
+    for number in range(3):
+        outbox.send(bytes([number]) * 8, 10 + number).wait(PATIENCE_S)
+    inbox.receive(PATIENCE_S).release()
+    inbox.close()
+    assert "2 confirmed blocks" in caplog.text
+    with pytest.raises(stile.Closed, match="ids 11, 12") as raised:
+        outbox.flush(PATIENCE_S, until="released")
+    assert raised.value.unreleased == [(11, b"\1" * 8), (12, b"\2" * 8)]
+    outbox.flush(PATIENCE_S, until="released")
+
+
+def test_a_timeout_names_the_blocks_and_a_task_can_wait_for_them(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    outbox.send(array := np.zeros(8), 5).wait(PATIENCE_S)
+    kept = weakref.ref(array)
+    del array
+    with pytest.raises(stile.Timeout) as raised:
+        outbox.flush(0.01, until="released")
+    assert [block.id for block in raised.value.unreleased] == [5]
+    raised.value.unreleased = ()
+    del raised
+    assert kept() is not None
+
+    async def both() -> None:
+        flush = asyncio.create_task(outbox.flush_async(until="released"))
+        await asyncio.sleep(0.01)
+        assert not flush.done()
+        inbox.receive(PATIENCE_S).release()
+        await asyncio.wait_for(flush, PATIENCE_S)
+
+    asyncio.run(both())
+    assert not outbox._kept
+
+
+def test_kept_buffers_do_not_pile_up_with_no_flush(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    kept = []
+    for _ in range(3000):
+        outbox.send(array := np.zeros(8)).wait(PATIENCE_S)
+        kept.append(weakref.ref(array))
+        inbox.receive(PATIENCE_S).release()
+    assert sum(each() is not None for each in kept) < 700
+
+
+def test_a_block_that_failed_is_named_and_raised_once(boxes: Boxes) -> None:
+    outbox, _ = boxes
+    outbox.send(bytes(65), 1)
+    with pytest.raises(stile.InvalidArgument) as raised:
+        outbox.flush(PATIENCE_S, until="released")
+    assert raised.value.unreleased == [stile.UnreleasedBlock(1, bytes(65))]
+    outbox.flush()
+    with pytest.raises(stile.InvalidArgument, match="until must be"):
+        outbox.flush(until="taken")  # type: ignore[arg-type]
+
+
+DIES = """
+import os, sys, stile
+inbox = stile.Inbox.attach(sys.argv[1])
+inbox.receive().release()
+block = inbox.receive()
+os._exit(0)
+"""
+
+
+def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) -> None:
+    agent = Agent(tmp_path)
+    agent.start()
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            for number in range(2):
+                outbox.send(b"block", number)
+            subprocess.run([sys.executable, "-c", DIES, agent.socket], timeout=PATIENCE_S)
+            with pytest.raises(stile.Closed) as raised:
+                outbox.flush(PATIENCE_S, until="released")
+            assert raised.value.unreleased == [(1, None)]
+    finally:
+        agent.end(signal.SIGKILL)
+
+
+def test_under_lane_faults_the_unreleased_blocks_are_named_exactly() -> None:
+    count, used, held = 6000, 5950, []
+
+    def use() -> None:
+        for _ in range(used):
+            block = inbox.receive(PATIENCE_S)
+            if block.id % 500 == 0:
+                held.append(block)
+            else:
+                block.release()
+            if block.id % 200 == 0:
+                sender.faults.kill(lane=block.id // 200 % 3, seconds=0.01)
+
+    with stile.Node() as sender, stile.Node() as receiver, stile.Inbox(receiver, 128, 64) as inbox:
+        outbox = stile.Outbox(sender, receiver.address, deadline=PATIENCE_S)
+        thread = threading.Thread(target=use)
+        thread.start()
+        for number in range(count):
+            outbox.send(b"block", number)
+        outbox.flush(PATIENCE_S)
+        thread.join()
+        inbox.close()
+        with pytest.raises(stile.Timeout) as raised:
+            outbox.flush(3, until="released")
+        named = [block.id for block in raised.value.unreleased]
+        assert named == [*range(0, used, 500), *range(used, count)]
