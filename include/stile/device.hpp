@@ -14,6 +14,10 @@ namespace stile {
 /// begins on a device and runs off its allocation is invalid_argument.
 [[nodiscard]] Result<std::optional<int>> device_of(std::span<const std::byte> memory);
 
+/// invalid_argument if that CUstream or cudaStream_t is capturing a graph. Unlike a question about
+/// one of its events, this leaves the capture sound.
+[[nodiscard]] Status check_outside_capture(void* stream);
+
 /// A copy that a hung device was given cannot be recalled, even by closing the node. Make one of
 /// these before lending memory to Stile, and ask it before freeing that memory.
 class DeviceWatch {

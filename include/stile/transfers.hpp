@@ -49,6 +49,9 @@ struct TransferOptions {
   /// start off. The call waits for a thread to see to that, for up to two seconds if the driver is
   /// stuck.
   void* after = nullptr;
+  /// The stream on which it was recorded. If that is capturing, the call is refused, and the graph
+  /// is unharmed. Without this only the event can tell, and to ask it spoils the capture.
+  void* after_stream = nullptr;
 };
 
 enum class TransferState : std::uint8_t {

@@ -307,7 +307,9 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
     if (issued.job != nullptr && issued.job->abandoned) advance(*issued.job);
     return;
   }
-  const bool refused = issued.kind == Kind::pages && completion.value != 0;
+  // A reset is refused while a hung copy may land, which its own transfer has reported.
+  const bool refused = (issued.kind == Kind::pages || completion.code == Errc::device_failed) &&
+                       completion.value != 0;
   if (!completion.ok() && !refused && state_ != State::draining)
     handle_error(issued, completion.code);
   if (state_ == State::draining) {

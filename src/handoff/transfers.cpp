@@ -5,6 +5,7 @@
 #include "handoff/dispatcher.hpp"
 #include "handoff/gated_transfers.hpp"
 #include "node/node_core.hpp"
+#include "stile/device.hpp"
 
 namespace stile {
 namespace {
@@ -30,6 +31,10 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   }
   if (options.urgent && pages->direction() == Direction::push) {
     return fail(Errc::invalid_argument, "only a pull can be urgent");
+  }
+  if (options.after_stream != nullptr) {
+    if (const Status runs = check_outside_capture(options.after_stream); !runs)
+      return tl::unexpected(runs.error());
   }
   auto job = std::make_shared<handoff::Job>();
   job->dispatcher = dispatcher.share();

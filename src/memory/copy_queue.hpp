@@ -21,7 +21,9 @@ class CopyQueue {
     // The thread's, until it has ended the copy.
     Copy copy;
     Errc code = Errc::ok;
-    cuda::Event held = nullptr;  // From Recordings, until it has fired.
+    cuda::Event held = nullptr;       // From Recordings, until it has fired.
+    Instant first_asked_at = kNever;  // About its event.
+    Instant ask_again_at{};
 
     std::atomic<bool> awaits_event{copy.after != nullptr};
     /// The thread has yet to take hold of its event's recording.

@@ -24,6 +24,11 @@ constexpr std::size_t kBatchBytes = 2 << 20;
 constexpr Duration kShortestNap = 20us;
 constexpr Duration kLongestNap = 1ms;
 
+// Events mostly fire in the order of their copies, so only the oldest is asked about at every turn.
+// Each other is asked after a quarter of the time that it has waited, up to this much for each one
+// that waits.
+constexpr Duration kLongestPauseForEach = 125us;
+
 std::size_t size_of(const Copy& copy) {
   std::size_t bytes = 0;
   for (const DevicePages& pages : copy.pages) bytes += pages.count * pages.page_bytes;
@@ -159,14 +164,23 @@ bool CopyThread::review_pending() {
     if (event != asked) answer = driver_.query_event(asked = event);
     return answer;
   };
+  const Instant now = Instant::clock::now();
+  const Duration longest_pause = kLongestPauseForEach * std::ssize(pending_);
+  bool is_oldest = true;
   const auto ends = [&](const Job& job) {
     if (job->cancelled) {
       job->code = Errc::cancelled;
     } else if (job->code == Errc::ok) {
       // Once a copy has been reported as failed, its event may have been destroyed.
       if (!job->awaits_event || !queue_->is_open()) return false;
+      if (!is_oldest && now < job->ask_again_at && job->copy.after != asked) return false;
       if (ask(job->copy.after) == Code::ok && job->held != nullptr) ask(job->held);
-      if (answer == Code::not_ready) return false;
+      if (answer == Code::not_ready) {
+        is_oldest = false;
+        job->first_asked_at = std::min(job->first_asked_at, now);
+        job->ask_again_at = now + std::min((now - job->first_asked_at) / 4, longest_pause);
+        return false;
+      }
       if (answer != Code::ok) job->code = blame_for(answer);
     }
     recordings_.let_go(job->held);

@@ -21,11 +21,13 @@ enum class Code : int {
   no_device = 100,
   invalid_handle = 400,
   not_ready = 600,
+  implicit_capture = 906,
   captured_event = 907,
 };
 
 enum class Attribute : int {
   memory_type = 2,
+  sync_memops = 6,
   device = 9,
   range_start = 11,
   range_size = 12,
@@ -36,6 +38,8 @@ enum class Attribute : int {
 inline constexpr unsigned kDeviceMemory = 2;
 inline constexpr unsigned kNonBlockingStream = 1;
 inline constexpr unsigned kUntimedEvent = 2;
+/// A context's flag, from CUDA 12.1 on: Attribute::sync_memops for all its memory.
+inline constexpr unsigned kContextSyncsMemops = 0x80;
 inline constexpr int kRelaxedCapture = 2;
 inline constexpr int kReadInStreamOrder = 1;
 /// Without it a batch may be copied by a kernel, and so wait for the application's.
@@ -53,11 +57,14 @@ struct Calls {
   Code (*error_name)(Code, const char**);
   Code (*exchange_capture_mode)(int*);
   Code (*pointer_attributes)(unsigned count, const Attribute*, void** values, Address);
+  Code (*set_pointer_attribute)(const void* value, Attribute, Address);
 
   Code (*get_device)(int* device, int ordinal);
   Code (*device_attribute)(int* value, int attribute, int device);
   Code (*retain_context)(Context*, int device);
   Code (*release_context)(int device);
+  Code (*context_state)(int device, unsigned* flags, int* is_active);
+  Code (*set_context_flags)(int device, unsigned flags);
   Code (*set_context)(Context);
   Code (*context_device)(int* device);
 
@@ -67,6 +74,7 @@ struct Calls {
   Code (*stream_priorities)(int* least, int* greatest);
   Code (*create_stream)(Stream*, unsigned flags, int priority);
   Code (*query_stream)(Stream);
+  Code (*is_capturing)(Stream, int* status);
   Code (*wait_for_event)(Stream, Event, unsigned flags);
   Code (*destroy_stream)(Stream);
 

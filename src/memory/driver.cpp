@@ -51,10 +51,13 @@ Result<Driver> Driver::load(const char* library) {
   need("cuGetErrorName", driver.error_name);
   need("cuThreadExchangeStreamCaptureMode", driver.exchange_capture_mode);
   need("cuPointerGetAttributes", driver.pointer_attributes);
+  need("cuPointerSetAttribute", driver.set_pointer_attribute);
   need("cuDeviceGet", driver.get_device);
   need("cuDeviceGetAttribute", driver.device_attribute);
   need("cuDevicePrimaryCtxRetain", driver.retain_context);
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
+  need("cuDevicePrimaryCtxGetState", driver.context_state);
+  need("cuDevicePrimaryCtxSetFlags_v2", driver.set_context_flags);
   need("cuCtxSetCurrent", driver.set_context);
   need("cuCtxGetDevice", driver.context_device);
   need("cuMemHostRegister_v2", driver.pin);
@@ -62,6 +65,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
   need("cuStreamCreateWithPriority", driver.create_stream);
   need("cuStreamQuery", driver.query_stream);
+  need("cuStreamIsCapturing", driver.is_capturing);
   need("cuStreamWaitEvent", driver.wait_for_event);
   need("cuStreamDestroy_v2", driver.destroy_stream);
   need("cuEventCreate", driver.create_event);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "memory/locator.hpp"
+#include "memory/ordering.hpp"
 #include "node/devices/copy_pump.hpp"
 #include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
@@ -36,6 +37,7 @@ Result<std::shared_ptr<node::CopyPump>> pump_for(node::Context& context, Bytes m
   const auto device = memory::Locator().device_of(memory);
   if (!device) return tl::unexpected(device.error());
   if (!*device) return nullptr;
+  memory::make_copies_synchronous(memory, **device);
   return context.devices.pump(**device, node::Devices::Side::target, context.scheduler);
 }
 

@@ -245,6 +245,7 @@ void EndpointQueue::fail(Errc first, Errc rest) {
     Marker& marker = markers_[at];
     failing |= std::exchange(marker.unacknowledged_reset, false) || marker.position > floor_;
     if (failing) marker.outcome = rest;
+    marker.refused &= !failing;
   }
   resetting_ = false;
   stuck_ = rest;
@@ -294,7 +295,8 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
     if (marker.position > end || marker.unacknowledged_reset) return;
     STILE_RARE_IF(marker.held_until != kNever, "queue: a reset waits for writes to expire");
     if (marker.held_until != kNever) return;
-    const std::uint64_t value = marker.outcome == Errc::ok ? raw(marker.answerer) : 0;
+    std::uint64_t value = marker.outcome == Errc::ok ? raw(marker.answerer) : 0;
+    if (marker.refused) value = raw(marker.outcome);
     if (marker.tag) completions.push_back({marker.tag->value, value, marker.outcome});
     ++retired_;
   }

@@ -116,6 +116,9 @@ class EndpointQueue {
   [[nodiscard]] bool has_succeeded(Sequence piece) const;
   /// Their replies have not reached the device. True if the error has to stick.
   [[nodiscard]] bool revoke_success(Range gets, Errc reason);
+  /// A hung device may yet finish a copy, so no reset that has not completed may say ok. True if
+  /// the endpoint must now fail.
+  [[nodiscard]] bool spoil_resets();
 
   // What the target says.
   void acknowledge(Range applied);
@@ -187,6 +190,7 @@ class EndpointQueue {
     bool unacknowledged_reset = false;
     Errc outcome = Errc::ok;
     Incarnation answerer{};
+    bool refused = false;         // Its failure is soft.
     Instant held_until = kNever;  // Never, if it is not held.
   };
 

@@ -81,6 +81,30 @@ bool EndpointQueue::revoke_success(Range gets, Errc reason) {
   return sticks && reset_at == Sequence::none;
 }
 
+// With soft refusals no completion speaks for another, so the endpoint can go on. Otherwise any
+// success behind the reset would say the same as its own.
+bool EndpointQueue::spoil_resets() {
+  Sequence first = Sequence::none;
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    Marker& marker = markers_[at];
+    if (marker.outcome != Errc::ok || (!marker.is_reset && first == Sequence::none)) continue;
+    marker.outcome = Errc::device_failed;
+    marker.refused = soft_;
+    if (!soft_) first = std::min(first, marker.position);
+  }
+  for (Sequence at = first; at < std::min(floor_, cut_end()); ++at) {
+    Errc& outcome = operations_[raw(at)].outcome;
+    if (outcome == Errc::ok) outcome = Errc::device_failed;
+  }
+  return first != Sequence::none;
+}
+
+void Origin::handle_hung_get() noexcept {
+  if (!queue_.spoil_resets()) return;
+  if (!failure_) fail({.code = Errc::device_failed}, Errc::device_failed);
+  follow_up();
+}
+
 void Origin::handle_unlanded(Range gets, Errc reason) noexcept {
   if (queue_.revoke_success(gets, reason) && !failure_) fail({.code = reason}, Errc::cancelled);
 }

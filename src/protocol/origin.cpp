@@ -141,10 +141,7 @@ void Origin::hang_up_all() {
 // way through a frame whose buffer the caller is about to get back.
 void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
-  if (has_a_write_out()) {
-    const bool by_its_device = failure.rejected && rejection_ == Errc::device_failed;
-    doubt_ = {incarnation_, lease_.expires_at(), by_its_device};
-  }
+  if (has_a_write_out()) doubt_ = {incarnation_, lease_.expires_at()};
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) dialer_.handle_peer_failed();

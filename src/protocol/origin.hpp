@@ -128,6 +128,8 @@ class Origin {
   [[nodiscard]] Sequence in_use() const;
   /// These gets had their replies, and fail all the same.
   void handle_unlanded(Range gets, Errc reason) noexcept;
+  /// A get has failed, and its device may yet finish the copy. Say so until it has caught up.
+  void handle_hung_get() noexcept;
   /// After any of that.
   void handle_staged() { follow_up(); }
 
@@ -317,7 +319,6 @@ class Origin {
   struct Doubt {
     Incarnation process = Incarnation::unknown;
     Instant expires_at{};
-    bool device_failed = false;  ///< The caller has been told so, and knows what may yet land.
   };
   void note_owner(Incarnation owner, Sequence first);
   void note_call(Sequence sequence);

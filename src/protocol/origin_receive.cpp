@@ -166,7 +166,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
     clock_.restart(now);
     return true;
   }
-  if (frame.header.hung_put && doubt_.process == welcome->incarnation && !doubt_.device_failed) {
+  if (frame.header.hung_put && (doubt_.process == welcome->incarnation || queue_.spoil_resets())) {
     fail({.code = Errc::device_failed, .hung_put = true}, Errc::device_failed);
     return true;
   }

@@ -48,3 +48,26 @@ TEST(a_block_goes_from_an_outbox_to_an_inbox_and_is_released_once) {
   NEEDS(stile_inbox_receive, NULL, 0, &block);
   stile_inbox_free(box);
 }
+
+TEST(a_flush_names_the_blocks_that_were_never_released) {
+  stile_inbox* box;
+  stile_outbox* outbox;
+  stile_block* block;
+  uint64_t ids[2] = {0, 0};
+  size_t count;
+  OK(stile_inbox_open(p->target, 8, 8, NULL, NULL, &box));
+  OK(stile_outbox_open(p->origin, stile_node_address(p->target), 0, NULL, &outbox));
+  for (uint64_t id = 1; id <= 3; ++id) OK(stile_outbox_send(outbox, sent, 8, id, NULL));
+  OK(stile_outbox_flush(outbox, PATIENCE_NS));
+  FAILS(stile_outbox_flush_released(outbox, 0, NULL, 0, &count), STILE_TIMED_OUT, "");
+  assert_int_equal(count, 3);
+  OK(stile_inbox_receive(box, 0, &block));
+  stile_block_free(block);
+  stile_inbox_free(box);
+  FAILS(stile_outbox_flush_released(outbox, PATIENCE_NS, ids, 1, &count), STILE_CLOSED, "ids 2, 3");
+  assert_int_equal(count, 2);
+  assert_int_equal(ids[0], 2);
+  assert_int_equal(ids[1], 0);
+  OK(stile_outbox_flush_released(outbox, PATIENCE_NS, NULL, 0, &count));
+  stile_outbox_free(outbox);
+}

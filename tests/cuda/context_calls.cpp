@@ -48,6 +48,20 @@ int cuDevicePrimaryCtxRelease_v2(int device) {
   return call.error;
 }
 
+int cuDevicePrimaryCtxGetState(int device, unsigned* flags, int* is_active) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  *flags = call.machine.devices.at(device).flags;
+  *is_active = 1;
+  return kOk;
+}
+
+int cuDevicePrimaryCtxSetFlags_v2(int device, unsigned flags) {
+  const Call call(Needs::init);
+  if (!call.error) call.machine.devices.at(device).flags = flags;
+  return call.error;
+}
+
 int cuCtxSetCurrent(Device* context) {
   ThisThread::get().context = context;
   return kOk;

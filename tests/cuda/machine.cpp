@@ -40,6 +40,7 @@ Address Machine::allocate(Device& device, std::string_view layout, std::size_t p
     const Address start = allocation + piece * piece_bytes;
     mappings[start] = {&device,    start, piece_bytes,
                        allocation, size,  std::vector<std::byte>(piece_bytes)};
+    mappings[start].is_from_mem_map = layout.size() > 1;
   }
   return allocation;
 }

@@ -26,6 +26,7 @@ inline constexpr int kInvalidContext = 201;
 inline constexpr int kInvalidHandle = 400;
 inline constexpr int kNotReady = 600;
 inline constexpr int kIllegalAddress = 700;
+inline constexpr int kNotSupported = 801;
 inline constexpr int kForbiddenInCapture = 900;
 inline constexpr int kCaptureSpoilt = 901;
 inline constexpr int kCapturedEvent = 907;
@@ -37,6 +38,8 @@ struct Device {
   bool pins = true;
   bool uses_host_addresses = true;
   Usage usage;
+  unsigned flags = 0;
+  struct Stream* legacy_stream = nullptr;
 };
 
 struct Step {
@@ -73,6 +76,8 @@ struct Mapping {
   // For each piece of those, when the copy that last wrote there was given to the driver.
   std::int64_t* stamps = nullptr;
   std::size_t stamped_bytes = 0;
+  bool is_from_mem_map = false;
+  bool syncs_memops = false;
 
   [[nodiscard]] bool is_host() const { return contents.empty() && lent == nullptr; }
   [[nodiscard]] std::byte* bytes_at(Address address);

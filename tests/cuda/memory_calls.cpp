@@ -134,6 +134,36 @@ int cuMemcpyAsync(Address to, Address from, std::size_t size, Stream* stream) {
   return issue_copies(&to, &from, &size, 1, stream);
 }
 
+// It stages the bytes, and they land a good while later.
+int cuMemcpyHtoD_v2(Address to, const std::byte* from, std::size_t size) {
+  Call call(Needs::no_capture);
+  if (call.error) return call.error;
+  if (!is_mapped(to, size)) return kInvalidValue;
+  Stream*& stream = call.device->legacy_stream;
+  if (stream == nullptr) stream = &call.machine.streams.emplace_back(Stream{call.device});
+  const auto land = [to, staged = std::vector(from, from + size)] {
+    return for_each_part(to, staged.size(),
+                         [&](std::byte* part, std::size_t at, std::size_t bytes) {
+                           std::memcpy(part, &staged[at], bytes);
+                         });
+  };
+  stream->steps.push_back({Clock::now() + std::chrono::milliseconds(200), land});
+  call.machine.changed.notify_all();
+  if (call.machine.mapping_at(to)->syncs_memops || (call.device->flags & 0x80U) != 0)
+    call.wait_until([&] { return stream->steps.empty(); });
+  return kOk;
+}
+
+int cuPointerSetAttribute(const int* value, int attribute, Address address) {
+  const Call call(Needs::init);
+  if (call.error) return call.error;
+  Mapping* const mapping = call.machine.mapping_at(address);
+  if (mapping == nullptr || attribute != 6) return kInvalidValue;
+  if (mapping->is_from_mem_map) return kNotSupported;
+  mapping->syncs_memops = *value != 0;
+  return kOk;
+}
+
 int cuMemsetD8Async(Address start, unsigned char value, std::size_t size, Stream* stream) {
   const Call call(Needs::context, stream);
   if (call.error) return call.error;

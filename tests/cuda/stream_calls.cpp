@@ -48,6 +48,10 @@ int cuStreamQuery(Stream* stream) {
   if (is_legacy(stream)) return Call(Needs::no_capture).error;
   const Call call(Needs::no_capture, stream);
   if (call.error) return call.error;
+  if (stream->capturing) {
+    stream->spoilt = true;
+    return kForbiddenInCapture;
+  }
   return stream->steps.empty() ? kOk : kNotReady;
 }
 
@@ -75,6 +79,12 @@ int cuStreamWaitValue64_v2(Stream* stream, Address word, std::uint64_t least, un
 int cuStreamBeginCapture_v2(Stream* stream, int) {
   const Call call(Needs::context, stream);
   if (!call.error) stream->capturing = true;
+  return call.error;
+}
+
+int cuStreamIsCapturing(Stream* stream, int* status) {
+  const Call call(Needs::init);
+  *status = stream != nullptr && !is_legacy(stream) && stream->capturing ? 1 : 0;
   return call.error;
 }
 

@@ -30,8 +30,8 @@ TEST_F(HungCopy, KeepsAnotherNodesGrantFromBeingCalledFree) {
 TEST_F(HungCopy, KeepsNewWorkFromEveryCopier) {
   hang_a_get();
   const std::size_t before = usage().ranges_issued;
-  must(peer.reset());
-  EXPECT_EQ(finish(peer.put(block(kPieceBytes, 2, Where::host), region.handle().at(0), Tag{})),
+  Endpoint other = origin.connect(target.address());
+  EXPECT_EQ(finish(other.put(block(kPieceBytes, 2, Where::host), region.handle().at(0), Tag{})),
             Errc::device_failed);
   EXPECT_EQ(usage().ranges_issued, before);
 }
@@ -51,6 +51,62 @@ TEST_F(HungCopy, FailsEveryResetOfAnEndpointThatWasNotToldOfIt) {
   set_health(stand_in::Health::sound);
   await("a reset succeeds", [&] { return finish(peer.reset(Tag{})) == Errc::ok; });
   EXPECT_TRUE(holds(pages, 1));
+}
+
+TEST_F(HungCopy, OfAGetFailsEveryResetUntilItHasLanded) {
+  hang_a_get();
+  for (int again = 0; again < 2; ++again) EXPECT_EQ(finish(peer.reset(Tag{})), Errc::device_failed);
+  set_health(stand_in::Health::sound);
+  await("a reset succeeds", [&] { return finish(peer.reset(Tag{})) == Errc::ok; });
+  EXPECT_TRUE(holds(pages, 1));
+}
+
+TEST_F(HungCopy, OfAGetFailsAResetThatWasAnsweredFirstAndWhatFollowsThat) {
+  const RemoteAddress from = start_of(block(kPieceBytes, 1, Where::host));
+  stall_with([&] { must(peer.get(pages, from)); });
+  must(peer.reset(Tag{}));
+  must(peer.add(counter_at, 1, Tag{}));
+  EXPECT_EQ(next(), Errc::device_failed);
+  EXPECT_NE(next(), Errc::ok);
+  EXPECT_TRUE(peer.error());
+}
+
+TEST_F(HungCopy, OfAPutFailsEveryResetThoughItsEndpointWasTold) {
+  const Bytes from = block(kPieceBytes, 1, Where::host);
+  stall_with([&] { must(peer.put(from, region.handle().at(0), Tag{})); });
+  EXPECT_EQ(next(), Errc::device_failed);
+  EXPECT_EQ(finish(peer.reset(Tag{})), Errc::device_failed);
+  set_health(stand_in::Health::sound);
+  await("a reset succeeds", [&] { return finish(peer.reset(Tag{})) == Errc::ok; });
+  EXPECT_TRUE(holds(pages, 1));
+}
+
+TEST_F(HungCopy, FailsASoftEndpointsResetAlone) {
+  const Bytes host = block(kPieceBytes, 1, Where::host);
+  for (const bool puts : {false, true}) {
+    Heap own;
+    const Bytes to = own.allocate(kPieceBytes);
+    const RemoteAddress at = start_of(puts ? to : host);
+    Endpoint soft = origin.connect(target.address(), origin.completions(), Refusals::soft);
+    own.stall_with([&] { must(puts ? soft.put(host, at, Tag{}) : soft.get(to, at, Tag{})); });
+    EXPECT_EQ(next(), Errc::device_failed);
+    EXPECT_EQ(finish(soft.reset(Tag{})), Errc::device_failed);
+    EXPECT_EQ(finish(soft.add(counter_at, 1, Tag{})), Errc::ok);
+    own.set_health(stand_in::Health::sound);
+    await("a reset succeeds", [&] { return finish(soft.reset(Tag{})) == Errc::ok; });
+    EXPECT_TRUE(own.holds(to, 1));
+  }
+}
+
+TEST_F(HungCopy, DoesNotKeepTransfersFromOtherMemory) {
+  const Pages from(start_of(block(kPieceBytes, 1, Where::host)), kPieceBytes);
+  Transfers transfers(origin);
+  std::optional<Transfer> pull;
+  stall_with([&] { pull = must(transfers.pull(target.address(), from, Pages(pages))); });
+  pull->abandon();  // That resets its endpoint.
+  EXPECT_EQ(code_of(pull->wait(kPatience)), Errc::device_failed);
+  const Pages to(allocate(kPieceBytes, Where::host));
+  EXPECT_THAT(must(transfers.pull(target.address(), from, to)).wait(kPatience), Succeeds());
 }
 
 TEST_F(HungCopy, IsNotHiddenByAPushsOtherPageThatIsRefused) {

@@ -1,4 +1,6 @@
 // Transfers that wait for an event which is recorded again, or whose device hangs.
+#include <thread>
+
 #include "scene.hpp"
 
 namespace stile::test {
@@ -50,6 +52,20 @@ TEST_F(AwaitedEvent, MoreMayWaitThanThereAreStreamsAndNoHandleIsLeft) {
   EXPECT_EQ(all.front().state(), TransferState::held);
   transfers.close();
   await("its handles have gone", [&] { return usage().handles == handles; });
+}
+
+TEST_F(AwaitedEvent, ManyDoNotFloodTheDriver) {
+  constexpr std::size_t kEvents = 400;
+  std::vector<Transfer> all;
+  while (all.size() < kEvents) all.push_back(must(push_after(compute())));
+  std::this_thread::sleep_for(200ms);  // Young ones are asked about more often.
+  const std::size_t before = usage().event_queries;
+  const auto start = Clock::now();
+  std::this_thread::sleep_for(200ms);
+  const std::size_t queries = usage().event_queries - before;
+  EXPECT_LT(queries, kEvents + 40 * ((Clock::now() - start) / 1ms));
+  gpu.finish_computing();
+  for (const Transfer& each : all) EXPECT_THAT(each.wait(kPatience), Succeeds());
 }
 
 TEST_F(AwaitedEvent, AStalledDeviceFailsItsTransferAndThenAnyOther) {

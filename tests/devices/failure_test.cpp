@@ -28,6 +28,13 @@ class BrokenDevice : public Scene, public testing::WithParamInterface<Role> {
     EXPECT_EQ(finish(endpoint.put(block(kBlockBytes, 9), start_of(to), Tag{})), Errc::ok);
     EXPECT_TRUE(holds(to, 9));
   }
+  /// A copy from the broken device lands nowhere. One to it may, so only a new endpoint goes on.
+  void expect_a_reset_to_tell_the_truth() {
+    const bool may_land = is_put != is_here;
+    EXPECT_EQ(finish(peer.reset(Tag{})), may_land ? Errc::device_failed : Errc::ok);
+    Endpoint other = origin.connect(target.address());
+    expect_sound_device_works(may_land ? other : peer);
+  }
 
   Heap broken;
   const bool is_put = GetParam() == Role::put_source || GetParam() == Role::put_target;
@@ -53,9 +60,8 @@ TEST_P(BrokenDevice, OneThatFailsStopsWhatIsFencedBehindItUntilAReset) {
   EXPECT_THAT(std::string(stuck.message()),
               testing::HasSubstr(is_here ? "ILLEGAL_ADDRESS" : "peer"));
 
-  EXPECT_EQ(finish(peer.reset(Tag{})), Errc::ok);
+  expect_a_reset_to_tell_the_truth();
   EXPECT_EQ(count(), 0);
-  expect_sound_device_works(peer);
 }
 
 TEST_P(BrokenDevice, WithSoftRefusalsItsOperationsFailAlone) {
@@ -76,13 +82,12 @@ TEST_P(BrokenDevice, OneThatHangsIsGivenUpAndUsedAgainOnceItHasCaughtUp) {
   broken.set_health(Health::blocking);
   EXPECT_EQ(next(), Errc::device_failed);
   EXPECT_NE(next(), Errc::ok);
-  must(peer.reset());
-  expect_sound_device_works(peer);
+  expect_a_reset_to_tell_the_truth();
   EXPECT_EQ(count(), 0);
 
   broken.set_health(Health::sound);
   await("the device works again", [&] {
-    must(peer.reset());
+    if (finish(peer.reset(Tag{})) != Errc::ok) return false;
     issue(peer);
     return next() == Errc::ok;
   });
@@ -118,7 +123,8 @@ TEST_F(SlowDevice, ACallIsNotHandledIfItsGetsNeverReachTheDevice) {
   stall_with([&] { must(soft.get_then_call({&get, 1}, {Service::notifications}, Tag{})); });
   set_health(Health::failed);
   EXPECT_EQ(next(), Errc::device_failed);
-  EXPECT_EQ(finish(soft.reset(Tag{})), Errc::ok);
+  EXPECT_EQ(finish(soft.reset(Tag{})), Errc::device_failed);
+  EXPECT_EQ(finish(soft.ping(Tag{})), Errc::ok);
   EXPECT_EQ(target.snapshot().notifications, 0);
 }
 

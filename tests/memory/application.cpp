@@ -77,6 +77,10 @@ void Application::write(Address address, const Contents& contents) {
   call("cuStreamSynchronize", stream_);
 }
 
+void Application::write_plainly(Address address, const Contents& contents) {
+  call("cuMemcpyHtoD_v2", address, contents.data(), contents.size());
+}
+
 Contents Application::read(Address address, std::size_t size) {
   STILE_CHECK(size <= kStagingBytes);
   call("cuMemcpyAsync", staging_, address, size, stream_);

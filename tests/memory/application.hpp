@@ -30,11 +30,14 @@ class Application {
 
   [[nodiscard]] const memory::Driver& driver() const { return driver_; }
   [[nodiscard]] int device() const { return device_; }
+  [[nodiscard]] memory::cuda::Stream stream() const { return stream_; }
 
   /// Full of zeros.
   [[nodiscard]] memory::cuda::Address allocate(std::size_t size);
   void free(memory::cuda::Address address);
   void write(memory::cuda::Address address, const Contents& contents);
+  /// By a plain cuMemcpy, which may return before the bytes have landed.
+  void write_plainly(memory::cuda::Address address, const Contents& contents);
   [[nodiscard]] Contents read(memory::cuda::Address address, std::size_t size);
 
   /// Like a kernel that fills the range, but only after finish_computing(). Then the event fires.

@@ -22,6 +22,8 @@ static_assert(same(Code::no_device, CUDA_ERROR_NO_DEVICE));
 static_assert(same(Code::invalid_handle, CUDA_ERROR_INVALID_HANDLE));
 static_assert(same(Code::not_ready, CUDA_ERROR_NOT_READY));
 static_assert(same(Code::captured_event, CUDA_ERROR_CAPTURED_EVENT));
+static_assert(same(Code::implicit_capture, CUDA_ERROR_STREAM_CAPTURE_IMPLICIT));
+static_assert(same(Attribute::sync_memops, CU_POINTER_ATTRIBUTE_SYNC_MEMOPS));
 static_assert(same(Attribute::memory_type, CU_POINTER_ATTRIBUTE_MEMORY_TYPE));
 static_assert(same(Attribute::device, CU_POINTER_ATTRIBUTE_DEVICE_ORDINAL));
 static_assert(same(Attribute::range_start, CU_POINTER_ATTRIBUTE_RANGE_START_ADDR));
@@ -35,6 +37,7 @@ static_assert(same(kUsesHostAddresses,
 
 #if CUDA_VERSION >= 12080
 static_assert(same(kOverlapWithCompute, CU_MEMCPY_FLAG_PREFER_OVERLAP_WITH_COMPUTE));
+static_assert(same(kContextSyncsMemops, CU_CTX_SYNC_MEMOPS));
 static_assert(same(Code::stub_library, CUDA_ERROR_STUB_LIBRARY));
 static_assert(same(Attribute::mapping_size, CU_POINTER_ATTRIBUTE_MAPPING_SIZE));
 static_assert(same(Attribute::mapping_start, CU_POINTER_ATTRIBUTE_MAPPING_BASE_ADDR));

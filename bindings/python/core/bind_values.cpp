@@ -162,6 +162,10 @@ void bind_memory(py::module_& module) {
   });
   module.def("is_storage_locked", &is_storage_locked);
   module.def("unlock_all_storages", &unlock_all_storages);
+  module.def("check_outside_capture", [](std::uintptr_t stream) {
+    const Unlocked unlocked;
+    must(check_outside_capture(std::bit_cast<void*>(stream)));
+  });
   module.def("device_has_hung",
              [](int device) { return DeviceWatch::since_start(device).may_still_be_copying(); });
 }

@@ -50,6 +50,7 @@ def finish_stream(stream: int | None, device: int | None) -> None:
     _check_health(device)
     handle, event = ctypes.c_void_p(stream), ctypes.c_void_p()
     with _beside_captures(), _on(cuda, device):
+        _core.check_outside_capture(stream)
         code = cuda.cuStreamQuery(handle)
         if code in (_NOT_INITIALIZED, _NO_CONTEXT) and stream == LEGACY_STREAM:
             return
@@ -113,13 +114,31 @@ def _torch_stream(device: int) -> Any:
     return torch.cuda.current_stream(device) if torch and torch.cuda.is_initialized() else None
 
 
+def _record_event(stream: Any) -> object:
+    _core.check_outside_capture(stream.cuda_stream)
+    event: object = stream.record_event()
+    return event
+
+
+def check_outside_capture(described: dict[str, Any], device: int) -> None:
+    """For a caller that gives its own event, which was probably recorded on one of these streams.
+
+    The default streams cannot capture, and would answer for other threads' captures.
+    """
+    torch_stream = _torch_stream(device)
+    if torch_stream is not None and torch_stream.cuda_stream > LEGACY_STREAM:
+        _core.check_outside_capture(torch_stream.cuda_stream)
+    if (stream := described.get("stream") or 0) > LEGACY_STREAM:
+        _core.check_outside_capture(stream)
+
+
 def finish_torch(device: int) -> None:
     """Waits for what torch has queued on its current stream."""
     if (stream := _torch_stream(device)) is None or (cuda := driver()) is None:
         return
     _check_health(device)
     with _beside_captures(), _on(cuda, device):
-        event = stream.record_event()
+        event = _record_event(stream)
         _await(cuda, ctypes.c_void_p(handle_of(event)), device)
 
 
@@ -131,8 +150,7 @@ def event_after_torch(devices: Iterable[int]) -> object | None:
     if (stream := _torch_stream(first)) is None:
         return None
     _check_health(first)
-    event: object = stream.record_event()
-    return event
+    return _record_event(stream)
 
 
 def handle_of(event: Any) -> int:

@@ -67,6 +67,12 @@ def finish_kernels(array: Buffer, device: int) -> None:
         _cuda.finish_stream(_cuda.LEGACY_STREAM, device)
 
 
+def check_outside_capture(array: Buffer, device: int) -> None:
+    """Raises InvalidArgument if its kernels are being captured in a graph, and not run."""
+    is_described = _is_cuda_array(array) and not _tensors.is_torch_memory(array)
+    _cuda.check_outside_capture(array.__cuda_array_interface__ if is_described else {}, device)
+
+
 def _find(buffer: Buffer, any_order: bool) -> _core.Memory:
     if _core.has_buffer(buffer) and (_core.is_plain_buffer(buffer) or not _lends_otherwise(buffer)):
         return _borrow_buffer(buffer, any_order)

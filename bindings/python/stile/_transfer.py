@@ -10,7 +10,7 @@ from typing import Any, TypeAlias
 from . import _core, _cuda, _waiting
 from ._closing import Owner
 from ._errors import Timeout
-from ._memory import Buffer, borrow, borrow_from_host, finish_kernels
+from ._memory import Buffer, borrow, borrow_from_host, check_outside_capture, finish_kernels
 from ._pages import Pages
 from ._parent import Parent
 from ._tensors import is_torch_memory
@@ -192,6 +192,9 @@ def start(
                     arrays[id(local._loan.source)] = local._loan.source, device
         if is_own := after is None and bool(arrays):
             after = _event_after_kernels(list(arrays.values()))
+        else:
+            for array, device in arrays.values():
+                check_outside_capture(array, device)
         work.held.append(after)
         event = _cuda.handle_of(after), is_own
         node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *event)

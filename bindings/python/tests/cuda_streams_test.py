@@ -109,6 +109,22 @@ def test_a_put_spoils_no_graph_that_another_thread_is_capturing(pair):
         gpu.call("cuStreamEndCapture", captured, ctypes.byref(Handle()))
 
 
+@pytest.mark.parametrize("how", ["put", "push", "push after", "torch", "torch after"])
+def test_a_call_inside_a_capture_is_refused_and_spoils_nothing(pair, monkeypatch, how):
+    array = array_on(gpu := Gpu())
+    if "torch" in how:
+        array = CudaArray(gpu, np.zeros(SIZE), version=3, stream=None)
+        monkeypatch.setattr(_cuda, "_torch_stream", lambda _: gpu)
+    gpu.call("cuStreamBeginCapture_v2", gpu.stream, 0)
+    try:
+        with pytest.raises(stile.InvalidArgument, match="capturing a CUDA graph"):
+            if how == "put":
+                pair.peer.put(array, pair.at(0))
+            pushed(pair, array, after=gpu.record_event() if "after" in how else None)
+    finally:
+        gpu.call("cuStreamEndCapture", gpu.stream, ctypes.byref(Handle()))
+
+
 def test_a_batch_names_the_devices_of_all_its_ranges():
     host, array = np.zeros(SIZE, np.uint8), array_on(gpu := Gpu())
     spans = _core.Spans([host.ctypes.data, array.address], [4096, 8192], [SIZE, SIZE])

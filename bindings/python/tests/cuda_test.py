@@ -33,6 +33,7 @@ class Gpu:
         self.call("cuInit", 0)
         self.call("cuCtxSetCurrent", self.new("cuDevicePrimaryCtxRetain", self.ordinal))
         self.stream = self.new("cuStreamCreateWithPriority", 1, 0)
+        self.cuda_stream = self.stream.value  # As a stream of torch has.
         if not Gpu.is_pinned:
             self.call("cuMemHostRegister_v2", Handle(self.pinned.ctypes.data), Word(4 * MIB), 0)
             Gpu.is_pinned = True

@@ -119,7 +119,7 @@ def test_under_lane_faults_the_unreleased_blocks_are_named_exactly() -> None:
             else:
                 block.release()
             if block.id % 200 == 0:
-                sender.faults.kill(lane=block.id // 200 % 3, seconds=0.01)
+                sender.inject(stile.Fault.KILL, lane=block.id // 200 % 3, seconds=0.01)
 
     with stile.Node() as sender, stile.Node() as receiver, stile.Inbox(receiver, 128, 64) as inbox:
         outbox = stile.Outbox(sender, receiver.address, deadline=PATIENCE_S)

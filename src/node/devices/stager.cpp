@@ -7,6 +7,7 @@
 #include <new>
 #include <utility>
 
+#include "memory/doubt.hpp"
 #include "node/devices/device_pages.hpp"
 #include "node/outbound/outbound.hpp"
 
@@ -58,7 +59,14 @@ void Stager::issue(const protocol::Request& request) {
   }
 }
 
+void Stager::watch_hung_gets() noexcept {
+  for (std::size_t ordinal = 0; ordinal < hung_.size(); ++ordinal)
+    hung_[ordinal] = hung_[ordinal] && memory::is_in_doubt(static_cast<int>(ordinal));
+  if (hung_.any()) origin_.handle_hung_get();
+}
+
 void Stager::advance() noexcept {
+  if (hung_.any()) watch_hung_gets();
   if (unstaged_.empty() && chunks_.empty()) return;
   for (bool news = true; news;) {
     try {
@@ -204,6 +212,7 @@ void Stager::handle_free_buffer() {
 }
 
 void Stager::end_copy(Chunk& chunk, memory::EndedCopy& ended) {
+  if (chunk.is_get && ended.code == Errc::device_failed) hung_[chunk.pump->ordinal()] = true;
   if (ended.code != Errc::ok) return fail(chunk, Errc::device_failed);
   chunk.state = chunk.is_get ? Chunk::State::written : Chunk::State::in_use;
   if (chunk.is_get) {

@@ -5,6 +5,7 @@
 // when its bytes have been copied on. Copies run a few megabytes ahead of the lanes.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <list>
 #include <memory>
@@ -76,6 +77,7 @@ class Stager final : public CopyClient {
   };
 
   [[nodiscard]] CopyPump* pump_for(int ordinal);
+  void watch_hung_gets() noexcept;
   void drop_what_is_over() noexcept;
   void cut_chunks();
   [[nodiscard]] Chunk cut_chunk();
@@ -93,7 +95,8 @@ class Stager final : public CopyClient {
   protocol::Origin& origin_;
   CopyPump* last_pump_ = nullptr;  // The node's context keeps them all.
   std::deque<Unstaged> unstaged_;
-  std::list<Chunk> chunks_;  // In the order of their pieces.
+  std::list<Chunk> chunks_;      // In the order of their pieces.
+  std::bitset<UINT8_MAX> hung_;  // The devices that may yet finish one of its gets.
   Error failure_{Errc::device_failed};
 };
 
