@@ -4,9 +4,11 @@
 #include <rdma/providers/fi_prov.h>
 
 #include <cerrno>
+#include <cstdio>
 
 #include "domain.hpp"
 #include "info.hpp"
+#include "open_mpi.hpp"
 
 namespace stile::fabric {
 namespace {
@@ -35,6 +37,19 @@ std::optional<std::filesystem::path> path_setting(const char* name) {
   char* value = nullptr;
   if (fi_param_get_str(&provider, name, &value) != FI_SUCCESS || *value == '\0') return {};
   return value;
+}
+
+/// Not through libfabric's log, which is off by default: Open MPI would only say that it can make
+/// no window.
+bool refuses_caller() {
+  int is_allowed = 0;
+  fi_param_get_bool(&provider, "allow_unsafe_mpi", &is_allowed);
+  const auto hazard = is_allowed != 0 ? std::nullopt : open_mpi_hazard();
+  if (!hazard) return false;
+  const std::string line =
+      "stile: " + *hazard + ", or set FI_STILE_ALLOW_UNSAFE_MPI=1 to run the risk.\n";
+  static_cast<void>(std::fputs(line.c_str(), stderr));
+  return true;
 }
 
 }  // namespace
@@ -69,6 +84,7 @@ Fabric::Fabric() {
 }
 
 int Fabric::open_domain(fi_info* info, fid_domain** out, void* context) {
+  if (refuses_caller()) return -FI_EOPNOTSUPP;
   return Domain::open(*this, *info, out, context);
 }
 
@@ -85,5 +101,8 @@ extern "C" FI_EXT_INI {
   fi_param_define(&provider, "control_dir", FI_PARAM_STRING,
                   "A directory in which each domain opens PID-N.sock, for `stile status` and "
                   "`stile fault` (default: none)");
+  fi_param_define(&provider, "allow_unsafe_mpi", FI_PARAM_BOOL,
+                  "Serve Open MPI 4 on three or more hosts, or with MPI_THREAD_MULTIPLE, where it "
+                  "gives wrong answers (default: no)");
   return &provider;
 }

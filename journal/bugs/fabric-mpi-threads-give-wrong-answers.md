@@ -1,6 +1,6 @@
 # Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`
 
-**Status:** open.
+**Status:** fixed, by refusing such jobs.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -8,9 +8,9 @@
 
 **Cause.** A race in Open MPI, since it does not depend on the provider.
 
-**Fix.** It belongs in Open MPI.
+**Fix.** It belongs in Open MPI. The provider [refuses Open MPI 4 at this level](../refusing-unsafe-callers.md).
 
 **Attempts to refute it.** An independent model considered two, and ran neither. The provider already takes one call at a time, and cannot hold a lock across Open MPI's own steps. To stop offering `FI_THREAD_SAFE` would shut out correct programs.
 But the race has not been located, so that it is Open MPI's rests on the `sockets` control alone.
 
-**Test.** None for the race. `./dev mpi4py` shows the crashes.
+**Test.** `libfabric.OpenMpisLossyJobsAreRefused` and `MpiThreads.*`, of the refusal. None for the race. `./dev mpi4py` shows the crashes.

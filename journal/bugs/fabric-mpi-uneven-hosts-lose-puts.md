@@ -1,6 +1,6 @@
 # Open MPI loses puts in silence when the ranks do not divide among the hosts
 
-**Status:** open.
+**Status:** fixed, by refusing such jobs.
 
 **Found by** independent testing of the libfabric provider.
 
@@ -10,10 +10,8 @@ There is no fault, and libfabric's own `sockets` gives the same wrong words. Wit
 **Cause.** Open MPI 4.1.4's `osc rdma` spreads a table of where each rank lives over the hosts, in equal shares that are rounded up. It finds the host that has a rank's entry by
 another formula, `rank * hosts / ranks`, and so may read some other rank's entry. That fits every layout that was tried. Later sources of Open MPI divide by the share.
 
-**Fix.** None is possible in the provider. It is given a valid key and address, of another rank's window, and writes there as it must.
-Make the number of ranks a multiple of the number of hosts: the two formulas then agree, however the ranks are placed.
+**Fix.** The provider cannot notice the loss: it is given a valid key and address, of another rank's window. So it [refuses Open MPI 4 on three or more hosts](../refusing-unsafe-callers.md). On two, the formulas agree for any number of ranks.
 
-**Attempts to refute it.** An independent model looked for something that the provider could notice. The read of the wrong entry, and the put that follows, are what a correct job sends to reach that other rank.
-To refuse uneven layouts by Open MPI's environment would also refuse correct versions and jobs that use no window. To mend the entry would take knowledge of Open MPI's private table.
+The earlier advice, to make the ranks a multiple of the hosts, was false. An independent model lost three puts with six ranks on three hosts, by a communicator of four.
 
-**Test.** tests/known/mpi-uneven-hosts-lose-puts, which is expected to fail. Its control has six ranks.
+**Test.** `libfabric.OpenMpisLossyJobsAreRefused`. With the earlier provider, both its uneven jobs lose puts.

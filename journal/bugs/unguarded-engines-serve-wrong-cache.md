@@ -1,6 +1,6 @@
 # An engine that lacks Stile's guards can serve another request's cache
 
-**Status:** open.
+**Status:** open, only where NIXL is kept with the backend `STILE`.
 
 **Found by** an independent model that read the manual's limits against its promises.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The engine reuses pages under a running transfer, or uses those of a failed one. No transport is told.
 
-**Fix.** Each guard patches one version's classes. None has been written for these.
+**Fix.** Each guard patches one version's classes. None has been written for these, so `stile.nixl` and `stile.mooncake` [refuse them at start-up](../refusing-unsafe-callers.md). The backend `STILE` is not told who calls NIXL.
 
 **Attempts to refute it.** An independent model found none that a transport could make, since it sees the same calls whether or not the pages have changed hands. But more guards are possible: it wrote one for [LMCache's P2P backend](lmcache-p2p-frees-pages-under-a-request.md). Those for later vLLMs are left to write.
 
-**Test.** `./dev vllm` shows the abort without the plugin. It needs vLLM, so CI does not run it.
+**Test.** bindings/python/tests/engine_versions_test.py, of the refusal. `./dev vllm` shows the abort without the plugin. It needs vLLM, so CI does not run it.

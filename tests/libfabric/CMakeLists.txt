@@ -39,3 +39,8 @@ add_executable(mpi_pairs mpi/pairs.c)
 set_target_properties(mpi_pairs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(mpi_pairs PRIVATE PkgConfig::open_mpi)
 add_dependencies(libfabric_tests mpi_pairs)
+
+add_test(NAME libfabric.OpenMpisLossyJobsAreRefused
+  COMMAND ${PROJECT_SOURCE_DIR}/tests/known/rig/launch.sh ${CMAKE_CURRENT_SOURCE_DIR}/mpi/refusals
+          ${PROJECT_BINARY_DIR})
+set_tests_properties(libfabric.OpenMpisLossyJobsAreRefused PROPERTIES TIMEOUT 420 PROCESSORS 4)

@@ -32,16 +32,22 @@ exec nsenter --net=/run/netns/h$host unshare --uts bash -c "hostname host$host; 
     os.chmod("shell", 0o755)
 
 
-def run(provider: str, slots: Sequence[int], arguments: str) -> tuple[int, list[str]]:
-    """Returns mpirun's status, and the lines in which the program says that something is wrong."""
+def launch(
+    provider: str, slots: Sequence[int], arguments: str, options: str = ""
+) -> subprocess.CompletedProcess[str]:
     hosts = ",".join(f"10.3.0.{at + 1}:{count}" for at, count in enumerate(slots))
     command = f"""mpirun --allow-run-as-root --oversubscribe --bind-to none
         --mca plm_rsh_agent {SCRATCH}/shell --mca plm_rsh_no_tree_spawn 1 --mca pml ob1
         --mca osc rdma --mca btl self,tcp,ofi --mca btl_ofi_provider_include {provider}
         --mca btl_tcp_if_include 10.3.0.0/24 --mca oob_tcp_if_include 10.3.0.0/24
-        --mca mpi_yield_when_idle 1 --timeout 20 --host {hosts}
+        --mca mpi_yield_when_idle 1 --timeout 20 --host {hosts} {options}
         -n {sum(slots)} {SCRATCH}/program {arguments}"""
-    done = subprocess.run(command.split(), capture_output=True, text=True, check=False)
+    return subprocess.run(command.split(), capture_output=True, text=True, check=False)
+
+
+def run(provider: str, slots: Sequence[int], arguments: str) -> tuple[int, list[str]]:
+    """Returns mpirun's status, and the lines in which the program says that something is wrong."""
+    done = launch(provider, slots, arguments)
     wrong = sorted(line for line in done.stdout.splitlines() if line.startswith("wrong"))
     print(provider, slots, arguments, f"exit {done.returncode}", *wrong, sep=" | ")
     if done.returncode and not wrong:

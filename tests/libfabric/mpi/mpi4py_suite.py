@@ -51,6 +51,7 @@ def run_as_rank(folder, name):
 def mpirun(provider, ranks, folder, name):
     with tempfile.TemporaryDirectory() as scratch:
         options = ["-np", str(ranks), "--timeout", str(PATIENCE_S), "--mca", "orte_tmpdir_base", scratch]
+        options += ["-x", "FI_STILE_ALLOW_UNSAFE_MPI=1"]  # mpi4py asks for MPI_THREAD_MULTIPLE.
         rank = [sys.executable, "-B", HERE, folder, "--as-rank", name]
         return subprocess.run(
             [HERE.with_name("mpirun"), provider, *options, *rank],

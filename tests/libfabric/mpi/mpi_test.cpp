@@ -128,7 +128,19 @@ TEST_F(Mpi, AProgramInCGetsTheRightAnswersWhileLanesAreKilled) {
 }
 
 TEST_F(Mpi, AProgramWithMpi4pyGetsTheRightAnswersWhileLanesAreKilled) {
-  run({"/usr/bin/python3", "-B", "-m", "mpi4py", in_source("tests/libfabric/mpi/windows.py")});
+  run({"-x", "MPI4PY_RC_THREAD_LEVEL=serialized", "/usr/bin/python3", "-B", "-m", "mpi4py",
+       in_source("tests/libfabric/mpi/windows.py")});
+}
+
+TEST(MpiThreads, TheLevelThatMpi4pyAsksForByDefaultIsRefused) {
+  const ScratchDirectory scratch;
+  Program job(in_source("tests/libfabric/mpi/mpirun"),
+              {"stile", "-np", "2", "--mca", "orte_tmpdir_base", scratch.path(), "/usr/bin/python3",
+               "-Bc", "from mpi4py import MPI; MPI.Win.Create(bytearray(8), comm=MPI.COMM_WORLD)"});
+  const Outcome outcome = job.finish();
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_NE(testing::PrintToString(outcome).find("MPI_THREAD_MULTIPLE"), std::string::npos)
+      << outcome;
 }
 
 TEST(MpiKnownIssue, AnAccumulateOfAPairAtAnOddIndexIsExpectedToFail) {

@@ -1,0 +1,61 @@
+#include "open_mpi.hpp"
+
+#include <dlfcn.h>
+
+#include <array>
+#include <cstdint>
+#include <cstdlib>
+#include <string_view>
+
+namespace stile::fabric {
+namespace {
+
+constexpr std::int32_t kInsideMpiInit = 1;       // A value of version 4's `ompi_mpi_state`.
+constexpr std::size_t kMostVersionBytes = 8192;  // MPICH's limit, which is the largest.
+
+/// Null if MPI has no such symbol. Python loads libmpi outside the global scope.
+template <typename T>
+T* find(const char* name) {
+  void* symbol = ::dlsym(RTLD_DEFAULT, name);
+  if (void* library = ::dlopen("libmpi.so.40", RTLD_LAZY | RTLD_NOLOAD)) {
+    symbol = ::dlsym(library, name);
+    ::dlclose(library);
+  }
+  return reinterpret_cast<T*>(symbol);
+}
+
+bool is_open_mpi_4_starting() {
+  const auto* state = find<const std::int32_t>("ompi_mpi_state");
+  auto* get_version = find<int(char*, int*)>("PMPI_Get_library_version");
+  if (state == nullptr || get_version == nullptr) return false;
+  std::array<char, kMostVersionBytes> version{};
+  int size = 0;
+  return get_version(version.data(), &size) == 0 &&
+         std::string_view(version.data()).starts_with("Open MPI v4.") && *state == kInsideMpiInit;
+}
+
+/// As mpirun or srun says it.
+std::optional<std::string_view> host_count() {
+  for (const char* name : {"OMPI_MCA_orte_num_nodes", "SLURM_STEP_NUM_NODES"}) {
+    if (const char* count = ::secure_getenv(name)) return count;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<std::string> open_mpi_hazard() {
+  if (!is_open_mpi_4_starting()) return {};
+  const auto* has_threads = find<const bool>("ompi_mpi_thread_multiple");
+  if (has_threads != nullptr && *has_threads) {
+    return "Open MPI 4 gives wrong answers with MPI_THREAD_MULTIPLE. Ask for a lower level (with "
+           "mpi4py, MPI4PY_RC_THREAD_LEVEL=serialized)";
+  }
+  // An even layout is not enough, since a window may be on any part of the ranks.
+  const auto hosts = host_count();
+  if (hosts == "1" || hosts == "2") return {};
+  return "Open MPI 4 loses puts on three or more hosts, and this job has " +
+         std::string(hosts.value_or("an unknown number")) + ". Start it by mpirun on one or two";
+}
+
+}  // namespace stile::fabric

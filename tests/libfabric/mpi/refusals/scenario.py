@@ -1,0 +1,33 @@
+"""Open MPI 4's lossy jobs end with a message, and its others run. For tests/known/rig."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from mpi import launch, prepare
+from rig import verdict
+
+OVERRIDE = "FI_STILE_ALLOW_UNSAFE_MPI"
+faults = []
+
+
+def expect_refusal(slots: Sequence[int], arguments: str, reason: str) -> None:
+    job = launch("stile", slots, arguments)
+    if not job.returncode or reason not in job.stderr or OVERRIDE not in job.stderr or job.stdout:
+        faults.append(f"{slots} {arguments} was not refused: {job.stdout} {job.stderr}")
+
+
+def expect_right_answers(slots: Sequence[int], arguments: str, options: str = "") -> None:
+    job = launch("stile", slots, arguments, options)
+    if job.returncode or job.stdout or OVERRIDE in job.stderr:
+        faults.append(f"{slots} {arguments} {options} failed: {job.stdout} {job.stderr}")
+
+
+prepare(Path(__file__).with_name("puts.c"), hosts=3)
+expect_refusal((2, 1, 1), "1111", "three or more hosts")
+expect_refusal((2, 2, 2), "010111", "three or more hosts")
+expect_refusal((1, 1), "11 threads", "MPI_THREAD_MULTIPLE")
+expect_right_answers((2, 1), "111")
+expect_right_answers((1, 4), "11111")
+expect_right_answers((2, 2, 2), "111111", f"-x {OVERRIDE}=1")
+expect_right_answers((1, 1), "11 threads", f"-x {OVERRIDE}=1")
+verdict(faults, "; ".join(faults) or "each job was refused, or right")
