@@ -1,6 +1,6 @@
 # LMCache serves another prompt's cache, after a READ outlasts its timeout
 
-**Status:** fixed, for programs that have the folder of `stile.compat` on their path.
+**Status:** fixed. An LMCache without the guard [is refused](../refusing-unsafe-callers.md#can-lmcache-go-round-its-guard).
 
 **Found by** an independent model that tested other projects' connectors, on 8b727486.
 
@@ -10,4 +10,4 @@
 
 **Fix.** `stile.compat` makes LMCache cancel the transfer, and free its pages only once it has ended. To bound every transfer's age would have failed other users' long ones, so a program that only imitates LMCache's calls still shows the fault.
 
-**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (70319cd) on slow links, no chunk was wrong, by either API.
+**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (0.5.9, 0.6.0 and 70319cd) on slow links, no chunk was wrong, by either API.

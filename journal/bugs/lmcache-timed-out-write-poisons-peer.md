@@ -1,6 +1,6 @@
 # An LMCache WRITE that outlasts its timeout overwrites the peer's own cache
 
-**Status:** fixed, for programs that have [the folder of `stile.compat`](unguarded-engines-serve-wrong-cache.md) on their path. A paused writer took [another fix](lmcache-paused-writer-poisons-peer.md).
+**Status:** fixed. An LMCache without the guard [is refused](../refusing-unsafe-callers.md#can-lmcache-go-round-its-guard). A paused writer took [another fix](lmcache-paused-writer-poisons-peer.md).
 
 **Found by** an independent model that tested other projects' connectors, on 8b727486.
 
@@ -10,4 +10,4 @@
 
 **Fix.** `stile.compat` makes LMCache cancel the transfer, and free its pages only once it has ended. To bound every transfer's age would have failed other users' long ones, so a program that only imitates LMCache's calls still shows the fault. A writer that is itself paused for longer than the peer's write lock can still send a little before it cancels.
 
-**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (70319cd) on slow links, no chunk was wrong, by either API.
+**Test.** bindings/python/tests/compat_test.py, on a stand-in. With whole LMCache servers (0.5.9, 0.6.0 and 70319cd) on slow links, no chunk was wrong, by either API.

@@ -122,14 +122,16 @@ def test_lmcache_keeps_pages_until_the_peer_that_writes_them_is_done(tag, is_kep
     assert not entry.write_lock.is_locked()
 
 
-def test_lmcache_can_cancel_a_mooncake_transfer(near, far):
+@pytest.mark.parametrize("version", ["0.5.9", "0.6.0"])
+def test_lmcache_can_cancel_a_mooncake_transfer(near, far, monkeypatch, version: str):
+    monkeypatch.setitem(sys.modules, "lmcache", Record(__version__=version))
     assert near.write(far.register(), SIZE - PAGE) == 0
     near.node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
     batch_id = near.submit(far, 0, SIZE - PAGE)
 
     class Client:
         _lock, _ctx = threading.Lock(), Record(mooncake_te_engine=near.engine)
-        _tasks = {1: Record(pending_batches={batch_id: None})}
+        _tasks = {1: (batch_id, []) if version == "0.5.9" else Record(pending_batches=[batch_id])}
 
         def cancel(self, task_id):
             return False

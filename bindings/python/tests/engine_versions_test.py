@@ -1,5 +1,6 @@
 """An engine that Stile has no guard for cannot start, on stand-ins that have its modules' names."""
 
+import subprocess
 import sys
 from collections.abc import Callable
 from types import SimpleNamespace as Record
@@ -90,3 +91,20 @@ def test_an_engine_that_moves_no_cache_through_stile_is_no_reason(
     start("my_program", **versions)
     start("vllm.v1.worker.gpu_worker", "my_weight_loader", **versions)
     assert not caplog.text
+
+
+def test_lmcache_gets_its_guards_even_without_stiles_folder() -> None:
+    program = f"""
+import sys, types
+from stile.mooncake import TransferEngine
+
+class Manager:
+    _put_staging = print
+
+sys.modules["lmcache"] = types.SimpleNamespace(__version__="0.6.0")
+base = sys.modules["lmcache.v1.distributed.l1_manager.base"] = types.ModuleType("base")
+base.BaseL1Manager, __name__ = Manager, "{SERVER}"
+TransferEngine()
+assert Manager._put_staging is not print
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)

@@ -97,12 +97,14 @@ def guard_read_locks(module: Any) -> None:
 
 def guard_mooncake(module: Any) -> None:
     owner = module.MooncakeTeTransferChannelClient
+    has_one_batch = _versions.version_of("lmcache") == "0.5.9"
 
     @around(owner)
     def cancel(self: Any, old: _Call, task_id: int) -> bool:
         """False: a later poll finds that it has ended."""
         with self._lock:
-            batch_ids = list(self._tasks[task_id].pending_batches)
+            task = self._tasks[task_id]
+            batch_ids = [task[0]] if has_one_batch else list(task.pending_batches)
         self._ctx.mooncake_te_engine._cancel(batch_ids)
         return False
 

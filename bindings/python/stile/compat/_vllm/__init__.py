@@ -45,8 +45,8 @@ def _guarded(connector: Any) -> Any:
 def _refuse_pipelines(connector: Any) -> None:
     """Both connectors find a rank's peer by its tensor-parallel rank alone."""
 
-    @around(connector)
-    def __init__(self: Any, old: Callable[..., None], vllm_config: Any, role: Any) -> None:  # noqa: N807
+    @around(connector, "__init__")
+    def make(self: Any, old: Callable[..., None], vllm_config: Any, role: Any) -> None:
         if vllm_config.parallel_config.pipeline_parallel_size > 1:
             _versions.refuse("This connector of vLLM gives every pipeline stage the first's layers")
         old(vllm_config, role)
