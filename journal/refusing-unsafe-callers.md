@@ -35,6 +35,7 @@ The first plan was a range, 0.5.9 and later, since those have every hook. Runnin
 | 0.5.0 to 0.5.6, both PD backends; 0.4.7, synchronous | Two prefills hand 28 prompts with shared prefixes to one decode. Outages fail three of the writes | The other 25 were whole and right, and all 256 slots came back |
 | 0.4.7, asynchronous | The same | No wrong chunk, but 11 prompts lost their prefix to an earlier reader, which is that version's own rule |
 | 0.5.9, 0.6.0 and 70319cd | Whole servers, by both APIs. A read, or a write, of 100 chunks outlasts its 30 s | No wrong chunk in the 12 cases, after that fix |
+| The same three | Three servers for 45 s, with lanes cut, outages, pauses and a kill | No wrong chunk in 2,127 |
 
 ## Can LMCache go round its guard?
 

@@ -34,8 +34,10 @@ bool is_open_mpi_4_starting() {
          std::string_view(version.data()).starts_with("Open MPI v4.") && *state == kInsideMpiInit;
 }
 
-/// As mpirun or srun says it.
+/// As mpirun or srun says it. A singleton is a process that neither has started.
 std::optional<std::string_view> host_count() {
+  const char* launcher = ::secure_getenv("OMPI_MCA_ess");
+  if (launcher != nullptr && std::string_view(launcher) == "singleton") return "1";
   for (const char* name : {"OMPI_MCA_orte_num_nodes", "SLURM_STEP_NUM_NODES"}) {
     if (const char* count = ::secure_getenv(name)) return count;
   }

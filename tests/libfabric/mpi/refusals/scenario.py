@@ -1,10 +1,12 @@
 """Open MPI 4's lossy jobs end with a message, and its others run. For tests/known/rig."""
 
+import os
+import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
 from mpi import launch, prepare
-from rig import verdict
+from rig import BUILD, sh, verdict
 
 OVERRIDE = "FI_STILE_ALLOW_UNSAFE_MPI"
 faults = []
@@ -30,4 +32,11 @@ expect_right_answers((2, 1), "111")
 expect_right_answers((1, 4), "11111")
 expect_right_answers((2, 2, 2), "111111", f"-x {OVERRIDE}=1")
 expect_right_answers((1, 1), "11 threads", f"-x {OVERRIDE}=1")
+
+sh("ip link set lo up")
+settings = {"OMPI_MCA_btl": "self,ofi", "OMPI_MCA_btl_ofi_provider_include": "stile"}
+settings |= {"OMPI_MCA_pml": "ob1", "FI_PROVIDER_PATH": BUILD}
+alone = subprocess.run(["./program", "0"], env=os.environ | settings, capture_output=True)
+if alone.returncode or OVERRIDE.encode() in alone.stderr:
+    faults.append(f"a process with no launcher failed: {alone.stderr!r}")
 verdict(faults, "; ".join(faults) or "each job was refused, or right")
