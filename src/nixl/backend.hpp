@@ -19,6 +19,7 @@
 #include "os/memory_map.hpp"
 #include "stile/device.hpp"
 #include "stile/node.hpp"
+#include "stile/tickets.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -44,6 +45,7 @@ class Backend {
  public:
   /// `node` must last until close().
   [[nodiscard]] static Result<std::shared_ptr<Backend>> start(Node& node, std::string name);
+  /// Throws if the node serves tickets already, or no thread can be started.
   Backend(Node& node, std::string name, std::chrono::nanoseconds deadline);
   ~Backend() { close(); }
 
@@ -72,6 +74,8 @@ class Backend {
   /// As Messenger::send().
   [[nodiscard]] Status send(std::string_view peer, std::string_view message);
   [[nodiscard]] bool has_messages() const { return notifications_.size() > 0; }
+  /// As Notifications::descriptor(). It may be readable for the start of a long message.
+  [[nodiscard]] Result<int> descriptor() const { return notifications_.descriptor(); }
   /// Appends what has arrived.
   void receive(Messages& messages);
 
@@ -84,7 +88,7 @@ class Backend {
   [[nodiscard]] bool awaits_a_peer();
   /// For such a process. Logs what has failed unheard, and what its end would cut off.
   void log_unfinished();
-  /// Cancels its transfers, deregisters all memory, and gives messages two seconds to arrive.
+  /// Cancels its transfers, deregisters all memory, and waits for messages as flush() does.
   /// It can fail only as Region::revoke() does.
   Status close();
   /// The error of any message that was lost, and of which send() has not told. It forgets them.
@@ -104,6 +108,7 @@ class Backend {
   const std::chrono::nanoseconds deadline_;
   const std::shared_ptr<const Peer> self_;
   const std::uint64_t host_ = this_host();
+  std::optional<Tickets> tickets_;  // Until it is closed.
   Doorbell doorbell_;
   Transfers transfers_;
   Sequencer sequencer_;

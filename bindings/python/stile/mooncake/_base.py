@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from .. import Closed, InvalidArgument, NotFound, _core
 from .._closing import Owner
 from .._values import expect
+from ..compat._versions import refuse_unguarded_caller
 from ._codes import on_error
 from ._running import Running, check_numbers
 from ._types import InnerTransferEngine, TransferNotify, unpack
@@ -14,6 +15,7 @@ from ._types import InnerTransferEngine, TransferNotify, unpack
 
 class EngineBase(Owner):
     def __init__(self) -> None:
+        refuse_unguarded_caller()
         self._state: Running | None = None
         self._inner = InnerTransferEngine()
         self._put_back: list[bytes] = []
@@ -59,7 +61,8 @@ class EngineBase(Owner):
     def get_rpc_port(self) -> int:
         """The port by which peers find this engine.
 
-        With a range of ports it is the last five digits, and those before them name this process.
+        A port that is fixed, or from a range, is the last five digits. Those before them name this
+        process.
         """
         return self._running().port
 
@@ -71,8 +74,8 @@ class EngineBase(Owner):
     def send_probe(self, peer_server_name: str) -> int:
         """0 if the peer answers.
 
-        Once a peer has restarted, transfers to addresses that the old process had are refused
-        until this has succeeded. It says that nothing more is meant for the old one.
+        Once a peer has restarted, transfers by its old name are refused until this has succeeded.
+        It says that nothing more is meant for the old process.
         """
         self._running().peer(expect(str, peer_server_name)).probe()
         return 0
