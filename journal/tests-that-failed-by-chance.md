@@ -156,4 +156,8 @@ Left as they are:
   Under `strace`, a stand-in meets its page only after the watchdog's early look, so each costs two more ticks. That is [the open bug](bugs/slow-readers-use-up-the-stand-ins.md), and no fault of the test's.
 - `DeadlineTimed.APeerThatWasNeverReached...` once took 2.63 s of its 2.25, on full cores, just after the host was seen to withhold a quarter of their time. Then 300 runs passed.
 
+The first has since been [fixed](bugs/slow-readers-use-up-the-stand-ins.md). The second cannot be, in the product: promise 6 does not count time for which the origin was starved, and the simulator fails an origin that does.
+So a test that holds the wall clock to 2.25 s needs its cores. The same goes for `SaturationTimed`, which has that limit again: with three processes to a core, one of its cases took 3.3 s.
+`NoneFailsInAnOutage...` passed 19 more runs beside eight busy loops on six cores, so its one failure is still unexplained.
+
 The simulator's seeds in the gate are fixed. *Throng* gave the same counts on one thread and on three, and the same trace twice.
