@@ -89,7 +89,7 @@ if(NOT STILE_SANITIZE)
           grep -qvE 'the work stands still, though|beside other machines']] $<TARGET_FILE:stile-sim>)
 
   # Without rests, work stands still in a third of these seeds. With them it does in about one of
-  # 300, which is a known issue. Nothing else may go wrong.
+  # 200, which is a known issue. Nothing else may go wrong.
   add_test(NAME sim.ATargetSharesOutACrowdedLink COMMAND bash -c [[
       said=$("$0" --weather siege --seeds 150 --threads 4 2>&1)
       grep -E '^seed |seeds failed' <<<"$said"

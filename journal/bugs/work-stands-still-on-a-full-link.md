@@ -1,6 +1,6 @@
 # On a full link an endpoint's work could stand still for over a second, with no fault
 
-**Status:** fixed in part: about one seed in 700 of the simulator's `lockstep` weather still fails, and about one in 300 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
+**Status:** fixed in part: about one seed in 700 of the simulator's `lockstep` weather still fails, and about one in 200 of the newer `siege` ([why](slow-sender-makes-others-rest.md)).
 
 **Found by** an independent audit of the tests, which put back two cases that the simulator had lost.
 
@@ -33,10 +33,11 @@ They took over a second to leave its socket, and the oldest piece waited behind 
 | The oldest piece may join a lane that is full | 12 of 150 | |
 | A silent lane is hung up while its work finds no other (eight times the replacements) | 12 of 150 | |
 | Nothing is sent ahead of a fence on a slow lane, and the oldest piece may join a full one | 20 of 300 | 10 of 900 |
-| **After 400 ms, the connection that is in the oldest piece's way is given up** (`multipath/clog.hpp`) | | **3 of 900** |
+| **After 400 ms, the connection that is in the oldest piece's way is given up** (`multipath/clog.hpp`) | | **4 of 900** |
 
-The last acts only while the target names pacing delays, since on a link that is merely slow a new connection has the same queue to pass. Retransmissions rose from 9.9% to 10.2%, and trains took as long as before.
-At that rate one change in 600 should fail the gate. Grants, which would keep those pieces out of the socket, should replace it.
+The last acts only while the target names pacing delays, and a question of the last 300 ms has been answered. Without that second test it hung up behind [deep queues](x23-creeping-link-fails-living-peer.md), and 124 of 1,200 such seeds failed a live peer.
+Retransmissions rose from 9.9% to 10.2%, and trains took as long as before.
+At that rate one change in 200 should fail the gate. Grants, which would keep those pieces out of the socket, should replace it.
 
 **Test.** `AClog.*` in tests/protocol, and `sim.WorkNeverStandsStillInAConvoy`, in which four seeds fail without the fix. What is left is shown by tests/known/work-stands-still-on-a-full-link, which is expected to fail.
 Changes to the protocol move the failures to other seeds, so only a run of thousands can show a cure.

@@ -307,7 +307,8 @@ void Origin::tend_lanes(Instant now, Duration late) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
-  if (now - stuck_since() >= kCloggedAfter && now - clock_.since() < kLongestTimeout) {
+  // A prompt answer shows that a new connection would get through.
+  if (now - stuck_since() >= kCloggedAfter && now - clock_.proved_at() < kLongestTimeout) {
     if (OriginChannel* const clog = find_clog(paths_, queue_.floor(), tuning_.piece_bytes, now))
       paths_.hang_up(*clog);
   }
