@@ -54,10 +54,12 @@ def test_a_buffer_that_a_dead_process_added_after_the_first_transfer_is_refused_
 
 def restart_until_its_name_is_new(peer: Worker) -> str:
     host, port = peer.own_name.split(":")
-    while peer.engine.get_rpc_port() == int(port):  # One successor in 20,000 draws the same tag.
+    for _ in range(3):  # One successor in 20,000 draws the same tag.
         peer.engine = None
         peer.engine = TransferEngine()
         assert peer.engine.initialize(peer.name, "P2PHANDSHAKE", "tcp", "") == 0
+        if peer.engine.get_rpc_port() != int(port):
+            break
     assert peer.engine.register_memory(peer.base, SIZE) == 0
     return f"{host}:{peer.engine.get_rpc_port()}"
 
