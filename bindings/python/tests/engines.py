@@ -8,7 +8,7 @@ import time
 from unittest import mock
 
 import numpy as np
-from stile import _core
+from stile import Fault, _core
 from stile.mooncake import TransferEngine, _names, _setup
 from support import MIB, noise
 
@@ -66,6 +66,9 @@ class Worker:
 
     def inject(self, fault, lane):
         self.node.inject(fault, lane=lane)
+
+    def ignore(self, peer):
+        self.node.inject(Fault.DROP, peer=peer)
 
     def register_pages(self, count):
         return {self.engine.register_memory(self.base + PAGE * at, PAGE) for at in range(count)}

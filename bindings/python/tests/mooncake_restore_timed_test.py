@@ -205,6 +205,7 @@ def test_a_replaced_engine_gets_no_write_after_two_restores(spawn, etcd_server, 
         old.process.freeze()
         successor = threads.submit(Far, spawn, name, new_way.address, kind=Patient)
         eventually(lambda: holder() not in (None, old_holder))
+        new_holder = holder()
         time.sleep(1)  # Until the successor has begun to wait.
         old_way.refuse()
         new_way.refuse()
@@ -213,6 +214,7 @@ def test_a_replaced_engine_gets_no_write_after_two_restores(spawn, etcd_server, 
         etcd_server.start(with_the_old_claim)
         old_way.refuse(False)
         old.process.thaw()
+        old.process.ignore(new_holder.text)  # Or its notices would do the wait's job.
         for _ in range(20):
             near.write(old)
             time.sleep(0.2)

@@ -96,10 +96,10 @@ def _host_and_port(local_hostname: str) -> tuple[str, int | None]:
     return _names.split(_names.untagged(local_hostname)[0])
 
 
-def _given_ports(config: Config, local_hostname: str) -> set[int | None]:
+def _given_ports(config: Config, local_hostname: str) -> set[int]:
     sockets = [it for lane in config.lanes for it in (lane.listen, lane.advertise or "")]
     in_settings = {int(port) for it in sockets if (port := it.rpartition(":")[2]).isdecimal()}
-    return in_settings | {_host_and_port(local_hostname)[1]}
+    return in_settings | {_host_and_port(local_hostname)[1] or 0}
 
 
 def _address_of(name: str) -> str | None:
