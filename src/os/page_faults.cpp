@@ -10,6 +10,8 @@
 #include <csignal>
 #include <cstdint>
 
+#include "os/restart.hpp"
+
 namespace stile::os {
 namespace {
 
@@ -71,6 +73,7 @@ bool may_hold(const Attempt& attempt, const siginfo_t& info) {
 }
 
 void handle(int signal, siginfo_t* info, void* context) {
+  abort_sequence(context);  // The thread may be stopped in the handler that we pass it on to.
   auto* const attempt = static_cast<Attempt*>(::pthread_getspecific(attempt_key));
   if (attempt != nullptr && may_hold(*attempt, *info)) {
     attempt->held_signal = signal;
