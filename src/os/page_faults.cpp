@@ -1,14 +1,18 @@
 #include "os/page_faults.hpp"
 
 #include <pthread.h>
+#include <sched.h>
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
 #include <cstdint>
+#include <ctime>
+#include <utility>
 
 #include "os/restart.hpp"
 
@@ -18,22 +22,32 @@ namespace {
 struct Attempt {
   Bytes memory;
   sigjmp_buf way_out;
-  volatile std::sig_atomic_t held_signal = 0;
 };
 
-/// What the process did with a signal before we came.
+/// What the process did with a signal before we came in front.
 struct Predecessor {
   struct sigaction action {};
   std::atomic<bool> is_current{false};  // If not, it has the default.
 };
 
+// A later handler may pass signals on to the one that it found, which was ours. So we come in front
+// of each with another function, which has its own predecessor, and no signal goes round.
+constexpr std::size_t kMostPredecessors = 32;
+
+struct Chain {
+  std::array<Predecessor, kMostPredecessors> predecessors;
+  std::size_t size = 0;
+};
+
 // Not a thread_local, whose first use on a thread may allocate, which a handler must not.
 pthread_key_t attempt_key;
 std::atomic<bool> has_key{false};
-std::array<Predecessor, 2> predecessors;
+std::array<Chain, 2> chains;
+std::atomic<pid_t> changing_in{0};  // A lock on `chains`, which a fork does not leave taken.
+std::atomic<std::int64_t> checked_at_ns{0};
 
-Predecessor& predecessor_for(int signal) {
-  return predecessors[signal == SIGBUS ? 1 : 0];
+Chain& chain_for(int signal) {
+  return chains[signal == SIGBUS ? 1 : 0];
 }
 
 bool is_a_handler(const struct sigaction& action) {
@@ -41,17 +55,15 @@ bool is_a_handler(const struct sigaction& action) {
 }
 
 // Whoever protects a page and has a handler, as a collector does, means to hear of the access.
-bool is_ours(const Attempt& attempt, int signal, const siginfo_t& info) {
+bool is_ours(const Attempt& attempt, const Predecessor& before, int signal, const siginfo_t& info) {
   const auto offset = reinterpret_cast<std::uintptr_t>(info.si_addr) -
                       reinterpret_cast<std::uintptr_t>(attempt.memory.data());
   if (info.si_code <= 0 || offset >= attempt.memory.size()) return false;
-  const Predecessor& before = predecessor_for(signal);
   return signal == SIGBUS || info.si_code == SEGV_MAPERR || !before.is_current ||
          !is_a_handler(before.action);
 }
 
-void pass_on(int signal, siginfo_t* info, void* context) {
-  Predecessor& before = predecessor_for(signal);
+void pass_on(Predecessor& before, int signal, siginfo_t* info, void* context) {
   const struct sigaction& action = before.action;
   const bool was_sent = info->si_code <= 0;
   if (before.is_current && is_a_handler(action)) {
@@ -66,74 +78,87 @@ void pass_on(int signal, siginfo_t* info, void* context) {
   if (was_sent) ::pthread_kill(::pthread_self(), signal);
 }
 
-// A later handler may pass a fault on by raise(), as Python's faulthandler does, which loses its
-// address. So an attempt holds back one such signal, until it has seen whether the fault recurs.
-bool may_hold(const Attempt& attempt, const siginfo_t& info) {
-  return attempt.held_signal == 0 && info.si_code == SI_TKILL && info.si_pid == ::getpid();
-}
-
-void handle(int signal, siginfo_t* info, void* context) {
+void handle(Predecessor& before, int signal, siginfo_t* info, void* context) {
   abort_sequence(context);  // The thread may be stopped in the handler that we pass it on to.
   auto* const attempt = static_cast<Attempt*>(::pthread_getspecific(attempt_key));
-  if (attempt != nullptr && may_hold(*attempt, *info)) {
-    attempt->held_signal = signal;
-    return;
-  }
-  if (attempt == nullptr || !is_ours(*attempt, signal, *info))
-    return pass_on(signal, info, context);
+  if (attempt == nullptr || !is_ours(*attempt, before, signal, *info))
+    return pass_on(before, signal, info, context);
   ::pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
   ::siglongjmp(attempt->way_out, 1);
 }
 
-void install(int signal, const struct sigaction& before) {
-  struct sigaction ours = before;  // It runs in our handler, and so with our mask.
-  ours.sa_sigaction = handle;
-  ours.sa_flags = SA_SIGINFO | SA_ONSTACK | (before.sa_flags & (SA_NODEFER | SA_RESTART));
-  ::sigaction(signal, &ours, nullptr);
+template <std::size_t kPlace>
+void handle_before(int signal, siginfo_t* info, void* context) {
+  handle(chain_for(signal).predecessors[kPlace], signal, info, context);
 }
 
-void install_first() {
-  if (::pthread_key_create(&attempt_key, nullptr) != 0) return;
-  has_key = true;
+constexpr auto kHandlers = []<std::size_t... kPlaces>(std::index_sequence<kPlaces...>) {
+  return std::array{&handle_before<kPlaces>...};
+}
+(std::make_index_sequence<kMostPredecessors>());
+
+/// The signal's action, if that is not ours.
+bool find_displacer(int signal, struct sigaction& action) {
+  return ::sigaction(signal, nullptr, &action) == 0 &&
+         std::ranges::find(kHandlers, action.sa_sigaction) == kHandlers.end();
+}
+
+// A predecessor never changes, since the program may put back any handler that it has found.
+void come_in_front(int signal) {
+  struct sigaction action {};
+  if (!find_displacer(signal, action)) return;
+  Chain& chain = chain_for(signal);
+  const auto known = std::span(chain.predecessors).first(chain.size);
+  const auto same = std::ranges::find_if(known, [&](const Predecessor& each) {
+    return each.action.sa_handler == action.sa_handler && each.action.sa_flags == action.sa_flags;
+  });
+  const auto place = static_cast<std::size_t>(same - known.begin());
+  if (place == kMostPredecessors) return;
+  if (place == chain.size) chain.predecessors[chain.size++].action = action;
+  chain.predecessors[place].is_current = true;
+
+  struct sigaction ours = action;  // It runs in our handler, and so with our mask.
+  ours.sa_sigaction = kHandlers[place];
+  ours.sa_flags = SA_SIGINFO | SA_ONSTACK | (action.sa_flags & (SA_NODEFER | SA_RESTART));
+  struct sigaction replaced {};
+  ::sigaction(signal, &ours, &replaced);
+  // The program has changed it meanwhile, and the next check will see that.
+  if (replaced.sa_handler != action.sa_handler) ::sigaction(signal, &replaced, nullptr);
+}
+
+void stay_in_front() {
   for (const int signal : {SIGSEGV, SIGBUS}) {
-    Predecessor& before = predecessor_for(signal);
-    ::sigaction(signal, nullptr, &before.action);
-    before.is_current = true;
-    install(signal, before.action);
+    if (struct sigaction action{}; !find_displacer(signal, action)) continue;
+    while (changing_in.exchange(::getpid()) == ::getpid()) ::sched_yield();
+    come_in_front(signal);
+    changing_in = 0;
   }
 }
 
-/// Faults wherever a write would, and changes nothing.
-void probe_for_writing(MutableBytes memory) {
-  constexpr std::size_t kSmallestPage = 4096;
-  const auto start = reinterpret_cast<std::uintptr_t>(memory.data());
-  for (std::size_t at = 0; at < memory.size(); at += kSmallestPage - (start + at) % kSmallestPage) {
-    const std::atomic_ref byte(memory[at]);
-    std::byte value = byte.load();
-    byte.compare_exchange_strong(value, value);
-  }
+// Nothing tells a library that its handler was displaced, and to ask takes system calls.
+void stay_in_front_once_a_tick() {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  const std::int64_t now_ns = now.tv_sec * 1'000'000'000 + now.tv_nsec;
+  if (checked_at_ns.load(std::memory_order_relaxed) == now_ns) return;
+  stay_in_front();
+  checked_at_ns.store(now_ns, std::memory_order_relaxed);
 }
 
 }  // namespace
 
-// A later handler is left in place. It may pass signals on to ours, and they would go round.
 void catch_page_faults() noexcept {
   static pthread_once_t once = PTHREAD_ONCE_INIT;  // Unlike a static's guard, it survives a fork.
-  ::pthread_once(&once, install_first);
-  for (const int signal : {SIGSEGV, SIGBUS}) {
-    struct sigaction now {};
-    if (!has_key || ::sigaction(signal, nullptr, &now) != 0 || now.sa_handler != SIG_DFL) continue;
-    predecessor_for(signal).is_current = false;
-    install(signal, now);
-  }
+  ::pthread_once(&once, [] { has_key = ::pthread_key_create(&attempt_key, nullptr) == 0; });
+  if (has_key) stay_in_front();
 }
 
-bool try_access(Bytes memory, void (*access)(const void*), const void* context,
-                MutableBytes abortable) noexcept {
+bool try_access(Bytes memory, void (*access)(const void*), const void* context) noexcept {
   if (!has_key) {
     access(context);
     return true;
   }
+  stay_in_front_once_a_tick();
   Attempt attempt;  // NOLINT(cppcoreguidelines-pro-type-member-init): sigsetjmp() does that.
   attempt.memory = memory;
   if (sigsetjmp(attempt.way_out, 0) != 0) {
@@ -142,9 +167,7 @@ bool try_access(Bytes memory, void (*access)(const void*), const void* context,
   }
   ::pthread_setspecific(attempt_key, &attempt);
   access(context);
-  if (attempt.held_signal != 0) probe_for_writing(abortable);
   ::pthread_setspecific(attempt_key, nullptr);
-  if (attempt.held_signal != 0) ::pthread_kill(::pthread_self(), attempt.held_signal);
   return true;
 }
 

@@ -65,7 +65,7 @@ std::size_t copy_by(const Sequence<CopyCode>& sequence, Duration deadline, Bytes
     const auto copy = [&] {
       done += step - sequence.run(to + done, from.data() + done, armed.slot(), step);
     };
-    if (!try_abortable_write({to + done, step}, copy)) break;
+    if (!try_access({to + done, step}, copy)) break;
   }
   return done;
 }
@@ -103,7 +103,7 @@ std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
     const auto write = [&] {
       done = sequence.run(word.data(), &old, armed.slot(), change.operand);
     };
-    if (has_come(deadline) || !try_abortable_write(word, write)) return std::nullopt;
+    if (has_come(deadline) || !try_access(word, write)) return std::nullopt;
   }
   return old;
 }

@@ -1,4 +1,4 @@
-// Signals that reach the handler by raise(), and so without the address of a fault.
+// Handlers that the program installs after ours.
 #include "os/page_faults.hpp"
 
 #include <gtest/gtest.h>
@@ -41,6 +41,15 @@ void load(Bytes memory) {
   [[maybe_unused]] const std::byte value = *static_cast<const volatile std::byte*>(memory.data());
 }
 
+void await_a_tick() {
+  const auto read = [] {
+    timespec now{};
+    ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+    return now.tv_nsec;
+  };
+  for (const auto began = read(); read() == began;) ::usleep(100);
+}
+
 [[noreturn]] void attempt_under(void (*later_handler)(int), void (*access)(Bytes)) {
   ::prctl(PR_SET_DUMPABLE, 0);
   const rlimit cpu_s{10, 10};  // A loop ends by SIGKILL.
@@ -51,6 +60,7 @@ void load(Bytes memory) {
   action.sa_handler = later_handler;
   action.sa_flags = 0;
   ::sigaction(SIGBUS, &action, &displaced);
+  await_a_tick();  // An earlier test may have made an access just now.
   const Bytes memory = page_beyond_its_file();
   ::_exit(try_access(memory, [&] { access(memory); }) ? 0 : kCutShort);
 }
@@ -70,7 +80,9 @@ TEST(ALaterHandlerThatRaises, LetsASignalThatWasNoFaultEndTheProcess) {
 }
 
 TEST(ALaterHandlerThatRaises, MakesNoLoopByInstallingItselfAgain) {
-  EXPECT_EXIT(attempt_under(pass_on_and_stay, load), KilledBySignal(SIGBUS), "");
+  const auto stray = [](Bytes) { load(page_beyond_its_file()); };
+  EXPECT_EXIT(attempt_under(pass_on_and_stay, stray), KilledBySignal(SIGBUS), "");
+  EXPECT_EXIT(attempt_under(pass_on_and_stay, load), ExitedWithCode(kCutShort), "");
 }
 
 void* lost_page;
@@ -81,13 +93,27 @@ void mend_and_pass_on(int signal) {
   pass_on_by_raising(signal);
 }
 
-// Passes only if it sees its bug: journal/bugs/late-faulthandler-lets-peer-kill.md.
-TEST(ALaterHandlerKnownIssue, AFaultThatDoesNotRecurEndsTheProcess) {
+TEST(ALaterHandlerThatRaises, LetsAFaultThatWouldNotRecurBeSurvived) {
   const auto note_and_load = [](Bytes memory) {
     lost_page = const_cast<std::byte*>(memory.data());  // NOLINT(*-const-cast)
     load(memory);
   };
-  EXPECT_EXIT(attempt_under(mend_and_pass_on, note_and_load), KilledBySignal(SIGBUS), "");
+  EXPECT_EXIT(attempt_under(mend_and_pass_on, note_and_load), ExitedWithCode(kCutShort), "");
+}
+
+constexpr int kHeard = 9;
+
+TEST(ALaterHandlerThatPassesNothingOn, HearsOnlyOfFaultsElsewhere) {
+  const auto leave = [](int) { ::_exit(kHeard); };
+  const auto stray = [](Bytes) { load(page_beyond_its_file()); };
+  EXPECT_EXIT(attempt_under(leave, load), ExitedWithCode(kCutShort), "");
+  EXPECT_EXIT(attempt_under(leave, stray), ExitedWithCode(kHeard), "");
+}
+
+TEST(TheDefaultAction, IsTakenOnlyForFaultsElsewhere) {
+  const auto stray = [](Bytes) { load(page_beyond_its_file()); };
+  EXPECT_EXIT(attempt_under(SIG_DFL, load), ExitedWithCode(kCutShort), "");
+  EXPECT_EXIT(attempt_under(SIG_DFL, stray), KilledBySignal(SIGBUS), "");
 }
 
 }  // namespace

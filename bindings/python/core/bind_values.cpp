@@ -100,7 +100,7 @@ Memory memory_at(std::uintptr_t address, std::size_t size_bytes, bool read_only)
     throw Failure(Errc::invalid_argument, "there is no host memory of that size at that address");
   }
   memory.read_only = read_only;
-  return memory;
+  return locked_against_ctypes(std::move(memory));
 }
 
 Memory memory_of_array(py::handle array, std::uintptr_t address, std::size_t size_bytes,
@@ -112,7 +112,8 @@ Memory memory_of_array(py::handle array, std::uintptr_t address, std::size_t siz
   axes.reserve(strides_and_sizes.size());
   for (const auto& [stride, size] : strides_and_sizes) axes.push_back({stride, size});
   require_dense(std::move(axes), item_bytes, any_order);
-  return Memory{Memory::at(address, size_bytes).bytes, read_only}.owned_by(array.ptr());
+  return locked_against_ctypes(
+      Memory{Memory::at(address, size_bytes).bytes, read_only}.owned_by(array.ptr()));
 }
 
 void bind_memory(py::module_& module) {

@@ -3,12 +3,15 @@
 
 #include <Python.h>
 
+#include <cstddef>
 #include <memory>
+#include <span>
 
 namespace stile::python {
 
-/// While this is held, `ctypes.resize()` of that object raises BufferError. Null if it is no object
-/// of ctypes. Call and destroy it only with the interpreter's lock.
-[[nodiscard]] std::shared_ptr<const void> lock_ctypes_size(PyObject* object);
+/// While this is held, `ctypes.resize()` of an object with any of those bytes raises BufferError.
+/// It goes by address, since a pointer or a tensor does not say whose memory it has. Null if ctypes
+/// has not been imported. Call and destroy it only with the interpreter's lock.
+[[nodiscard]] std::shared_ptr<const void> lock_ctypes_size(std::span<const std::byte> bytes);
 
 }  // namespace stile::python

@@ -101,7 +101,7 @@ Memory Memory::of_tensor(PyObject* capsule, bool any_order, bool known_writable)
   const bool read_only = (flags & (Versioned::kReadOnly | Versioned::kCopied)) != 0;
   const std::span bytes(tensor.data + tensor.offset_bytes, (elements * element_bits + 7) / 8);
   // A capsule that nobody has claimed keeps its tensor alive, and frees it in the end.
-  return Memory{bytes, read_only}.owned_by(capsule);
+  return locked_against_ctypes(Memory{bytes, read_only}.owned_by(capsule));
 }
 
 }  // namespace stile::python

@@ -72,13 +72,19 @@ PyObject* array_under(PyObject* object) {
 
 /// NumPy does not count its exports, but it never resizes an array that has a weak reference.
 Memory with_size_locked(Memory memory, PyObject* object) {
-  if (auto lock = lock_ctypes_size(object)) return memory.keeping({{}, false, std::move(lock)});
+  if (PyBytes_CheckExact(object) || PyByteArray_CheckExact(object)) return memory;
+  memory = locked_against_ctypes(std::move(memory));
   PyObject* const array = array_under(object);
   if (array == nullptr) return memory;
   return memory.keeping(Memory().owned_by(pybind11::weakref(pybind11::handle(array)).ptr()));
 }
 
 }  // namespace
+
+Memory locked_against_ctypes(Memory memory) {
+  auto lock = lock_ctypes_size(memory.bytes);
+  return lock ? memory.keeping({{}, false, std::move(lock)}) : std::move(memory);
+}
 
 bool is_plain_buffer(PyObject* object) {
   if (PyMemoryView_Check(object)) {

@@ -47,6 +47,9 @@ struct Memory {
   [[nodiscard]] std::span<std::byte> part(std::uint64_t offset, std::uint64_t size_bytes) const;
 };
 
+/// The same bytes, which `ctypes.resize()` cannot free meanwhile.
+[[nodiscard]] Memory locked_against_ctypes(Memory memory);
+
 /// Whether of_buffer() is all that it takes to borrow it: it is bytes, a bytearray or a NumPy array
 /// of plain data that owns its memory, or a view that keeps one. Subclasses are not.
 [[nodiscard]] bool is_plain_buffer(PyObject* object);

@@ -138,26 +138,41 @@ void before_exec(py::object call) {
   if (PySys_AddAuditHook(hook, call.release().ptr()) != 0) throw py::error_already_set();
 }
 
-/// Has `call` made after each `faulthandler.disable()`, even by whoever has imported that already.
-/// It puts back the signal handlers from before `enable()`, and so removes any that came later.
-void after_faulthandler_ends(py::object call) {
+/// Has `call` made after each `faulthandler.enable()` and `disable()`, even by whoever has imported
+/// them already. Each installs signal handlers over any that there were.
+void after_faulthandler_changes(py::object call) {
   static PyInterpreterState* const ours = PyInterpreterState_Get();
   static PyObject* callable = nullptr;
   callable = call.release().ptr();
-  const py::object function = py::module_::import("faulthandler").attr("disable");
-  if (PyCFunction_Check(function.ptr()) == 0) return;
-  PyMethodDef& entry = *reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml;
-  if (entry.ml_flags != METH_NOARGS) return;
-  static const PyCFunction disable = entry.ml_meth;
-  entry.ml_meth = [](PyObject* module, PyObject* unused) {
-    PyObject* was_enabled = disable(module, unused);
-    if (was_enabled != Py_True || Py_IsInitialized() == 0 || PyInterpreterState_Get() != ours)
-      return was_enabled;
+  static constexpr auto kFollow = [](PyObject* outcome) {
+    if (outcome == nullptr || Py_IsInitialized() == 0 || PyInterpreterState_Get() != ours)
+      return outcome;
     PyObject* result = nullptr;
     park_if_exiting([&] { result = PyObject_CallNoArgs(callable); });
-    Py_DecRef(result == nullptr ? std::exchange(was_enabled, nullptr) : result);
-    return was_enabled;
+    Py_DecRef(result == nullptr ? std::exchange(outcome, nullptr) : result);
+    return outcome;
   };
+  const auto entry_of = [](const char* name, int flags) -> PyMethodDef* {
+    const py::object function = py::module_::import("faulthandler").attr(name);
+    if (PyCFunction_Check(function.ptr()) == 0) return nullptr;
+    PyMethodDef* const entry = reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml;
+    return entry->ml_flags == flags ? entry : nullptr;
+  };
+  if (PyMethodDef* const entry = entry_of("disable", METH_NOARGS)) {
+    static const PyCFunction disable = entry->ml_meth;
+    entry->ml_meth = [](PyObject* module, PyObject* unused) {
+      return kFollow(disable(module, unused));
+    };
+  }
+  if (PyMethodDef* const entry = entry_of("enable", METH_VARARGS | METH_KEYWORDS)) {
+    using Any = void (*)();  // The one type through which a function may be cast without a warning.
+    static const auto enable =
+        reinterpret_cast<PyCFunctionWithKeywords>(reinterpret_cast<Any>(entry->ml_meth));
+    const PyCFunctionWithKeywords wrapper = [](PyObject* module, PyObject* given, PyObject* named) {
+      return kFollow(enable(module, given, named));
+    };
+    entry->ml_meth = reinterpret_cast<PyCFunction>(reinterpret_cast<Any>(wrapper));
+  }
 }
 
 }  // namespace
@@ -183,7 +198,7 @@ PYBIND11_MODULE(_core, module) {
   module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
   module.def("before_exec", &before_exec);
-  module.def("after_faulthandler_ends", &after_faulthandler_ends);
+  module.def("after_faulthandler_changes", &after_faulthandler_changes);
   py::register_local_exception_translator([](std::exception_ptr thrown) {
     try {
       std::rethrow_exception(std::move(thrown));

@@ -231,7 +231,7 @@ def _close_all(members: set[Closing] | weakref.WeakSet[Closing]) -> None:
 
 
 def _restore_fault_handlers() -> None:
-    """Any registration installs them, if the process has none. With no node, none is needed."""
+    """Any registration puts them in front. With no node, none is needed."""
     for node in _listed_nodes.valuerefs():
         with contextlib.suppress(Error):
             if (alive := node()) is not None:
@@ -278,4 +278,4 @@ _listed_nodes: weakref.WeakValueDictionary[int, Node] = weakref.WeakValueDiction
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
 _exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.
 _core.before_exec(_work.before_a_sudden_end)
-_core.after_faulthandler_ends(_restore_fault_handlers)
+_core.after_faulthandler_changes(_restore_fault_handlers)

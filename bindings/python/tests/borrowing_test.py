@@ -12,7 +12,7 @@ import types
 import numpy as np
 import pytest
 import stile
-from support import StillOpen, noise
+from support import noise
 
 
 @pytest.mark.parametrize(
@@ -65,19 +65,36 @@ def test_nor_can_a_buffer_of_ctypes(pair, view) -> None:
     resize(values, 1 << 20)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillOpen, reason="journal/bugs/array-is-resized-under-a-region.md"
+class Tensor:
+    """It lends memory by DLPack, and does not say whose."""
+
+    def __init__(self, values) -> None:
+        self._array = np.ctypeslib.as_array(ctypes.cast(values, ctypes.POINTER(ctypes.c_uint8)), [8])
+
+    def __dlpack__(self, **options):
+        return self._array.__dlpack__(**options)
+
+    def __dlpack_device__(self):
+        return self._array.__dlpack_device__()
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda values: ctypes.pointer(values).contents,
+        lambda values: (ctypes.c_uint8 * 8).from_address(ctypes.addressof(values) + 4088),
+        lambda values: stile.memory_at(ctypes.addressof(values), 4096),
+        Tensor,
+    ],
+    ids=["pointer", "from_address", "memory_at", "tensor"],
 )
-def test_nor_one_that_was_given_through_a_pointer(pair) -> None:
+def test_nor_one_that_was_given_by_its_address(pair, view) -> None:
     values = (ctypes.c_uint8 * 4096)()
-    region = pair.target.register(ctypes.pointer(values).contents)
-    try:
+    region = pair.target.register(view(values), stile.Rights.READ)
+    with pytest.raises(BufferError, match="cannot be resized"):
         ctypes.resize(values, 1 << 20)
-    except BufferError:
-        return
-    finally:
-        region.revoke()
-    raise StillOpen
+    region.revoke()
+    ctypes.resize(values, 1 << 20)
 
 
 def test_each_pair_of_a_generator_is_taken_before_its_next_step(pair):

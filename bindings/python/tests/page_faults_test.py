@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import pytest
-from support import StillOpen
 
 _SCRIPT = """
 from faulthandler import disable
@@ -42,7 +41,7 @@ def run(
     return subprocess.run(command, capture_output=True, text=True, timeout=120)
 
 
-@pytest.mark.parametrize("handler", ["none", "faulthandler", "disabled", "late"])
+@pytest.mark.parametrize("handler", ["none", "faulthandler", "disabled", "late", "displaced"])
 @pytest.mark.parametrize(
     "cause, number",
     [
@@ -66,11 +65,13 @@ def test_a_write_is_survived_though_faulthandler_came_later(write, error):
     assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillOpen, reason="journal/bugs/faulthandler-removes-the-fault-handler.md"
-)
 def test_a_get_is_survived_though_the_program_has_displaced_the_handler():
     ended = run("displaced", "")
-    if ended.returncode == -signal.SIGBUS:
-        raise StillOpen
     assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr
+
+
+def test_a_late_faulthandler_never_hears_of_a_peers_fault():
+    """Its report would read the stacks of running threads, which can itself crash."""
+    ended = run("late", "")
+    assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr
+    assert "Fatal Python error" not in ended.stderr
