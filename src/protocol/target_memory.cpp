@@ -71,12 +71,14 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
 }
 
 PinnedRegions::Resolved PinnedRegions::resolve_without_region(const wire::Descriptor& operation) {
+  const bool raw = operation.offset == sizeof(std::int64_t);
+  std::int64_t& clock = clocks_[raw ? 1 : 0];
   const bool asks_the_time = operation.opcode == Opcode::get && operation.key == kNodeClock.key &&
-                             operation.offset == 0 && operation.length == sizeof clock_;
-  const auto now = asks_the_time ? regions_.read_clock() : std::nullopt;
+                             (operation.offset == 0 || raw) && operation.length == sizeof clock;
+  const auto now = asks_the_time ? regions_.read_clock(raw) : std::nullopt;
   if (!now) return {.error = Errc::bad_key};
-  clock_ = *now;
-  return {.at = reinterpret_cast<std::byte*>(&clock_)};
+  clock = *now;
+  return {.at = reinterpret_cast<std::byte*>(&clock)};
 }
 
 bool PinnedRegions::has_room_for(RegionKey key) const {

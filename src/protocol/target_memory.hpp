@@ -2,6 +2,7 @@
 // operations themselves.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -62,8 +63,10 @@ class Regions {
   virtual void finish_unpinning() {}
   /// Under a pin, an atomic has just been applied to this word.
   virtual void changed(RegionView& /*region*/, const std::byte* /*word*/) {}
-  /// What a get of kNodeClock gives now, if there is such a clock.
-  [[nodiscard]] virtual std::optional<std::int64_t> read_clock() { return std::nullopt; }
+  /// What a get of kNodeClock, or of the raw clock behind it, gives now, if there is such a clock.
+  [[nodiscard]] virtual std::optional<std::int64_t> read_clock(bool /*raw*/) {
+    return std::nullopt;
+  }
   /// Or else device_failed; or try_again, and Target::handle_free_buffer() will be called.
   [[nodiscard]] virtual tl::expected<std::unique_ptr<LandingBuffer>, Errc> take_buffer(
       Device& /*device*/) {
@@ -119,7 +122,7 @@ class PinnedRegions {
   Regions& regions_;
   RegionView* pinned_ = nullptr;
   const std::byte* signalled_ = nullptr;  // The word of an atomic under this pin.
-  std::int64_t clock_ = 0;                // The last reading, from which a reply is copied.
+  std::array<std::int64_t, 2> clocks_{};  // The last readings, from which replies are copied.
 };
 
 }  // namespace stile::protocol

@@ -385,6 +385,7 @@ void bind_peers(py::module_& module) {
   module.attr("TABLE_NAME") = kTableName;
   module.attr("TABLE_BYTES") = kTableBytes;
   module.attr("TIMES_NAME") = kTimesName;
+  module.attr("RAW_TIMES_NAME") = kRawTimesName;
   module.attr("TIME_BYTES") = kTimeBytes;
   module.attr("CLOCK_KEY") = static_cast<std::uint64_t>(kNodeClock.key);
   module.attr("STANDING_BYTES") = LeasedNames::kStandingBytes;

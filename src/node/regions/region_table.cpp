@@ -237,8 +237,8 @@ bool SessionRegions::is_in_doubt(const protocol::Device& device) const {
   return !static_cast<const CopyPump&>(device).is_quiet();
 }
 
-std::optional<std::int64_t> SessionRegions::read_clock() {
-  return os::boot_time().count();
+std::optional<std::int64_t> SessionRegions::read_clock(bool raw) {
+  return (raw ? os::raw_time() : os::boot_time()).count();
 }
 
 }  // namespace stile::node

@@ -174,7 +174,7 @@ class SessionRegions final : public protocol::Regions {
   void unpin(protocol::RegionView& region, bool signalled) override;
   void finish_unpinning() override;
   void changed(protocol::RegionView& region, const std::byte* word) override;
-  std::optional<std::int64_t> read_clock() override;
+  std::optional<std::int64_t> read_clock(bool raw) override;
   tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(
       protocol::Device& device) override;
   [[nodiscard]] bool is_in_doubt(const protocol::Device& device) const override;

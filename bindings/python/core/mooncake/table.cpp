@@ -47,12 +47,12 @@ std::uint32_t checksum_of(const Row& row) {
   return ~sum;
 }
 
-constexpr std::size_t kMappedBytes = kTableBytes + kTimesBytes;
+constexpr std::size_t kMappedBytes = kTableBytes + 2 * kTimesBytes;
 
 /// As kNodeClock has it.
-std::int64_t boot_time_ns() {
+std::int64_t time_ns(clockid_t clock) {
   timespec now{};
-  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  ::clock_gettime(clock, &now);
   return now.tv_sec * std::nano::den + now.tv_nsec;
 }
 
@@ -72,7 +72,10 @@ void Table::Unmap::operator()(std::byte* memory) const {
 Table::Table(Node& node)
     : memory_(map_zeros()),
       region_(must(node.register_region({memory_.get(), kTableBytes}, Rights::read))),
-      times_(must(node.register_region({memory_.get() + kTableBytes, kTimesBytes}, Rights::read))) {
+      times_(must(node.register_region({memory_.get() + kTableBytes, kTimesBytes}, Rights::read))),
+      raw_times_(must(node.register_region({memory_.get() + kTableBytes + kTimesBytes, kTimesBytes},
+                                           Rights::read))) {
+  must(node.publish(kRawTimesName, raw_times_.handle().to_string()));
   must(node.publish(kTimesName, times_.handle().to_string()));  // Before the table can be seen.
   must(node.publish(kTableName, region_.handle().to_string()));
 }
@@ -104,7 +107,8 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   vacated_.pop_back();
   Row row{address, handle.size_bytes, handle.key, serial_++};
   row.checksum = checksum_of(row);
-  time(place).store(boot_time_ns());
+  time(place).store(time_ns(CLOCK_BOOTTIME));
+  time(kMaxRows + place).store(time_ns(CLOCK_MONOTONIC_RAW));
   std::memcpy(at(place), &row, sizeof row);
   edition().fetch_add(1);
   return place;

@@ -7,7 +7,8 @@
 // Before the rows comes the edition, a count of changes. While it stays the same, a reader's copy
 // is right, and whole: a sender must know every address that it would refuse to a successor.
 //
-// A second region tells when each row was filled, by the node's clock. That is written first.
+// Two more regions tell when each row was filled, by each of the node's clocks. That is written
+// first. A sender goes by the raw one, if it knows of that.
 #pragma once
 
 #include <atomic>
@@ -28,6 +29,7 @@ inline constexpr std::size_t kRowBytes = 32;
 inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touched take no memory.
 inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
 inline constexpr std::string_view kTimesName = "mooncake.times";
+inline constexpr std::string_view kRawTimesName = "mooncake.raw_times";
 inline constexpr std::size_t kTimeBytes = sizeof(std::int64_t);
 inline constexpr std::size_t kTimesBytes = kMaxRows * kTimeBytes;
 
@@ -55,6 +57,7 @@ class Table {
   std::unique_ptr<std::byte, Unmap> memory_;
   Region region_;
   Region times_;
+  Region raw_times_;
   std::uint32_t serial_ = 0;
   std::uint32_t rows_ever_used_ = 0;
   std::vector<std::uint32_t> vacated_;  // A heap, with the lowest row on top.

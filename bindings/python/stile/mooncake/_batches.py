@@ -140,7 +140,7 @@ class BatchCalls(EngineBase):
 def _request(
     running: Running, name: str, spans: Callable[[], _core.Spans], opcode: int
 ) -> tuple[Peer, Request]:
-    began_at = _clock.now()  # Before the ranges are read, which takes time.
+    began_at = _clock.unslewed()  # Before the ranges are read, which takes time.
     if (opcode := operator.index(opcode)) not in (TransferOpcode.Read, TransferOpcode.Write):
         raise InvalidArgument(f"{opcode} is no opcode")
     ranges, peer = spans(), running.peer(expect(str, name))

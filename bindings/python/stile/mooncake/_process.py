@@ -13,6 +13,8 @@ from ._steps import Steps, until_done
 # A registration that cannot be told from the call's own moment is taken to be meant, after so many
 # more readings of the peer's clock, and unless it may be later than the call by more than this.
 _MORE_READINGS, _MOST_DOUBT_S = 2, 0.5
+# At a peer with no raw clock. Less would fail first contacts, whose lookups take time.
+_MOST_SLEWED_DOUBT_S = 0.1
 _FIRST_READ_BYTES = 128 * _core.ROW_BYTES
 _NANOSECOND = 1e-9
 
@@ -20,7 +22,7 @@ _NANOSECOND = 1e-9
 class Request(NamedTuple):
     write: bool
     spans: _core.Spans
-    began_at: float  # By _clock.now().
+    began_at: float  # By _clock.unslewed().
     # As they were then: a probe that is made meanwhile does not speak for this call.
     known: Process | None
     forbidden: tuple[_core.Ranges, ...]
@@ -30,7 +32,8 @@ class Question(NamedTuple):
     """For the table's edition, the peer's standing if it has a name in etcd, and its clock."""
 
     transfer: _core.Transfer
-    asked_at: float
+    asked_at: float  # By _clock.now(), as name leases are.
+    asked_at_unslewed: float
 
 
 class Answer(NamedTuple):
@@ -50,7 +53,7 @@ class Process:
         # What those before it had. Callers may still mean them, until one has heard of the restart.
         self.inherited: tuple[_core.Ranges, ...] = ()
         self._engine = engine
-        self._times = found.times
+        self._times, self._has_raw_clock = found.times, found.has_raw_clock
         self._clock: _clock.PeerClock | None = None
 
     def ask_edition(self, for_write: bool = False) -> Question:
@@ -58,17 +61,19 @@ class Process:
         parts = [(self.table.key, 0, _core.EDITION_BYTES)]
         if self.standing is not None:
             parts.append((self.standing, 0, _core.STANDING_BYTES))
-        parts.append((_core.CLOCK_KEY, 0, _core.TIME_BYTES))
-        asked_at = _clock.now()
-        return Question(self._engine.ask(self.record, parts, for_write), asked_at)
+            parts.append((_core.CLOCK_KEY, 0, _core.TIME_BYTES))
+        offset = _core.TIME_BYTES if self._has_raw_clock else 0
+        parts.append((_core.CLOCK_KEY, offset, _core.TIME_BYTES))
+        asked_at = _clock.now(), _clock.unslewed()
+        return Question(self._engine.ask(self.record, parts, for_write), *asked_at)
 
     def hear(self, question: Question) -> Answer:
         """Once the question is done. It learns what it can of the peer's clock."""
         answer = question.transfer.result()
         reading = int.from_bytes(answer[-_core.TIME_BYTES :], "little") * _NANOSECOND
-        new = _clock.PeerClock.read(question.asked_at, reading, _clock.now())
+        new = _clock.PeerClock.read(question.asked_at_unslewed, reading, _clock.unslewed())
         self._clock = (self._clock or new).improved_by(new) or new
-        return Answer(answer[: _core.EDITION_BYTES], answer[_core.EDITION_BYTES :])
+        return Answer(answer[: _core.EDITION_BYTES], answer[_core.EDITION_BYTES : -_core.TIME_BYTES])
 
     def had(self, request: Request) -> bool:
         """Whether the request names any address that this process has been seen to register."""
@@ -82,7 +87,7 @@ class Process:
         while more and (size_bytes := min(size_bytes, _core.TABLE_BYTES - start)):
             more = copy.add_rows((yield from self._read(self.table.key, start, size_bytes)))
             start, size_bytes = start + size_bytes, 4 * size_bytes
-        copy.read_at = _clock.now()
+        copy.read_at = _clock.unslewed()
         if copy.rows:
             size_bytes = copy.rows * _core.TIME_BYTES
             copy.set_times((yield from self._read(self._times.key, 0, size_bytes)))
@@ -120,6 +125,8 @@ class Process:
                 yield from until_done((question := self.ask_edition()).transfer)
                 self.hear(question)
                 least, most = (bound.at(request.began_at) for bound in self._clock)
+        if not self._has_raw_clock:
+            most = min(most, self._clock.least_if_slewed(request.began_at) + _MOST_SLEWED_DOUBT_S)
         return made_at <= min(most, least + _MOST_DOUBT_S)
 
     def _read(self, key: int, offset: int, size_bytes: int) -> Steps[_core.Transfer]:

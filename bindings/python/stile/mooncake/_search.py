@@ -31,6 +31,7 @@ class Found(NamedTuple):
     address: Address
     table: RegionHandle
     times: RegionHandle
+    has_raw_clock: bool  # Then the times are by that.
     record: _core.PeerRecord
     standing: int | None  # See stile/leased_names.hpp.
 
@@ -47,14 +48,17 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     if not published.keys() >= {_core.TABLE_NAME, _core.TIMES_NAME}:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table = RegionHandle.parse(published[_core.TABLE_NAME])
-    times = RegionHandle.parse(published[_core.TIMES_NAME])
+    has_raw_clock = _core.RAW_TIMES_NAME in published
+    times = RegionHandle.parse(
+        published[_core.RAW_TIMES_NAME if has_raw_clock else _core.TIMES_NAME]
+    )
     if tag is not None and tag != _names.tag_of(table.owner):
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
     if holder and holder.incarnation() not in (0, table.owner):
         # The key of its standing would be asked of its successor, for good.
         raise PeerRestarted(f"peer {name} restarted while it was being looked up")
     standing = holder.standing() if holder else None
-    return Found(address, table, times, engine.record_of(table.owner), standing)
+    return Found(address, table, times, has_raw_clock, engine.record_of(table.owner), standing)
 
 
 def was_silence(error: Exception) -> bool:
