@@ -18,12 +18,25 @@ cut down to a refusal before it leaves. Only that operation fails: the region ma
 
 **The application's handlers.** Ours takes a signal only if the kernel raised it, on a thread inside `try_access`, at
 an address in the bytes being accessed. All else goes to the earlier handler, or gets the default. A fault on a
-protected page goes there too if there is one, since collectors and the tests of slow pages resolve such faults. A
-handler that is installed later is left on top: to go above it again would make a loop if it passes signals to ours.
-If it passes on nothing, the process ends as it did before. It [may pass a fault on by `raise`](bugs/late-faulthandler-lets-peer-kill.md).
+protected page goes there too if there is one, since collectors and the tests of slow pages resolve such faults.
 
 **Cost.** A `sigsetjmp` and two thread-specific stores for each slice or atomic, which has not been measured. The
 shared library can no longer be unloaded.
 
 **What remains.** Stile cannot tell that other memory has been mapped at a region's addresses. The buffers of a
 process's own operations are not covered.
+
+## Staying in front
+
+A handler that was installed later used to be left on top, since to go above it again makes a loop if it passes signals to ours. So a peer could kill a process that had
+[enabled `faulthandler`](bugs/late-faulthandler-lets-peer-kill.md) or [displaced ours](bugs/faulthandler-removes-the-fault-handler.md).
+
+| Option | Outcome |
+|---|---|
+| Hold back a signal that the later handler raises | It was in use. It did nothing for a handler that passes nothing on, and `faulthandler` could crash in its own report |
+| Copy shrinkable files by `process_vm_writev` while the handler is foreign | Not built. It is no restartable sequence, has no atomics, and still has to notice the change |
+| Check on the watchdog's tick | Not built. The watchdog sleeps while the node is idle, so the first access would race it |
+| Check at an access, once in a tick of `CLOCK_MONOTONIC_COARSE`, and go in front with a new function | Chosen |
+
+The loop came from having one function with one predecessor. Now each of up to 32 predecessors has a function of its own, so a later handler that calls the one it found reaches what was there before it.
+The check is a coarse reading of the clock for each access, and two system calls a tick for the whole process.

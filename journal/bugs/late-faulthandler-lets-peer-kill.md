@@ -1,6 +1,6 @@
 # After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`
 
-**Status:** fixed in part: not always if Python code is running, or if the file grows back at once.
+**Status:** fixed.
 
 **Found by** an independent model that checked what was left of bugs that had been called fixed.
 
@@ -8,16 +8,9 @@
 
 **Cause.** `faulthandler` passes a fault on by putting the earlier handler back and calling `raise`. Such a signal has no address, so Stile's handler took it for the program's.
 
-**Fix.** During an access, the handler holds back one signal that its own process has sent to that thread, and returns. The fault then recurs with its address, and is judged as any other.
-A restartable sequence is aborted by the signal and does not fault again, so its pages are probed with writes that change nothing. If no fault comes, the signal is raised again.
-A second one in the same access is passed on, so a handler that installs itself again ends the process, and makes no loop.
+**First fix.** The handler held back one raised signal until it had seen whether the fault recurred. But `faulthandler` still came first. It read other threads' stacks without a lock, and a file could grow back during its report:
+13 targets that ran Python code died of `SIGSEGV`, and 19 whose file grew back died of `SIGBUS`.
 
-**Not chosen.** To fail the access on any raised signal would hide a crash at another address. To drop the signal would lose a `kill -BUS`.
+**Fix.** Stile's handler [goes back in front](../surviving-page-faults.md#staying-in-front), so `faulthandler` never hears of a peer's fault. The first fix was deleted.
 
-**Cost.** `faulthandler` comes first, so it still prints its report, and then no longer handles that signal. It reads other threads' stacks without a lock, which can itself crash if they are running.
-If the memory is back by the end of the report, the fault cannot be told from a signal that was sent, and the process ends.
-
-**What is left.** An independent model that tried to break this fix showed both: 13 targets that ran Python code died of `SIGSEGV`, and 19 whose file grew back died of `SIGBUS`. No idle one died.
-To get in front of `faulthandler` after each `enable()` should cure both, and has not been tried. `ALaterHandlerKnownIssue` shows the second, with a stand-in for `faulthandler`.
-
-**Test.** `ALaterHandlerThatRaises` in tests/values/page_faults_test.cpp. In bindings/python/tests/page_faults_test.py, the cases named `late` and `test_a_write_is_survived_though_faulthandler_came_later`.
+**Test.** `ALaterHandlerThatRaises` in tests/values/page_faults_test.cpp. In bindings/python/tests/page_faults_test.py, the cases named `late` and `test_a_late_faulthandler_never_hears_of_a_peers_fault`.

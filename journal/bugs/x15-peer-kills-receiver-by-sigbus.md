@@ -1,6 +1,6 @@
 # A peer's put killed a receiver whose file was truncated or could not grow
 
-**Status:** fixed in part: not if the program [displaces the handler](faulthandler-removes-the-fault-handler.md).
+**Status:** fixed, but for one tick after the program [displaces the handler](faulthandler-removes-the-fault-handler.md).
 
 **Found by** an independent model that tested the operator's tools.
 
