@@ -54,7 +54,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
-  Duration boot_time() override { return clock_.now().time_since_epoch(); }
+  Duration boot_time() override { return clock_.boot_time(); }
   void landed(std::size_t origin, protocol::Landing& landing, Errc outcome) override;
   Memory& its_memory() override { return memory; }
   void buffer_freed() override;

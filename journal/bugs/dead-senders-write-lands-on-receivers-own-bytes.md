@@ -1,6 +1,6 @@
 # A dead sender's write lands on what its receiver has put there since
 
-**Status:** fixed in part: for a sender that is interrupted or closed. For one that dies no fix is possible.
+**Status:** fixed in part: for a sender that is interrupted or closed. For one that dies, the time in which it can happen is usually [cut to 0.2 s](../a-hang-up-ends-the-lease.md), and no whole fix is possible.
 
 **Found by** the fix for [a failed write](x04-failed-write-lands-on-receivers-own-bytes.md), which left it.
 
@@ -14,8 +14,8 @@ Closing a NIXL agent waits for the writes that it cancels. Dropping a Mooncake e
 
 **Cost.** If the peer is silent, each of these takes up to about four seconds, or longer behind a queue. On a path that passes only probes, closing a NIXL agent can take 30 s, as deregistering can.
 
-**Attempts to refute it.** An independent model tried three. The receiver could drop a sender's writes when a connection closes, but the network may hold that news too. It could ask the sender before each write, but the answer can be held as the write was.
+**Attempts to refute it.** An independent model tried three. The receiver could drop a sender's writes when a connection closes, and now does, but the network may hold that news too. It could ask the sender before each write, but the answer can be held as the write was.
 It could watch its program's stores by page protection, but that misses a GPU's, and a store does not say that a write is no longer wanted.
 
 **Test.** `test_nor_does_one_that_was_interrupted` and `test_a_write_never_lands_once_its_agent_has_closed` in bindings/python/tests show the late bytes without the fix. `AFinalFailureTimed.NorDoesQuiescingEndBeforeThat` in tests/transfers checks only the wait of a drop.
-tests/known/dead-senders-write-lands-late shows what is left.
+`HangUp` in tests/protocol checks the shorter lease. tests/known/dead-senders-write-lands-late shows what is left: its relay passes on no hang-up.

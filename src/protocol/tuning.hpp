@@ -23,11 +23,11 @@ inline constexpr Duration kLongestWayBack = 200ms;
 inline constexpr Duration kUsualOvertime = 250ms;
 /// Probes can pass where data cannot, as on a path with a broken MTU.
 inline constexpr Duration kProgressDeadline = 30s;
-/// A target may apply writes for so long after the origin composed the latest frame that it has
-/// had.
+/// A target may apply writes for at most so long, and kDriftAllowance, after the origin composed
+/// the latest frame that it has had. It has all of that only if its clock is slewed (lease.cpp).
 inline constexpr Duration kLeaseTerm = 2s;
-/// Far more than two clocks drift apart, as one part in so many. To date a report too early could
-/// fail a living peer, and to take a lease for expired too early could let a write land late.
+/// Far more than two oscillators drift apart, as one part in so many. To date a report too early
+/// could fail a living peer.
 inline constexpr int kDriftAllowance = 32;
 /// A target remembers an endpoint for at least this long after it last had a connection of it.
 inline constexpr Duration kSessionKept = 40s;
@@ -117,9 +117,9 @@ struct Tuning {
   /// The least that a path is waited for, beyond its round trip.
   Duration retransmit_after = 700us;
 
-  /// An origin that has sent no work for so long asks whether it is still known. What is left of
-  /// kSessionKept is time to get through.
-  Duration session_trusted = 30s;
+  /// An origin that has sent no work for so long asks whether it is still known, and for the
+  /// target's clock: an older reading gives too short a lease. It is well within kSessionKept.
+  Duration session_trusted = 7s;
 
   /// Operations leave before their flush is over, and the target holds them to
   /// their barrier. Otherwise they wait in the endpoint's queue.

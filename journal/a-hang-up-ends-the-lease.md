@@ -1,0 +1,17 @@
+# A hang-up ends the lease
+
+**The problem.** A sender dies while the network holds its write. The receiver fills those bytes itself, and [the write lands](bugs/dead-senders-write-lands-on-receivers-own-bytes.md), up to two seconds later.
+Yet the dead process's other connections have usually been reset by then, so the target could have known.
+
+A living origin resets connections too: in a failover, and whenever it drops a replacement, an extra stream or an idle fallback. The target cannot tell the two apart until the origin speaks again.
+
+| Option | Outcome |
+|---|---|
+| End the lease at once, until the origin echoes a later reading | Not built. Every failover would wait a round trip more, and stage whatever was in the other sockets, with the renewal queued behind it |
+| The origin says which connections it knows to be closed | Not built. It saves the round trip, but the notice is still behind the payload, and it changes the wire |
+| End it after a grace, unless a deadline comes that must have been granted since | Chosen. Only the target changes, and a failover's work goes on as before |
+
+The grace is 200 ms, plus twice the age of the last frame, which covers a long path and a queue. An idle origin hangs up its spare connections after a second, and the deadlines that it can grant without a new reading show it alive 0.19 s later. So less would hold up a cold write.
+
+**What is left.** A write that arrives within the grace lands. So does one, for its whole lease, if the target sees no connection close: the host lost its power, or the endpoint had only the connection that is held.
+A released origin grants 2 s, and one behind a queue grants more, so their last frames pass for proof of life. No rule at the target closes this, since news of a death can always reach the receiving program first by another way.
