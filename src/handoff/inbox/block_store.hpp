@@ -5,19 +5,30 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "stile/inbox.hpp"
+#include "values/bytes.hpp"
 #include "values/time.hpp"
 
 namespace stile::handoff {
+
+/// As its sender knows it.
+struct BlockName {
+  std::uint64_t process = 0;
+  std::uint64_t stream = 0;
+  std::uint64_t serial = 0;
+};
 
 struct Arrival {
   std::uint64_t id = 0;
   std::shared_ptr<const Address> sender;
   std::size_t offset = 0;
   std::size_t size_bytes = 0;
+  std::optional<std::uint64_t> checksum{};  ///< Only for Persistence.
+  BlockName name{};                         ///< Likewise.
 };
 
 /// Any thread may use it.
@@ -30,8 +41,13 @@ class BlockStore {
   [[nodiscard]] virtual Status peek() = 0;
   /// Once for each block that was taken.
   virtual void release(std::size_t offset) noexcept = 0;
+  /// In its place, if the block's sender must not think that it has been used.
+  virtual void abandon(std::size_t offset) noexcept { release(offset); }
   [[nodiscard]] virtual Result<InboxStatus> status() = 0;
-  virtual void close() = 0;
+  /// Gives how many blocks are left in it that only this process can receive.
+  virtual std::size_t close() = 0;
+  /// After that, nobody will take another block.
+  virtual void give_up() noexcept {}
 
   [[nodiscard]] virtual std::span<std::byte> memory() const = 0;
   [[nodiscard]] virtual Doorbell& doorbell() const = 0;
@@ -46,6 +62,8 @@ struct Persistence {
   /// Called before a block's sender is told that it has arrived. It may throw bad_alloc, and
   /// gives false if the record's memory is missing.
   std::function<bool(const Arrival&)> record;
+  /// Called before that, with no lock held, so that several threads can each pass over a block.
+  std::function<std::optional<std::uint64_t>(Bytes)> checksum;
 };
 
 /// Opens the node's inbox. Close it before dropping it.

@@ -34,6 +34,7 @@ class Found(NamedTuple):
     has_raw_clock: bool  # Then the times are by that.
     record: _core.PeerRecord
     standing: int | None  # See stile/leased_names.hpp.
+    is_successor: bool  # The name's tag is that of another process that had the same fixed port.
 
 
 def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
@@ -52,13 +53,15 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     times = RegionHandle.parse(
         published[_core.RAW_TIMES_NAME if has_raw_clock else _core.TIMES_NAME]
     )
-    if tag is not None and tag != _names.tag_of(table.owner):
+    has_other_tag = tag is not None and tag != _names.tag_of(table.owner)
+    if has_other_tag and _names.FIXED_PORT not in published:
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
     if holder and holder.incarnation() not in (0, table.owner):
         # The key of its standing would be asked of its successor, for good.
         raise PeerRestarted(f"peer {name} restarted while it was being looked up")
     standing = holder.standing() if holder else None
-    return Found(address, table, times, has_raw_clock, engine.record_of(table.owner), standing)
+    record = engine.record_of(table.owner)
+    return Found(address, table, times, has_raw_clock, record, standing, has_other_tag)
 
 
 def was_silence(error: Exception) -> bool:
