@@ -31,6 +31,7 @@ class Found(NamedTuple):
     address: Address
     table: RegionHandle
     times: RegionHandle
+    has_raw_clock: bool  # Then the times are by that.
     record: _core.PeerRecord
     standing: int | None  # See stile/leased_names.hpp.
     is_successor: bool  # The name's tag is that of another process that had the same fixed port.
@@ -48,7 +49,10 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
     if not published.keys() >= {_core.TABLE_NAME, _core.TIMES_NAME}:
         raise NotFound(f"peer {name} is not a Mooncake engine")
     table = RegionHandle.parse(published[_core.TABLE_NAME])
-    times = RegionHandle.parse(published[_core.TIMES_NAME])
+    has_raw_clock = _core.RAW_TIMES_NAME in published
+    times = RegionHandle.parse(
+        published[_core.RAW_TIMES_NAME if has_raw_clock else _core.TIMES_NAME]
+    )
     has_other_tag = tag is not None and tag != _names.tag_of(table.owner)
     if has_other_tag and _names.FIXED_PORT not in published:
         raise PeerRestarted(f"peer {name} has gone, and another process has its port")
@@ -56,7 +60,8 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
         # The key of its standing would be asked of its successor, for good.
         raise PeerRestarted(f"peer {name} restarted while it was being looked up")
     standing = holder.standing() if holder else None
-    return Found(address, table, times, engine.record_of(table.owner), standing, has_other_tag)
+    record = engine.record_of(table.owner)
+    return Found(address, table, times, has_raw_clock, record, standing, has_other_tag)
 
 
 def was_silence(error: Exception) -> bool:
