@@ -76,6 +76,7 @@ if(NOT STILE_SANITIZE)
   add_weather_test(CallsAndNotificationsHappenOnceAndRefusalsStayApart calls 20000)
   add_weather_test(ThePromisesHoldThoughBytesLandLateAndOutOfOrder devices 10000)
   add_weather_test(SlicesLandInTheirPlacesAndGrantsOpenNothingElse slices 10000)
+  add_weather_test(ThePromisesHoldThoughPayloadGoesByReference movers 20000)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # Without rests, work stands still in a third of these seeds. With them it does in about one of

@@ -169,7 +169,7 @@ void Cluster::revoke() {
   const std::size_t region = random_.below(world_.scenario.regions.size());
   world_.trace("fault: key {:x} is revoked", protocol::raw(keys_[region]));
   keys_.replace(region);
-  holder_->memory.rekey(keys_[region]);
+  holder_->rekey(keys_[region]);
 }
 
 // A sender stops in the middle of a train. To the others a frozen one is as good as dead. It is no

@@ -62,6 +62,9 @@ class Ledger {
   /// The target has crashed, or has forgotten this endpoint.
   void excuse_restart() { restart_excused_ = true; }
 
+  [[nodiscard]] std::size_t length_of(protocol::Sequence piece) const {
+    return pieces_.at(protocol::raw(piece)).request.length;
+  }
   [[nodiscard]] bool drained() const { return retired_ == calls_.size(); }
   [[nodiscard]] bool stuck() const { return stretches_.back().failure != Errc::ok; }
   [[nodiscard]] std::size_t calls() const { return calls_.size(); }
@@ -88,6 +91,7 @@ class Ledger {
     std::size_t barrier = 0;
     const std::byte* contents = nullptr;  // Of a put.
     std::size_t written_bytes = 0;
+    std::vector<ByteRange> written_ahead;  // Beyond those. Only a mover writes out of order.
     bool applied = false;
     bool refused = false;  // Softly, as what has come after it shows.
     /// What a fetch found, or the hash of each reading of a get that was in order, plus its offset

@@ -114,7 +114,7 @@ void Ledger::check_soft_refusal(std::size_t index, const Completion& completion)
   for (std::size_t number = first_of_batch(index); number < call.pieces_end; ++number) {
     const Piece& piece = pieces_[number];
     caused |= has_cause(number, reason);
-    changed |= piece.written_bytes > 0 || piece.landed ||
+    changed |= piece.written_bytes > 0 || !piece.written_ahead.empty() || piece.landed ||
                (piece.applied && piece.request.opcode != Opcode::get);
     in_doubt |= piece.exposed || piece.is_empty_and_read();
   }

@@ -1,4 +1,5 @@
 // The checks that are made each time the target touches its memory.
+#include <algorithm>
 #include <cstring>
 
 #include "sim/contents.hpp"
@@ -112,6 +113,13 @@ void Ledger::check_put(std::size_t number, std::size_t offset, Bytes bytes, Muta
   std::copy(bytes.begin(), bytes.end(), shadow.begin());
   if (offset <= piece.written_bytes) {
     piece.written_bytes = std::max(piece.written_bytes, offset + bytes.size());
+  } else if (world_.scenario.mover_lanes != 0) {
+    piece.written_ahead.push_back({offset, bytes.size()});
+    std::ranges::sort(piece.written_ahead, {}, &ByteRange::offset);
+  }
+  for (const auto [begin, size] : piece.written_ahead) {
+    if (begin <= piece.written_bytes)
+      piece.written_bytes = std::max<std::size_t>(piece.written_bytes, begin + size);
   }
   piece.applied = piece.written_bytes == piece.request.length;
 }

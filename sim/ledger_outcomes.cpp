@@ -155,7 +155,7 @@ Errc Ledger::judge_rejected_call(std::size_t index, Errc code) const {
   bool in_doubt = false;
   for (std::size_t number = unknown_from; number < calls_[index].pieces_end; ++number) {
     const Piece& piece = pieces_[number];
-    changed |= piece.written_bytes > 0 || piece.landed;
+    changed |= piece.written_bytes > 0 || !piece.written_ahead.empty() || piece.landed;
     // An empty put that was applied counts too, as it does ahead of the rejected one.
     changed |= piece.applied && piece.request.opcode == Opcode::put;
     in_doubt |= piece.exposed || (number < stretch.rejected && piece.is_empty_and_read());

@@ -15,7 +15,7 @@
 
 namespace stile::sim {
 
-inline constexpr std::size_t kMaxRareBranches = 192;
+inline constexpr std::size_t kMaxRareBranches = 256;
 using RareBranches = std::array<bool, kMaxRareBranches>;
 
 /// Of every marker in the program, reached or not, by index.

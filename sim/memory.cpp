@@ -81,6 +81,14 @@ void Memory::rekey(RegionKey key) {
   if (region > 0 && world_.scenario.ungranted.size_bytes > 0) registrations_.back().gate = this;
 }
 
+std::vector<const protocol::RegionView*> Memory::being_revoked() const {
+  std::vector<const protocol::RegionView*> regions;
+  for (const Registration& each : registrations_) {
+    if (each.revoked && each.pins > 0) regions.push_back(&each);
+  }
+  return regions;
+}
+
 Errc Memory::admit(ByteRange request, ByteRange /*piece*/) {
   return granted_.contains(request) ? Errc::ok : Errc::out_of_bounds;
 }

@@ -48,6 +48,9 @@ class Memory final : public protocol::Regions, protocol::AccessCheck {
   /// the revocation is over when its last pin has gone.
   void rekey(RegionKey key);
 
+  /// Those whose revocation is not over.
+  [[nodiscard]] std::vector<const protocol::RegionView*> being_revoked() const;
+
   protocol::RegionView* pin(RegionKey key) override;
   void unpin(protocol::RegionView& view, bool signalled) override;
   tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(

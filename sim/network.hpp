@@ -66,6 +66,7 @@ class Socket final : public Actor, Flow::Ends {
   bool unstall();
 
   [[nodiscard]] std::size_t lane() const { return lane_; }
+  [[nodiscard]] const LaneCondition& condition() const { return condition_; }
   [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   /// A read would give an error or the end of the stream.

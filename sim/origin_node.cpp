@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sim/markers.hpp"
+#include "sim/mover.hpp"
 
 namespace stile::sim {
 
@@ -120,6 +121,7 @@ class OriginNode::Outbound final : public Task {
       }
       if (must_read) {
         co_await preemption();
+        end_pulls();
         MutableBytes into;
         if (!node_.attempt([&] { into = origin_.begin_read(channel_); })) {
           node_.follow_up();
@@ -147,14 +149,20 @@ class OriginNode::Outbound final : public Task {
         again |= read.complete();
         greeted_ = true;
       }
+      while (protocol::Pull* const pull = next_pull()) {
+        co_await preemption();
+        mover_->start(*pull);
+      }
+      again |= mover_ && mover_->has_message() && !blocked_ && !channel_.output.is_corked();
       if (std::exchange(trim_wanted, false)) protocol::Origin::trim(channel_);
       if (again) {
         co_await preemption();
       } else {
-        co_await sleep();
+        co_await sleep(node_.clock_.when(origin_.pulls_due(channel_)));
       }
     }
     co_await preemption();
+    if (mover_ && mover_->joined_at() != kNever) co_await delay(close_mover());
     detach();
   }
 
@@ -191,6 +199,47 @@ class OriginNode::Outbound final : public Task {
     socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                    [this](Socket& end) { far_end_ = node_.accept_(end, node_); });
     socket_->watch(*this);
+    mover_ = Mover::for_lane(world_, *socket_,
+                             {.process = node_.process,
+                              .driver = *this,
+                              .ledger = node_.ledger,
+                              .backoff = &node_.join_backoffs_.at(socket_->lane()),
+                              .clock = &node_.clock_});
+    channel_.lender = mover_.get();
+  }
+
+  void end_pulls() {
+    while (mover_ && mover_->has_ended_pulls()) {
+      const Mover::Ended ended = mover_->take_ended();
+      const protocol::Sequence floor = origin_.floor();
+      const Instant now = node_.now();
+      node_.attempt([&] { origin_.end_pull(channel_, *ended.pull, ended.ok, now); });
+      if (origin_.floor() > floor) {
+        node_.deadline_checker_.heard(
+            {.at = now, .written_at = now, .probed_at = kNever, .progress = true});
+      }
+      node_.follow_up();
+    }
+  }
+
+  protocol::Pull* next_pull() {
+    if (!mover_) return nullptr;
+    end_pulls();
+    protocol::Pull* pull = nullptr;
+    node_.attempt([&] { pull = origin_.poll_pull(channel_, mover_->window_bytes(), node_.now()); });
+    node_.follow_up();
+    return pull;
+  }
+
+  Duration close_mover() {
+    if (channel_.is_up()) node_.deadline_checker_.dialled(holds_a_question_for());
+    if (origin_.is_waiting() && !origin_.is_resetting())
+      node_.join_backoffs_.at(socket_->lane()).handle_lost(mover_->joined_at(), node_.now());
+    node_.attempt([&] { origin_.handle_broken(channel_, node_.now()); });
+    node_.follow_up();
+    socket_->close();
+    hung_up_ = true;
+    return mover_->close();
   }
 
   void prepare_to_write() {
@@ -279,6 +328,7 @@ class OriginNode::Outbound final : public Task {
     const bool was_closed = channel_.is_closed();
     const bool was_up = channel_.is_up();
     const bool was_silent = channel_.is_silent();
+    const bool may_hedge_a_pull = !any && channel_.is_pulling();
     const bool was_resetting = origin_.is_resetting();
     ran_out_ = !node_.attempt(call);
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
@@ -304,7 +354,7 @@ class OriginNode::Outbound final : public Task {
     }
     if (channel_.is_up()) node_.deadline_checker_.welcomed(socket_->lane());
     if (channel_.is_silent() && !was_silent) trace("is silenced");
-    if (channel_.is_closed() && !was_closed && !origin_.failure()) {
+    if (channel_.is_closed() && !was_closed && !origin_.failure() && !may_hedge_a_pull) {
       // An extra stream is closed as soon as it is spent or silent.
       // So is a lane that a ration does not cover, once the work is done.
       const bool spare =
@@ -330,7 +380,7 @@ class OriginNode::Outbound final : public Task {
     --node_.open_connections_;
     if (node_.in_throng_) node_.machine_.descriptors.release(*this, has_descriptor_);
     node_.follow_up();
-    if (socket_ != nullptr) socket_->close();
+    if (socket_ != nullptr && !hung_up_) socket_->close();
   }
 
   template <typename... Args>
@@ -357,6 +407,8 @@ class OriginNode::Outbound final : public Task {
   bool met_ = false;
   bool blocked_ = false;
   bool ran_out_ = false;
+  bool hung_up_ = false;
+  std::unique_ptr<Mover> mover_;
 };
 
 OriginNode::OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,

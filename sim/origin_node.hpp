@@ -97,6 +97,7 @@ class OriginNode {
   std::unique_ptr<Timer> timer_;
   std::vector<std::unique_ptr<Outbound>> connections_;
   std::size_t open_connections_ = 0;
+  std::array<protocol::JoinBackoff, kMaxLanes> join_backoffs_;
 };
 
 }  // namespace stile::sim

@@ -275,6 +275,27 @@ Scenario draw_with_slices(Random& random) {
   return scenario;
 }
 
+// Only long puts and gets go by reference.
+Scenario draw_with_movers(Random& random) {
+  const Weather other =
+      random.pick({Weather::calm, Weather::slow, Weather::takeover, Weather::takeover});
+  const Weather weather = random.pick({Weather::stormy, Weather::stormy, Weather::calls,
+                                       Weather::devices, Weather::slices, other, other});
+  Scenario scenario = Scenario::draw(weather, random);
+  while (std::min(scenario.longest_transfer_bytes, scenario.tuning.piece_bytes) <= kInline)
+    scenario = Scenario::draw(weather, random);
+  const unsigned all = (1U << scenario.lanes()) - 1;
+  scenario.mover_lanes = random.one_in(2) ? all : static_cast<unsigned>(random.between(1, all));
+  scenario.unexposed_odds = random.pick({0, 0, 3, 10});
+  scenario.mover_retries = random.pick<Duration>({0ms, 0ms, 300ms});
+  if (!scenario.is_stormy()) return scenario;
+  scenario.mover_fault_odds = random.pick({0, 2, 5, 20});
+  // In a takeover, a process that comes back would not know the new keys.
+  if (random.one_in(3) && scenario.weather != Weather::takeover)
+    scenario.faults.push_back(Fault::revoke);
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -309,6 +330,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::calls) return draw_with_calls(random);
   if (weather == Weather::devices) return draw_with_device(random);
   if (weather == Weather::slices) return draw_with_slices(random);
+  if (weather == Weather::movers) return draw_with_movers(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)
@@ -408,7 +430,8 @@ std::string Scenario::to_string() const {
              tuning.round_bytes, ration.one_lane, ration.while_unheard,
              links ? describe(*links, trains) : "") +
          (is_a_throng() ? fmt::format("\n{} descriptors, steps of {}", descriptors, step_cost)
-                        : "");
+                        : "") +
+         (mover_lanes != 0 ? fmt::format("\nmovers on lanes {:06b}", mover_lanes) : "");
 }
 
 }  // namespace stile::sim

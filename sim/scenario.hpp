@@ -53,13 +53,14 @@ enum class Weather : std::uint8_t {
   throng,    ///< Many endpoints of one node share their peer, and too few descriptors.
   crush,     ///< A throng that has only one thread, and a slow one.
   creep,     ///< A crawl at a third of the rate, or less.
+  movers,    ///< Any weather that slices may have, and some lanes carry payload by reference.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
      "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
      "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices",
-     "slices",   "throng",   "crush",   "creep"});
+     "slices",   "throng",   "crush",   "creep",    "movers"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -118,6 +119,9 @@ struct Scenario {
   /// Unless it is empty, the key of each region but the first is a grant of all other bytes.
   ByteRange ungranted;
   unsigned stride_odds = 0;
+  unsigned mover_lanes = 0;     ///< A bit for each lane whose connections may have movers.
+  unsigned unexposed_odds = 0;  ///< For each buffer: a mover cannot use it.
+  Duration mover_retries{};     ///< How long a pull goes on trying, or zero for ever.
 
   // What each application issues.
   std::vector<Train> trains;  ///< By when they are due. If there are any, they are all the work.
@@ -147,6 +151,7 @@ struct Scenario {
   unsigned trap_odds = 0;             ///< For each direction of each connection.
   unsigned ambush_odds = 0;           ///< For each read: a stall begins or ends just then.
   unsigned slow_page_odds = 0;        ///< For each read into a region: it takes seconds.
+  unsigned mover_fault_odds = 0;      ///< For each pull: its mover stalls. Other faults are rarer.
   unsigned full_queue_odds = 0;       ///< For each notification: the receiver stops reading.
   unsigned origin_shortage_odds = 0;  ///< For each allocation: it fails.
   unsigned target_shortage_odds = 0;

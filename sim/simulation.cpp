@@ -15,7 +15,7 @@ constexpr Duration kLongestStandstill = 2s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 /// One seed in so many has a takeover or a crawl after its own weather, another has calls,
-/// a third has a device, and a fourth has slices.
+/// a third has a device, a fourth has slices, and a fifth has movers.
 constexpr std::uint64_t kSeedsPerExtraRun = 8;
 
 class Simulation {
@@ -284,7 +284,12 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
       seed % kSeedsPerExtraRun == 3 * kSeedsPerExtraRun / 4) {
     repeat(Scenario::draw(Weather::slices, random), random, choices.trace, outcome);
   }
-  if (weather == Weather::calls || weather == Weather::devices || weather == Weather::slices)
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == 1) {
+    repeat(Scenario::draw(Weather::movers, random), random, choices.trace, outcome);
+  }
+  if (weather == Weather::calls || weather == Weather::devices || weather == Weather::slices ||
+      weather == Weather::movers)
     outcome.weather = weather;
   outcome.reached = rare_branches_reached;
   return outcome;

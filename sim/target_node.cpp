@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sim/markers.hpp"
+#include "sim/mover.hpp"
 
 namespace stile::sim {
 
@@ -18,6 +19,18 @@ class TargetNode::Inbound final : public Task, Witness {
         node_(node),
         origin_(origin),
         ledger_(ledger) {}
+
+  /// The protocol has something for it to do.
+  void call() {
+    sleeps_until_ = {};
+    wake();
+  }
+  /// Only the network would wake it now.
+  [[nodiscard]] bool rests() const { return finished() || sleeps_until_ > world_.now(); }
+  [[nodiscard]] bool has_ended_pulls() const { return mover_ && mover_->has_ended_pulls(); }
+  [[nodiscard]] bool has_pulls_or_loans() const {
+    return channel_->references && channel_->references->uses_regions();
+  }
 
   Socket& socket;
   bool trim_wanted = false;
@@ -67,6 +80,10 @@ class TargetNode::Inbound final : public Task, Witness {
         co_await preemption();
         end_copy();
       }
+      while (protocol::Pull* const pull = next_pull()) {
+        co_await preemption();
+        mover_->start(*pull);
+      }
       if (ran_out_) break;
 
       co_await preemption();
@@ -76,7 +93,7 @@ class TargetNode::Inbound final : public Task, Witness {
       world_.describe_threads(target());
       Bytes output;
       const bool owed_report = channel_->report_due;
-      if (channel_->has_something_to_say())
+      if (channel_->has_something_to_say() || (mover_ && mover_->has_message()))
         attempt([&] { output = target().begin_write(*channel_, node_.clock_.now()); });
       if (owed_report && !channel_->report_due) socket.note_answer();
       pass_on_wakeups();
@@ -97,11 +114,14 @@ class TargetNode::Inbound final : public Task, Witness {
       // As SO_RCVLOWAT has it, a socket that is filling up is readable whatever is awaited.
       wakes_for_bytes_ =
           std::clamp<std::size_t>(channel_->awaited_bytes, 1, world_.scenario.socket_bytes / 2);
-      co_await sleep(node_.clock_.when(channel_->awaited_bytes > 0
-                                           ? node_.clock_.now() + protocol::kHeartbeat
-                                           : channel_->parked_until));
+      const Instant due = channel_->awaited_bytes > 0 ? node_.clock_.now() + protocol::kHeartbeat
+                                                      : channel_->parked_until;
+      sleeps_until_ = node_.clock_.when(std::min(due, channel_->pulls_due()));
+      co_await sleep(sleeps_until_);
+      sleeps_until_ = {};
     }
     co_await preemption();
+    if (mover_ && mover_->is_open()) co_await delay(close_mover());
     detach();
   }
 
@@ -134,11 +154,42 @@ class TargetNode::Inbound final : public Task, Witness {
       return false;
     }
     channel_->driver = this;
+    attach_mover();
     channel_->member.machine = static_cast<std::uint16_t>(origin_ % world_.scenario.hosts);
     if (channel_->state == protocol::TargetChannel::State::refused) socket.refuse();
     trace("says hello in era {}", raw(hello.era));
     pass_on_wakeups();
     return true;
+  }
+
+  void attach_mover() {
+    mover_ = Mover::for_lane(world_, socket, {node_.process, *this, ledger_, &node_.memory});
+    if (!mover_) return;
+    channel_->lender = mover_.get();
+    node_.with_movers_.push_back(this);
+    channel_->round_trip = std::chrono::ceil<protocol::TargetChannel::Span>(
+        2 * world_.scenario.latencies[socket.lane()]);
+  }
+
+  protocol::Pull* next_pull() {
+    if (!mover_) return nullptr;
+    while (!ran_out_ && mover_->has_ended_pulls()) {
+      const Mover::Ended ended = mover_->take_ended();
+      attempt([&] { target().end_pull(*channel_, *ended.pull, ended.ok, node_.clock_.now()); });
+    }
+    protocol::Pull* pull = nullptr;
+    attempt(
+        [&] { pull = target().poll_pull(*channel_, mover_->window_bytes(), node_.clock_.now()); });
+    pass_on_wakeups();
+    return pull;
+  }
+
+  Duration close_mover() {
+    node_.shortage_.forbid_allocation([&] { target().handle_broken(*channel_); });
+    pass_on_wakeups();
+    socket.close();
+    hung_up_ = true;
+    return mover_->close();
   }
 
   std::span<const MutableBytes> begin_read() {
@@ -230,10 +281,11 @@ class TargetNode::Inbound final : public Task, Witness {
     trace("is {}", channel_->is_closed() ? "closed" : "lost");
     if (channel_->reading) --node_.calls_under_way_;
     ledger_.withdrawn(channel_->writing);
+    std::erase(node_.with_movers_, this);
     node_.shortage_.forbid_allocation(
         [&] { target().handle_closed(*channel_, node_.clock_.now()); });
     pass_on_wakeups();
-    socket.close();
+    if (!hung_up_) socket.close();
     world_.require(node_.borrowed_bytes_ == 0 || node_.has_channels(), Checker::isolation,
                    "{} bytes are borrowed for origins that have all left", node_.borrowed_bytes_);
   }
@@ -266,7 +318,8 @@ class TargetNode::Inbound final : public Task, Witness {
 
   void pass_on_wakeups() {
     node_.follow_up(origin_);
-    if (node_.calls_under_way_ == 0 && node_.device.is_idle()) node_.memory.check_unpinned();
+    if (node_.calls_under_way_ == 0 && node_.device.is_idle() && !node_.has_pulls_or_loans())
+      node_.memory.check_unpinned();
 
     OriginSnapshot origin;
     target_->describe(origin);
@@ -295,6 +348,45 @@ class TargetNode::Inbound final : public Task, Witness {
   bool reading_ = true;
   bool blocked_ = false;
   bool ran_out_ = false;
+  bool hung_up_ = false;
+  Instant sleeps_until_{};
+  std::unique_ptr<Mover> mover_;
+};
+
+/// The thread that revokes keys. It may wait for the node's threads and movers, but for no peer.
+class TargetNode::Revoker final : public Task {
+ public:
+  explicit Revoker(TargetNode& node) : Task(node.world_, node.process), node_(node) {}
+
+ private:
+  Routine run() override {
+    for (;;) {
+      const auto regions = node_.memory.being_revoked();
+      for (const protocol::RegionView* const region : regions) recall(*region);
+      while (std::ranges::any_of(regions, [&](const auto* each) { return is_pinned(each); })) {
+        co_await delay(10ms);
+        const bool waits =
+            std::ranges::any_of(regions, [&](const auto* each) { return is_pinned(each); });
+        world_.require(!waits || !node_.device.is_idle() ||
+                           !std::ranges::all_of(node_.connections_, &Inbound::rests),
+                       Checker::doubt_ends, "a revocation waits for the network");
+      }
+      co_await sleep();
+    }
+  }
+
+  void recall(const protocol::RegionView& region) {
+    for (std::size_t origin = 0; origin < node_.sessions_.size(); ++origin) {
+      if (node_.sessions_[origin]) node_.sessions_[origin]->recall(region, node_.clock_.now());
+      node_.follow_up(origin);
+    }
+  }
+
+  [[nodiscard]] bool is_pinned(const protocol::RegionView* region) const {
+    return std::ranges::count(node_.memory.being_revoked(), region) > 0;
+  }
+
+  TargetNode& node_;
 };
 
 TargetNode::TargetNode(World& world, const Keys& keys, std::uint64_t incarnation)
@@ -346,6 +438,17 @@ bool TargetNode::collect_debt(std::size_t origin, std::uint32_t cutoff) {
 bool TargetNode::has_channels() const {
   return std::any_of(sessions_.begin(), sessions_.end(),
                      [](const auto& session) { return session && session->has_channels(); });
+}
+
+bool TargetNode::has_pulls_or_loans() const {
+  return std::ranges::any_of(with_movers_, &Inbound::has_pulls_or_loans);
+}
+
+void TargetNode::rekey(RegionKey key) {
+  memory.rekey(key);
+  if (world_.scenario.mover_lanes == 0) return;
+  if (!revoker_) revoker_ = std::make_unique<Revoker>(*this);
+  revoker_->wake();
 }
 
 void TargetNode::crash(bool silently) {
@@ -400,7 +503,7 @@ void TargetNode::follow_up(std::size_t origin) {
     device.submit(origin, *ledgers_.at(origin), *landing);
   }
   while (protocol::TargetChannel* channel = sessions_[origin]->poll_wakeup()) {
-    static_cast<Inbound*>(channel->driver)->wake();
+    static_cast<Inbound*>(channel->driver)->call();
   }
 }
 
@@ -421,6 +524,8 @@ void TargetNode::sever_a_connection() {
 
 void TargetNode::shut_down() {
   memory.check_against_shadow();
+  // An idle origin has confirmed its loans, unless that was lost.
+  if (!world_.scenario.is_stormy()) memory.check_unpinned();
   device.switch_off();
   sessions_.clear();
   world_.require(borrowed_bytes_ == 0, Checker::isolation,
@@ -439,6 +544,10 @@ void TargetNode::repay(std::size_t bytes) {
 
 std::size_t TargetNode::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes();
+}
+
+bool TargetNode::has_ended_pulls(const protocol::TargetChannel& channel) {
+  return static_cast<const Inbound*>(channel.driver)->has_ended_pulls();
 }
 
 protocol::Incast* TargetNode::incast(const protocol::TargetChannel& channel) {

@@ -27,6 +27,8 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   /// The task that serves the connection.
   Task& accept(Socket& socket, std::size_t origin, Ledger& ledger);
 
+  /// As Memory::rekey(), and recalls what movers have of the old key.
+  void rekey(RegionKey key);
   /// Its host may say that the connections are gone, or go down with it.
   void crash(bool silently);
   /// Its connections bring it nothing until then.
@@ -49,10 +51,12 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
 
  private:
   class Inbound;
+  class Revoker;
 
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
+  bool has_ended_pulls(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
   Duration boot_time() override { return clock_.now().time_since_epoch(); }
   void landed(std::size_t origin, protocol::Landing& landing, Errc outcome) override;
@@ -64,6 +68,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   /// What the driver owes a session after every call.
   void follow_up(std::size_t origin);
   [[nodiscard]] bool has_channels() const;
+  [[nodiscard]] bool has_pulls_or_loans() const;
 
   World& world_;
   const LocalClock clock_;
@@ -77,6 +82,8 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   std::map<std::size_t, Ledger*> ledgers_;
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Inbound>> connections_;
+  std::vector<const Inbound*> with_movers_;  // Those of them that still have their channels.
+  std::unique_ptr<Revoker> revoker_;
 };
 
 }  // namespace stile::sim

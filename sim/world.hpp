@@ -108,7 +108,7 @@ struct World {
   Instant progress_at{};     ///< When an operation last touched memory or completed.
   Instant expiring_until{};  ///< A reset has had reason to wait for old writes until then.
   Instant withheld_until{};  ///< A target has had no room for notifications until then.
-  unsigned device_work = 0;  ///< Buffers that are out, and news of one that is back.
+  unsigned device_work = 0;  ///< Buffers that are out, news of one that is back, and busy movers.
   std::optional<Violation> violation;
   const bool tracing;
 

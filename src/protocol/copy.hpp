@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "protocol/ids.hpp"
-#include "protocol/place.hpp"
 #include "values/bytes.hpp"
+#include "values/place.hpp"
 
 namespace stile::protocol {
 

@@ -130,6 +130,15 @@ void EndpointQueue::release_resets(Instant now) {
   }
 }
 
+void EndpointQueue::hold_resets(Instant until) {
+  for (auto at = markers_.head(); at != markers_.tail(); ++at) {
+    Marker& marker = markers_[at];
+    if (!marker.is_reset || marker.unacknowledged_reset || marker.outcome != Errc::ok) continue;
+    marker.held_until = marker.held_until == kNever ? until : std::max(marker.held_until, until);
+    held_until_ = std::min(held_until_, marker.held_until);
+  }
+}
+
 void EndpointQueue::clear_the_way(Sequence in_use) {
   const Sequence end = std::min({floor_, in_use, unlanded().piece});
   while (cut_end() < end && cut_end() + pieces(uncut_.front()) <= end) {
@@ -164,7 +173,7 @@ void EndpointQueue::cancel_held_resets() {
 
 void EndpointQueue::mark_begun(Sequence sequence) {
   Operation& operation = operations_[raw(sequence)];
-  operation.begun = operation.opcode == Opcode::put;
+  operation.begun |= operation.opcode == Opcode::put;
 }
 
 Operation* EndpointQueue::awaiting(Sequence sequence) {

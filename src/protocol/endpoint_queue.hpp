@@ -65,7 +65,7 @@ struct Operation : Request {
   bool awaits_result = false;  ///< No acknowledgement settles a get, fetch or call without it.
   Errc outcome = Errc::ok;
   bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
-  bool begun = false;    ///< A put has been written, at least in part, whatever its outcome.
+  bool begun = false;    ///< Its destination may have been written in part, whatever its outcome.
   bool refused = false;  ///< Softly: its outcome is its own.
   bool spoilt = false;   ///< Its device has failed, and it is sent only to be rejected.
 
@@ -135,6 +135,8 @@ class EndpointQueue {
   /// When the first reset that is held may complete, or never.
   [[nodiscard]] Instant held_until() const { return held_until_; }
   void release_resets(Instant now);
+  /// Those that have been acknowledged, and have not completed, are held at least until then.
+  void hold_resets(Instant until);
   /// What failed before it was cut, and waits for such a reset, must not keep later work uncut.
   /// `in_use` is as for retire(), which comes first.
   void clear_the_way(Sequence in_use);

@@ -37,16 +37,21 @@ std::size_t heap_cost_bytes(const wire::Arrival& arrival) {
 
 }  // namespace
 
-std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
-  const std::size_t needed = used_bytes_ + cost_bytes(arrival);
-  if (needed > limit_bytes_) return std::nullopt;
+bool HeldOperations::charge(std::size_t bytes) {
+  const std::size_t needed = used_bytes_ + bytes;
+  if (needed > limit_bytes_) return false;
   if (!lines_) lines_ = std::make_unique<Lines>();
   if (needed > borrowed_bytes_) {
     const std::size_t loan = std::max(needed - borrowed_bytes_, kSmallestLoanBytes);
-    if (!budget_.borrow(loan)) return std::nullopt;
+    if (!budget_.borrow(loan)) return false;
     borrowed_bytes_ += loan;
   }
   used_bytes_ = needed;
+  return true;
+}
+
+std::optional<Held> HeldOperations::reserve(const wire::Arrival& arrival) {
+  if (!charge(cost_bytes(arrival))) return std::nullopt;
   heap_bytes_ += heap_cost_bytes(arrival);
   most_heap_bytes_ = std::max(most_heap_bytes_, heap_bytes_);
 
@@ -85,8 +90,12 @@ void HeldOperations::hold(Held held) {
 }
 
 void HeldOperations::release(const Held& held) {
-  used_bytes_ -= cost_bytes(held.arrival);
   heap_bytes_ -= heap_cost_bytes(held.arrival);
+  refund(cost_bytes(held.arrival));
+}
+
+void HeldOperations::refund(std::size_t bytes) {
+  used_bytes_ -= bytes;
   if (used_bytes_ == 0 || borrowed_bytes_ - used_bytes_ > 4 * kSmallestLoanBytes) {
     budget_.repay(std::exchange(borrowed_bytes_, used_bytes_) - used_bytes_);
   }

@@ -48,6 +48,9 @@ class HeldOperations {
   /// Its number must not be held already.
   void hold(Held held);
   void release(const Held& held);
+  /// For what waits elsewhere, within the same bounds. False if there is no room.
+  [[nodiscard]] bool charge(std::size_t bytes);
+  void refund(std::size_t bytes);
 
   [[nodiscard]] bool contains(Sequence sequence) const { return sequence < end_ && find(sequence); }
   /// One whose barrier is at or below `floor`.

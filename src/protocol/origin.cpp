@@ -148,6 +148,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   fence_timer_.abandon();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) dialer_.handle_peer_failed();
+  recall_lent_puts();
   queue_.fail(failure.code, rest);
   hang_up_all();
   deadline_ = kNever;
@@ -187,6 +188,7 @@ void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
   const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
+  if (channel.references) forget_references(*channel.references, now);
   dialer_.lose(channel, now);
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it, whichever end hung up.
@@ -350,7 +352,10 @@ void Origin::follow_up(OriginChannel* running) {
 
 Sequence Origin::in_use() const {
   Sequence oldest = Sequence::none;
-  for (const auto& each : paths_.channels()) oldest = std::min(oldest, each->in_use.oldest());
+  for (const auto& each : paths_.channels()) {
+    oldest = std::min(oldest, each->in_use.oldest());
+    if (each->references) oldest = std::min(oldest, each->references->in_use());
+  }
   return oldest;
 }
 
@@ -407,6 +412,9 @@ void Origin::trim(OriginChannel& channel) {
   channel.output.trim();
   channel.input.trim();
   channel.copies.shrink_to_fit();
+  if (!channel.references) return;
+  channel.references->replies.trim();
+  channel.references->pulls.trim();
 }
 
 void Origin::add_to(Snapshot& totals) const {

@@ -160,6 +160,14 @@ class Origin {
   /// this, even if the channel has been closed.
   void end_copy(OriginChannel& channel, Instant now);
 
+  // For a channel that has a lender, as pulls.hpp says. Not between a begin_ call and its end_
+  // call.
+  [[nodiscard]] Pull* poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant now);
+  void end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now);
+  [[nodiscard]] Instant pulls_due(const OriginChannel& channel) const;
+  /// Its work goes to other lanes now, though handle_closed() has to wait for the mover.
+  void handle_broken(OriginChannel& channel, Instant now);
+
   /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
   void handle_activity(OriginChannel& channel, Instant now);
 
@@ -385,6 +393,18 @@ class Origin {
   [[nodiscard]] bool is_awaited(const Flight& flight) const;
   void hedge(OriginChannel& channel, Instant now);
   void settle(Instant now);
+
+  // origin_pulls.cpp: payload by reference.
+  [[nodiscard]] OriginReferences& references(OriginChannel& channel);
+  [[nodiscard]] bool append_reference(OriginChannel& channel, Sequence sequence,
+                                      std::size_t descriptor_at);
+  [[nodiscard]] bool compose_mover_message(OriginChannel& channel);
+  [[nodiscard]] bool handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body);
+  void recall_lent_puts();
+  void forget_references(const OriginReferences& references, Instant now);
+  void ask_anew_for(Sequence get);
+  void extend_doubt(Incarnation process, Instant now);
+  void confirm_loans(Instant now);
 
   // origin_calls.cpp: calls, notifications and soft refusals.
   [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "protocol/channel/buffer_use.hpp"
@@ -11,6 +12,7 @@
 #include "protocol/channel/flights.hpp"
 #include "protocol/channel/frame_allowance.hpp"
 #include "protocol/channel/last_heard.hpp"
+#include "protocol/channel/origin_references.hpp"
 #include "protocol/channel/pending_probe.hpp"
 #include "protocol/channel/receive_buffer.hpp"
 #include "protocol/channel/reply_meter.hpp"
@@ -27,7 +29,7 @@
 namespace stile::protocol {
 
 /// Each mechanism keeps its state in a class of its own, most of them in channel/. Drivers own
-/// `proved`, `own_wait`, `route` and `driver`. The rest is the protocol's.
+/// `proved`, `own_wait`, `route`, `lender` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -46,7 +48,8 @@ struct OriginChannel {
   std::uint32_t route = 0;
   Dial dial;
   void* driver = nullptr;
-  Incarnation proved{};  ///< The one that its handshake has proved.
+  Lender* lender = nullptr;  ///< If both ends have agreed to movers.
+  Incarnation proved{};      ///< The one that its handshake has proved.
 
   // Health.
   [[no_unique_address]] LastHeard heard;
@@ -72,7 +75,10 @@ struct OriginChannel {
   ReplyMeter replies;
   std::vector<Copy> copies;  ///< Under way, from replies in `input`.
   FrameAllowance allowance;
+  std::unique_ptr<OriginReferences> references;
 
+  /// Its mover is reading replies.
+  [[nodiscard]] bool is_pulling() const { return references && !references->pulls.empty(); }
   [[nodiscard]] bool is_extra() const { return stream != 0; }
   [[nodiscard]] bool is_up() const { return state == State::up; }
   /// As far as the driver has said.

@@ -48,6 +48,8 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
 void Origin::hedge(OriginChannel& channel, Instant now) {
   if (!channel.flights.empty()) ++counters_.hedges;
   detector_.hedge(channel, now);
+  // No duplicate's reply could land while its mover may still write to the same buffer.
+  if (channel.is_pulling()) return handle_broken(channel, now);
   dialer_.choose_carriers(now);
   streams_.close_spent();
   follow_up();
@@ -113,7 +115,9 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   settle(now);
   pace_lanes(now);
   follow_up(&channel);
-  if (!queue_.waiting()) dialer_.handle_idle(now);
+  if (queue_.waiting()) return;
+  dialer_.handle_idle(now);
+  confirm_loans(now);
 }
 
 bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now) {
@@ -131,6 +135,8 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
       return handle_reply(channel, frame.body);
     case wire::FrameType::outcomes:
       return handle_outcomes(channel, frame.body);
+    case wire::FrameType::mover:
+      return channel.lender != nullptr && channel.lender->handle_message(frame.body);
     default:
       return false;
   }
@@ -269,6 +275,8 @@ bool Origin::handle_results(Bytes body) {
 bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   wire::Reply reply;
   if (!wire::take(body, reply) || reply.sequence >= unsent_) return false;
+  if (channel.lender != nullptr && reply.by_reference != 0)
+    return handle_loan(channel, reply, body);
   // The first copy to be here in full is the one that counts. It cannot stall on its way to the
   // buffer, so a duplicate need not wait to see whether it gets there.
   Operation* get = queue_.awaiting(reply.sequence);

@@ -178,6 +178,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   const Stride stride = operation.remote_stride();
   if (stride) whole = get ? Opcode::get_strided : Opcode::put_strided;
   ByteQueue& frames = channel.output.frames();
+  const std::size_t descriptor_at = frames.size();
   frames.append_value(
       wire::Descriptor{.opcode = part ? as_part : whole,
                        .atomic = operation.atomic,
@@ -187,6 +188,7 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
                        .offset = operation.at.offset});
   if (part) frames.append_value(std::array{operation.operand, operation.expected});
   if (stride) frames.append_value(stride);
+  if (channel.lender != nullptr && append_reference(channel, sequence, descriptor_at)) return;
   if (operation.is_bulk()) {
     operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
       channel.output.add_payload(sequence, slice);

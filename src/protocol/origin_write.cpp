@@ -32,6 +32,8 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   const bool is_whole =
       channel.is_up() && channel.progress.written_bytes() == channel.progress.composed_bytes();
   channel.output.consume(count, is_whole);
+  if (channel.references && channel.output.empty())
+    channel.progress.note_write(channel.references->lent.take_unwritten_bytes(), now);
 
   // Stamped now and not when composed: until the socket has been offered the
   // bytes, any delay is ours and not the lane's.
@@ -49,6 +51,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     STILE_RARE("origin: a connection predates a debt");
     return paths_.hang_up(channel);
   }
+  if (channel.lender != nullptr && compose_mover_message(channel)) return;
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
     channel.output.frames().append_value(wire::Header{.type = wire::FrameType::probe,

@@ -179,7 +179,8 @@ Usage Target::usage() const {
   for (const auto& channel : channels_) {
     if (channel->is_closed()) continue;
     usage.established = ++usage.connections;
-    const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel);
+    const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel) ||
+                              (channel->references && channel->references->uses_regions());
     const Duration trip = heard ? channel->round_trip : channel->handshake;
     const Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
     const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;
@@ -205,6 +206,7 @@ void Target::trim(TargetChannel& channel) {
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();
+  if (channel.references) channel.references->pulls.trim();
   if (!channel.has_gets()) channel.gets.reset();
   channel.lookahead_bytes = 0;
   if (channel.in_bundle()) return;

@@ -41,6 +41,8 @@ class Sockets {
   [[nodiscard]] virtual std::size_t unread_bytes(const TargetChannel& channel) = 0;
   /// Its driver stands still, so the origin had better send its work by another lane.
   [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
+  /// Its mover has ended a pull, which waits for the driver. That is no fault of the lane's.
+  [[nodiscard]] virtual bool has_ended_pulls(const TargetChannel& /*channel*/) { return false; }
   /// Those who come in by the same link, if that is known.
   [[nodiscard]] virtual Incast* incast(const TargetChannel& /*channel*/) { return nullptr; }
 
@@ -112,6 +114,15 @@ class Target {
   [[nodiscard]] bool has_landings() const { return landings_ && !landings_->empty(); }
   /// A put may land although its landing has ended. To destroy the Target would hide that.
   [[nodiscard]] bool has_hung_put() noexcept { return landings_ && landings_->has_hung_put(); }
+
+  // For a channel that has a lender, as pulls.hpp says. Not between a begin_ call and its end_
+  // call.
+  /// What its mover is to read next, or null. It has at least one put, however few `most_bytes`.
+  [[nodiscard]] Pull* poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant now);
+  void end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now);
+  void handle_broken(TargetChannel& channel) noexcept { close(channel); }
+  /// The region is being revoked. Pulls and loans that pin it soon end, or their channels close.
+  void recall(const RegionView& region, Instant now) noexcept;
 
   /// What to write, to be asked after that if the channel has something to say. If anything,
   /// end_write() must follow.
@@ -263,6 +274,18 @@ class Target {
   void settle(const Landing& landing);
   [[nodiscard]] bool awaits_device(const TargetChannel& channel) const;
 
+  // target_pulls.cpp: payload by reference.
+  [[nodiscard]] TargetReferences& references(TargetChannel& channel);
+  [[nodiscard]] bool take_references(TargetChannel& channel);
+  void drop_reference(TargetChannel& channel, const Arrival& put);
+  [[nodiscard]] bool is_being_pulled(Sequence put) const;
+  void hurry_duplicate_of(const Arrival& put);
+  void wake_those_that_can_pull(const TargetChannel& running);
+  [[nodiscard]] bool answer_by_loan(TargetChannel& channel, const Arrival& get);
+  void release_loans();
+  void report_on_references(const TargetChannel& channel, wire::LaneReport& report,
+                            Instant now) const;
+
   // target_calls.cpp: calls, notifications and soft refusals.
   [[nodiscard]] OutcomeLog& room_for_outcome();
   void apply_call(TargetChannel& channel, const Arrival& call);
@@ -312,7 +335,8 @@ class Target {
   std::uint8_t thread_load_ = 0;   // Likewise.
   bool crowded_ = false;           // Likewise.
   bool short_of_memory_ = false;
-  bool one_lane_ = false;  // As in the header of the latest bundle.
+  bool has_met_references_ = false;  // Until then, no channel need be asked about them.
+  bool one_lane_ = false;            // As in the header of the latest bundle.
 
   // Nothing here is applied, rejected or beyond the window, and it is empty without a channel.
   HeldOperations held_;

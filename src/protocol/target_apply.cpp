@@ -31,9 +31,10 @@ bool Target::duplicate_is_at_work(const Arrival& arrival) const {
     return true;
   STILE_RARE_IF(oldest_copy_ < arrival.barrier, "target: an operation waits for a get's duplicate");
   if (oldest_copy_ < arrival.barrier) return true;
-  return arrival.is_bulk() && std::any_of(channels_.begin(), channels_.end(), [&](const auto& c) {
-           return c->writing.contains(arrival.sequence);
-         });
+  if (has_met_references_ && is_being_pulled(arrival.sequence)) return true;
+  return (arrival.is_bulk() || arrival.by_reference) &&
+         std::any_of(channels_.begin(), channels_.end(),
+                     [&](const auto& c) { return c->writing.contains(arrival.sequence); });
 }
 
 // A duplicate on another lane may have finished since this frame began, or the key
@@ -64,6 +65,7 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
 
   if (duplicate_is_at_work(put)) {
     STILE_RARE("target: put waits for its duplicate");
+    hurry_duplicate_of(put);
     channel.wait = Wait::duplicate;
     return {Kind::wait};
   }
@@ -175,6 +177,7 @@ void Target::release_held(TargetChannel& channel) {
   while (const Arrival* ready = next_due()) {
     // The duplicate's own follow-up will come back to it.
     STILE_RARE_IF(duplicate_is_at_work(*ready), "target: held put waits for its duplicate");
+    if (has_met_references_) hurry_duplicate_of(*ready);
     if (duplicate_is_at_work(*ready)) break;
     if (bytes >= tuning_.release_bytes) {
       STILE_RARE("target: held operations are left for the next turn");
@@ -204,12 +207,13 @@ void Target::follow_up(TargetChannel& channel) {
     flushes_.erase_below(applied_.floor());
     channel.ack_due = true;
   }
+  if (has_met_references_) wake_those_that_can_pull(channel);
   wake_next_in_line();  // First, since the last to be woken are the first to be polled.
   for (const auto& other : channels_) {
     if (other->state == TargetChannel::State::greeted) wake(*other);
     if (!other->is_open() || other->wait == Wait::none || other->wait == Wait::output) continue;
     const Arrival& next = other->arrivals[other->next];
-    if (other->wait == Wait::buffer && is_wanted(next)) continue;
+    if ((other->wait == Wait::buffer || other->wait == Wait::mover) && is_wanted(next)) continue;
     if (!is_wanted(next) || (is_due(next) && !duplicate_is_at_work(next))) wake(*other);
   }
 }

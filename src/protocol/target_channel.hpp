@@ -13,6 +13,7 @@
 #include "protocol/incast.hpp"
 #include "protocol/ring.hpp"
 #include "protocol/target_memory.hpp"
+#include "protocol/target_references.hpp"
 #include "protocol/wire.hpp"
 #include "values/time.hpp"
 
@@ -35,8 +36,8 @@ struct Greeting {
 };
 
 /// Drivers read `state`, `wait`, `queued`, `parked_until` and `awaited_bytes`, and own `driver`,
-/// `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets with no lock
-/// held: only calls for this channel change those. The rest is the protocol's.
+/// `lender`, `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets
+/// with no lock held: only calls for this channel change those. The rest is the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
     greeted,  ///< The welcome has yet to be sent.
@@ -53,6 +54,7 @@ struct TargetChannel {
     memory,     ///< The next operation is early, and there is no room to hold it.
     output,     ///< The origin is not taking its replies.
     buffer,     ///< The next put is for a device whose buffers are all taken.
+    mover,      ///< The next references are due, and have no room until earlier ones are pulled.
   };
 
   /// From their turn until their replies are in `output`.
@@ -69,8 +71,9 @@ struct TargetChannel {
 
   const Greeting hello;
   void* driver = nullptr;
-  Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
-  Span round_trip{};  ///< As the system has it, which knows nothing of relays.
+  Lender* lender = nullptr;  ///< From its hello on, if both ends have agreed to movers.
+  Span handshake{};          ///< From accepting it to its hello: a round trip, and any pause.
+  Span round_trip{};         ///< As the system has it, which knows nothing of relays.
   Instant welcomed_at{};
 
   // The bundle being received.
@@ -98,6 +101,7 @@ struct TargetChannel {
   bool is_answering = false;  ///< The answer to a probe is in `output`.
   Range writing;              ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
+  std::unique_ptr<TargetReferences> references;
   Instant delivered_at{};
   /// Its turn has been of use once this is passed: the floor at the welcome or, if it `pulls`, what
   /// the origin had confirmed when it began to.
@@ -160,8 +164,14 @@ struct TargetChannel {
   }
   [[nodiscard]] std::size_t asked_bytes() const { return gets ? gets->reply_bytes : 0; }
   [[nodiscard]] bool has_gets() const { return asked_bytes() > 0; }
-  /// Its driver is at work in the regions that it has pinned.
-  [[nodiscard]] bool uses_regions() const { return !writing.empty() || copying; }
+  /// Its driver or a mover is at work in the regions that it has pinned.
+  [[nodiscard]] bool uses_regions() const {
+    return !writing.empty() || copying || (references && references->uses_regions());
+  }
+  /// When Target::poll_pull() is to be called, if nothing happens sooner.
+  [[nodiscard]] Instant pulls_due() const {
+    return references ? references->due(round_trip) : kNever;
+  }
   [[nodiscard]] bool in_bundle() const { return next < arrivals.size(); }
 };
 

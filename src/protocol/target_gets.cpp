@@ -50,6 +50,7 @@ bool Target::take_get(TargetChannel& channel, const Arrival& get) {
     return false;
   }
   if (get.sequence >= rejected_) return true;
+  if (get.by_reference && answer_by_loan(channel, get)) return true;
   if (!channel.gets) channel.gets = std::make_unique<TargetChannel::Gets>();
   channel.gets->unanswered.push(get);
   channel.gets->reply_bytes += reply_bytes(get.descriptor.length);

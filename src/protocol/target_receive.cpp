@@ -175,6 +175,8 @@ void Target::advance(TargetChannel& channel, Instant now) {
       going = take_frame(channel, now);
     } else if (const Arrival& arrival = channel.arrivals[channel.next]; arrival.is_bulk()) {
       going = take_payload(channel, arrival);
+    } else if (arrival.is_put_by_reference()) {
+      going = take_references(channel);
     } else {
       going = take_small(channel, arrival);
     }
@@ -197,6 +199,8 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     valid = probe && confirm(probe->confirmed);
     if (valid) lease_.extend_to(probe->deadline);
     channel.report_due = true;
+  } else if (frame.header.type == wire::FrameType::mover) {
+    valid = channel.lender != nullptr && channel.lender->handle_message(frame.body);
   }
   if (valid) {
     if (frame.header.credit) credit_.handle_question();
@@ -212,9 +216,13 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   channel.table.clear();
   channel.table.append(frame.body);
   channel.next = 0;
-  const auto bundle =
-      wire::decode_bundle(channel.table.bytes(), frame.header.count, channel.arrivals);
+  const auto bundle = wire::decode_bundle(channel.table.bytes(), frame.header.count,
+                                          channel.arrivals, channel.lender != nullptr);
   if (!bundle || !confirm(bundle->confirmed)) return false;
+  if (channel.lender != nullptr && !channel.lender->is_open() &&
+      std::ranges::any_of(channel.arrivals, &Arrival::by_reference)) {
+    return false;
+  }
 
   // The window bounds all that this origin can make us remember.
   const Sequence last = channel.arrivals.back().sequence;
@@ -246,6 +254,7 @@ bool Target::confirm(Sequence confirmed) {
   confirmed_ = std::max(confirmed_, confirmed);
   while (!results_.empty() && results_.front().sequence < confirmed_) results_.pop();
   if (outcomes_) outcomes_->confirm(confirmed_);
+  if (has_met_references_) release_loans();
   return true;
 }
 

@@ -24,6 +24,8 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     wake(channel);
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
+  if (channel.lender != nullptr && channel.is_open())
+    wire::append_mover_frame(channel.output, channel.lender->take_message());
   // News for an origin that does not read stays one flag, however much there is.
   if (channel.owes_ack() && channel.output.size() < tuning_.unsent_reply_bytes) {
     compose_results(channel);
@@ -160,13 +162,16 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
       busy || (!stuck && channel.is_about_to_answer())
           ? 0
           : (now - std::max(channel.delivered_at, channel.answered_at)) / 1us;
-  return {.arrived_bytes = arrived,
-          .quiet_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, UINT32_MAX)),
-          .generation = channel.hello.generation,
-          .lane = channel.hello.lane,
-          .busy = busy,
-          .stream = channel.hello.stream,
-          .pacing_delay_ms = pacing_delay_ms(channel, now)};
+  wire::LaneReport report{
+      .arrived_bytes = arrived,
+      .quiet_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(quiet, 0, UINT32_MAX)),
+      .generation = channel.hello.generation,
+      .lane = channel.hello.lane,
+      .busy = busy,
+      .stream = channel.hello.stream,
+      .pacing_delay_ms = pacing_delay_ms(channel, now)};
+  if (channel.references) report_on_references(channel, report, now);
+  return report;
 }
 
 std::uint16_t Target::pacing_delay_ms(const TargetChannel& channel, Instant now) const {

@@ -1,6 +1,9 @@
 #include "protocol/wire.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "values/check.hpp"
 
 namespace stile::protocol::wire {
 namespace {
@@ -30,7 +33,7 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   }
   arrival.barrier = Sequence{raw(arrival.sequence) - descriptor.barrier_distance};
   arrival.operand = arrival.expected = 0;
-  arrival.bulk = false;
+  arrival.bulk = arrival.by_reference = false;
   arrival.landed_bytes = 0;
   arrival.stride = {};
 
@@ -72,6 +75,15 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   return false;
 }
 
+bool decode_reference(Bytes& body, Arrival& arrival) {
+  arrival.by_reference = true;
+  if (arrival.descriptor.opcode == Opcode::get) return arrival.descriptor.length > 0;
+  arrival.data = body.data();
+  Reference source;
+  return std::exchange(arrival.bulk, false) && take(body, source) &&
+         source.suits(arrival.descriptor.length);
+}
+
 void continue_get(const Arrival& earlier, Arrival& piece) {
   if (earlier.descriptor.opcode != Opcode::get || piece.descriptor.opcode != Opcode::get ||
       earlier.operand == 0) {
@@ -96,6 +108,15 @@ Frame peek_frame(Bytes input) {
   return frame;
 }
 
+bool append_mover_frame(ByteQueue& out, Bytes message) {
+  if (message.empty()) return false;
+  STILE_CHECK(message.size() <= kMaxMoverBytes);
+  out.append_value(
+      Header{.type = FrameType::mover, .body_bytes = static_cast<std::uint32_t>(message.size())});
+  out.append(message);
+  return true;
+}
+
 std::optional<Hello> decode_hello(Bytes frame) {
   const Frame found = peek_frame(frame);
   if (found.state != Frame::State::complete || found.header.type != FrameType::hello) {
@@ -110,7 +131,8 @@ std::optional<Hello> decode_hello(Bytes frame) {
   return hello;
 }
 
-std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<Arrival>& arrivals) {
+std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<Arrival>& arrivals,
+                                    bool references) {
   Bundle bundle;
   if (!take(body, bundle) || bundle.first > kHighestSequence || count == 0 ||
       count > body.size() / sizeof(Descriptor)) {
@@ -122,6 +144,8 @@ std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<A
     arrival.sequence = sequence;
     ++sequence;
     if (!decode_arrival(body, arrival)) return std::nullopt;
+    if (references && arrival.descriptor.atomic == kByReference && !decode_reference(body, arrival))
+      return std::nullopt;
     if (&arrival != arrivals.data()) continue_get(*std::prev(&arrival), arrival);
   }
   if (!body.empty()) return std::nullopt;

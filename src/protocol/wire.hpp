@@ -11,8 +11,8 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/ids.hpp"
-#include "protocol/place.hpp"
 #include "stile/endpoint.hpp"
+#include "values/reference.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol::wire {
@@ -26,6 +26,7 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 /// *bulk*, and goes from the caller's buffer to the socket to the region.
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
+inline constexpr std::size_t kMaxMoverBytes = 1 << 10;
 inline constexpr unsigned kFullLoad = 15;
 inline constexpr std::size_t kMaxAckRanges = 256;
 /// Deadlines are in the target's clock (see lease.hpp). No origin of ours grants this one.
@@ -36,6 +37,8 @@ enum class FrameType : std::uint8_t {
   hello = 1,
   bundle,
   probe,
+  // From either, once both ends have agreed to movers. Its body is for the other's mover.
+  mover,
   // From the target.
   welcome = 5,
   ack,
@@ -139,6 +142,10 @@ enum class Opcode : std::uint8_t {
   get_strided,
 };
 
+/// In Descriptor::atomic, once both ends have agreed to movers. A bulk put's operands are then
+/// followed by a Reference, and it has no payload. A get's reply may be one.
+inline constexpr AtomicOp kByReference{0x80};
+
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
 struct Descriptor {
   Opcode opcode{};
@@ -195,7 +202,7 @@ struct LaneReport {
   LaneId lane{};
   std::uint8_t busy = 0;  ///< The target has yet to deal with what it has delivered.
   std::uint8_t stream = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t pull_is_overdue = 0;  ///< It is then its mover that has been quiet.
   /// After each piece, if its link is crowded.
   std::uint16_t pacing_delay_ms = 0;
   std::uint8_t padding[2]{};
@@ -236,7 +243,8 @@ struct Outcome {
 struct Reply {
   Sequence sequence{};
   Errc code{};
-  std::uint8_t unused[7]{};
+  std::uint8_t by_reference = 0;  ///< A Reference follows in their place.
+  std::uint8_t unused[6]{};
 };
 
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 64 && sizeof(Welcome) == 32 &&
@@ -307,6 +315,9 @@ void append_frame(ByteQueue& out, FrameType type, const T& fixed, std::size_t ex
   out.append_value(fixed);
 }
 
+/// False, and nothing is appended, if the message is empty.
+bool append_mover_frame(ByteQueue& out, Bytes message);
+
 [[nodiscard]] std::optional<Hello> decode_hello(Bytes frame);
 
 /// One operation of a bundle, decoded.
@@ -317,20 +328,30 @@ struct Arrival {
   std::uint64_t operand = 0;
   std::uint64_t expected = 0;
   const std::byte* data = nullptr;  ///< An inline put's or a call's bytes, inside the frame.
-  bool bulk = false;
+  bool bulk = false;                ///< Its payload follows the table.
+  bool by_reference = false;        ///< A put's `data` is then its Reference.
   /// Of a staged put: those at its start that went straight to the region, before it expired.
   std::uint32_t landed_bytes = 0;
   Stride stride{};
 
   [[nodiscard]] bool is_bulk() const { return bulk; }
+  [[nodiscard]] bool is_put_by_reference() const {
+    return by_reference && descriptor.opcode == Opcode::put;
+  }
+  [[nodiscard]] Reference source() const {
+    Reference source;
+    std::memcpy(&source, data, sizeof source);
+    return source;
+  }
   [[nodiscard]] Place place_at(std::byte* start) const {
     return {start, descriptor.length, stride};
   }
 };
 
 /// Decodes all of a bundle before any of it is applied, so that a malformed one
-/// changes nothing.
+/// changes nothing. Without `references`, kByReference means nothing.
 [[nodiscard]] std::optional<Bundle> decode_bundle(Bytes body, std::size_t count,
-                                                  std::vector<Arrival>& arrivals);
+                                                  std::vector<Arrival>& arrivals,
+                                                  bool references = false);
 
 }  // namespace stile::protocol::wire

@@ -174,11 +174,12 @@ T next(Bytes& bytes) {
 Transcript::Bundle read_bundle(const wire::Frame& frame, Bytes& rest) {
   std::vector<wire::Arrival> arrivals;
   const Sequence first =
-      wire::decode_bundle(frame.body, frame.header.count, arrivals).value().first;
+      wire::decode_bundle(frame.body, frame.header.count, arrivals, true).value().first;
   Transcript::Bundle bundle{{first, first + arrivals.size()}, frame.header.flush};
   std::size_t payload_bytes = 0;
   for (const wire::Arrival& arrival : arrivals) {
     bundle.barriers.push_back(arrival.barrier);
+    if (arrival.by_reference) bundle.by_reference.push_back(arrival.sequence);
     if (arrival.is_bulk()) payload_bytes += arrival.descriptor.length;
   }
   if (payload_bytes > rest.size()) throw std::runtime_error("a payload is cut short");
@@ -214,6 +215,7 @@ Transcript::Transcript(Bytes bytes) {
         bundles.push_back(read_bundle(frame, bytes));
         break;
       case FrameType::probe:
+      case FrameType::mover:
       case FrameType::outcomes:
         break;
       case FrameType::welcome:

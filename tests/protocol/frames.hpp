@@ -93,6 +93,7 @@ struct Transcript {
     bool flush = false;
     std::vector<Sequence> barriers;
     Buffer payload;
+    std::vector<Sequence> by_reference;
   };
   struct Ack : wire::Ack {
     std::vector<Range> ranges;

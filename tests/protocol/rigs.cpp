@@ -124,7 +124,7 @@ void OriginRig::run(OriginEnd* first) {
     // One that a test has left in mid-copy belongs to that test.
     if (end.is_closed() || !end.channel->copies.empty()) continue;
     if (end.channel->is_closed()) {
-      origin.handle_closed(*std::exchange(end.channel, nullptr), now);
+      if (!end.slow_to_close) origin.handle_closed(*std::exchange(end.channel, nullptr), now);
       continue;
     }
     if (write(end)) again = &end;
@@ -278,7 +278,8 @@ void TargetRig::serve(TargetEnd& end) {
       target.end_write(*end.channel, take_in(end, output));
     }
   }
-  if (end.channel->is_closed()) target.handle_closed(*std::exchange(end.channel, nullptr), now);
+  if (end.channel->is_closed() && !end.slow_to_close)
+    target.handle_closed(*std::exchange(end.channel, nullptr), now);
 }
 
 std::span<const MutableBytes> TargetRig::begin_read(TargetEnd& end) {

@@ -41,6 +41,7 @@ struct End {
   std::size_t readable_bytes = SIZE_MAX;  ///< How much more a target has time to read.
   bool challenged = false;                ///< As OriginRig::challenged, for this one alone.
   bool slow_to_copy = false;              ///< The test ends its copies.
+  bool slow_to_close = false;             ///< It has a mover, and lasts until the test kills it.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
   /// What it has written since this was last asked.

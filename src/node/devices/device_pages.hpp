@@ -4,11 +4,11 @@
 #include <bit>
 
 #include "memory/copy.hpp"
-#include "protocol/place.hpp"
+#include "values/place.hpp"
 
 namespace stile::node {
 
-[[nodiscard]] inline memory::DevicePages device_pages(const protocol::Place& place) {
+[[nodiscard]] inline memory::DevicePages device_pages(const Place& place) {
   const auto address = std::bit_cast<memory::cuda::Address>(place.start);
   const auto [slice_bytes, step_bytes] = place.stride;
   if (slice_bytes == 0) return {address, place.size()};

@@ -38,7 +38,7 @@ class Stager final : public CopyClient {
   /// What is left of a request whose pieces are not all in chunks yet.
   struct Unstaged {
     protocol::Sequence first{};
-    protocol::Place place;
+    Place place;
     CopyPump* pump = nullptr;  ///< Null if none could be started.
     bool is_get = false;
     bool after_fence = false;

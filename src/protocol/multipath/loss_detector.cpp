@@ -71,6 +71,9 @@ Duration LossDetector::timeout(const Path& path, const Path& sibling) const {
 
 Instant LossDetector::lagging_since(const OriginChannel& channel,
                                     const wire::LaneReport& entry) const {
+  // A read that is unanswered is silence, at either end, whatever the stream brings.
+  if (channel.is_pulling()) return channel.references->pulls.moved_at();
+  if (entry.pull_is_overdue != 0) return reported_at_ - 1us * entry.quiet_us;
   const Instant owed_since = channel.owed_since();
   if (entry.busy || owed_since == kNever) return kNever;
   // A target that is receiving says so. This path loses its answers, whatever else it delivers.

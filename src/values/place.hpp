@@ -6,7 +6,7 @@
 #include "stile/stride.hpp"
 #include "values/bytes.hpp"
 
-namespace stile::protocol {
+namespace stile {
 
 struct Place {
   std::byte* start = nullptr;
@@ -37,4 +37,4 @@ struct Place {
   }
 };
 
-}  // namespace stile::protocol
+}  // namespace stile

@@ -1,0 +1,65 @@
+// Reads a peer's memory into ours, for one connection (docs/internals/movers.md). A mover knows no
+// protocol, and no call blocks. Its calls must not overlap.
+//
+// It has one way to fail: it closes, and its connection with it. Every mover keeps three promises,
+// which tests/movers holds it to:
+//   M1. A pull that has ended writes nothing more. If it is ok, every CPU sees its bytes.
+//   M2. Closing ends every pull, without the help of the peer or the network.
+//   M3. Nothing that is written to a source after its lender has closed reaches a destination.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "stile/error.hpp"
+#include "values/bytes.hpp"
+#include "values/reference.hpp"
+#include "values/time.hpp"
+
+namespace stile::movers {
+
+/// The caller's name for a pull.
+enum class PullId : std::uint64_t {};
+
+struct EndedPull {
+  PullId id{};
+  bool ok = false;  ///< If not, any part of it may have been written.
+};
+
+class Mover {
+ public:
+  enum class Stage : std::uint8_t {
+    joining,  ///< Messages are going back and forth.
+    open,  ///< The peer's mover can read what this one lends, and is open by the time it is told.
+    closing,
+    closed,
+    stuck,  ///< It cannot close, like a device that has hung.
+  };
+
+  virtual ~Mover() = default;
+
+  [[nodiscard]] virtual Stage stage() const = 0;
+
+  /// For the peer's mover, or empty. It is valid until the next call.
+  [[nodiscard]] virtual Bytes take_message() = 0;
+  /// The peer may say anything.
+  [[nodiscard]] virtual Status handle_message(Bytes message) = 0;
+
+  /// Nothing, unless it is open and the peer can read that memory. It makes no system call.
+  [[nodiscard]] virtual std::optional<Reference> lend(const Place& source) = 0;
+
+  /// How much more it would start now. It is not zero while it is open and has no pull.
+  [[nodiscard]] virtual std::size_t window_bytes() const = 0;
+  /// Only while it is open. The reads may be made in any order, and stay valid until the pull has
+  /// ended. A mover that can keep a deadline writes nothing after `expires`, by CLOCK_BOOTTIME.
+  virtual void start(PullId id, std::span<const Read> reads, Duration expires) = 0;
+  /// Gives how many pulls have ended, in any order. A mover that copies by itself does so here.
+  [[nodiscard]] virtual std::size_t poll(std::span<EndedPull> ended) = 0;
+
+  /// poll() need not tell of the pulls that this ends.
+  virtual void close() noexcept = 0;
+};
+
+}  // namespace stile::movers

@@ -1,0 +1,102 @@
+// Payload by reference (docs/internals/movers.md): a put, or the reply to a get, says where its
+// bytes are, and the end that owns the destination pulls them. This is what both ends share.
+//
+// A driver that gives a channel a Lender owes it three things:
+//   - It asks poll_pull() until there is none, after every wakeup, read, copy and end_pull(), and
+//     at the channel's pulls_due(). It first passes on every pull that has ended.
+//   - It calls handle_broken() as soon as the connection or the mover has failed.
+//   - It calls handle_closed() only once the mover has closed. That ends the remaining pulls.
+#pragma once
+
+#include <cstddef>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "protocol/ids.hpp"
+#include "protocol/target_memory.hpp"
+#include "values/reference.hpp"
+#include "values/time.hpp"
+
+namespace stile::protocol {
+
+/// A channel's mover, as the protocol sees it. It is asked under the driver's lock, and only in
+/// calls for that channel, so it makes no system call.
+class Lender {
+ public:
+  /// Nothing, if the bytes are to go in the stream. A first request is the time to join.
+  [[nodiscard]] virtual std::optional<Reference> lend(const Place& source) = 0;
+  /// Likewise, for the destination of a get.
+  [[nodiscard]] virtual bool will_pull(const Place& destination) = 0;
+  /// A peer that sends a reference before then is refused.
+  [[nodiscard]] virtual bool is_open() const = 0;
+
+  /// For the peer's mover, or empty. begin_write() asks, and copies it. At most kMaxMoverBytes.
+  [[nodiscard]] virtual Bytes take_message() = 0;
+  /// False if it is malformed.
+  [[nodiscard]] virtual bool handle_message(Bytes message) = 0;
+
+ protected:
+  ~Lender() = default;
+};
+
+/// Consecutive operations, however many pages they are. From poll_pull() to end_pull() its driver
+/// may read the first four fields, from any thread.
+struct Pull {
+  Range operations;
+  std::vector<Read> reads;             ///< Their bytes, in order.
+  Duration expires = Duration::max();  ///< By the BootClock.
+  Device* device = nullptr;            ///< That of a target's destinations, if they are on one.
+
+  std::size_t size_bytes = 0;
+  std::vector<RegionPin> pins;
+
+  /// For the operation at `operations.end`.
+  void add(const Reference& from, const Place& to);
+};
+
+/// The pulls of one channel that are under way, and whether they are getting anywhere.
+class Pulls {
+ public:
+  [[nodiscard]] bool empty() const { return under_way_.empty(); }
+  [[nodiscard]] bool is_full() const { return under_way_.size() >= kMost; }
+  [[nodiscard]] const std::list<Pull>& all() const { return under_way_; }
+  [[nodiscard]] bool contains(Sequence operation) const;
+  /// The first operation that any of them has, or none.
+  [[nodiscard]] Sequence oldest() const;
+  /// When one last ended, or began while there was none.
+  [[nodiscard]] Instant moved_at() const { return moved_at_; }
+  /// When they will have stood still for so long, or never.
+  [[nodiscard]] Instant overdue_at(Duration timeout) const;
+
+  [[nodiscard]] Pull& begin(Sequence first, Instant now);
+  void end(const Pull& pull, Instant now) noexcept;
+  void trim() { spare_.clear(); }
+
+ private:
+  /// They are searched for each duplicate.
+  static constexpr std::size_t kMost = 16;
+
+  std::list<Pull> under_way_;
+  std::list<Pull> spare_;  // So that a steady stream allocates nothing.
+  Instant moved_at_{};
+};
+
+/// A channel whose pulls stand still for so long, beyond its round trips, is closed.
+inline constexpr Duration kPullTimeout = std::chrono::milliseconds(100);
+/// The same, once a duplicate waits for one of them. A revocation waits no longer either.
+inline constexpr Duration kContestedPullTimeout = std::chrono::milliseconds(1);
+
+/// Keeps a lane to bytes while its movers keep failing. The driver has one for each lane of a peer.
+class JoinBackoff {
+ public:
+  [[nodiscard]] bool allows_joining(Instant now) const { return now >= retry_at_; }
+  /// A connection whose mover began to join at `joined_at` has ended while work waited.
+  void handle_lost(Instant joined_at, Instant now);
+
+ private:
+  Duration delay_{};
+  Instant retry_at_{};
+};
+
+}  // namespace stile::protocol

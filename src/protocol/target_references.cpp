@@ -1,0 +1,101 @@
+#include "protocol/target_references.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/markers.hpp"
+
+namespace stile::protocol {
+
+WaitingPuts::~WaitingPuts() {
+  for (const auto& [barrier, run] : runs_) account_.refund(run.charged_bytes);
+}
+
+bool WaitingPuts::push(std::span<const wire::Arrival> puts, bool is_due) {
+  constexpr std::size_t kNodeBytes = 48;
+  const std::size_t cost_bytes = sizeof(Run) + kNodeBytes + puts.size() * sizeof(Put);
+  const bool charged = account_.charge(cost_bytes);
+  if (!charged && (!is_due || has_free_run_)) return false;
+  STILE_RARE_IF(!charged, "target: references wait free of charge");
+  try {
+    Run run{.charged_bytes = charged ? cost_bytes : 0};
+    run.puts.reserve(puts.size());
+    for (const wire::Arrival& put : puts) run.puts.push_back({put, put.source()});
+    runs_.emplace(puts.front().barrier, std::move(run));
+  } catch (...) {
+    account_.refund(charged ? cost_bytes : 0);
+    throw;
+  }
+  for (const wire::Arrival& put : puts) payload_bytes_ += put.descriptor.length;
+  has_free_run_ |= !charged;
+  return true;
+}
+
+const WaitingPuts::Put* WaitingPuts::next() const {
+  if (runs_.empty()) return nullptr;
+  const Run& run = runs_.begin()->second;
+  return &run.puts[run.taken];
+}
+
+void WaitingPuts::pop() noexcept {
+  Run& run = runs_.begin()->second;
+  payload_bytes_ -= run.puts[run.taken].arrival.descriptor.length;
+  if (++run.taken < run.puts.size()) return;
+  has_free_run_ &= run.charged_bytes > 0;
+  account_.refund(run.charged_bytes);
+  runs_.erase(runs_.begin());
+}
+
+void Loans::add(Sequence get, RegionPin pin) {
+  if (empty() || loans_.back().pin != pin)
+    return loans_.push_back({{get, get + 1}, std::move(pin)});
+  Range& gets = loans_.back().gets;
+  gets = {std::min(gets.begin, get), std::max(gets.end, get + 1)};
+}
+
+void Loans::release_below(Sequence confirmed) noexcept {
+  while (!empty() && loans_.front().gets.end <= confirmed) loans_.pop_front();
+}
+
+Sequence Loans::end_of(const RegionView& region) const {
+  Sequence end{};
+  for (const Loan& each : loans_) {
+    if (each.pin.get() == &region) end = std::max(end, each.gets.end);
+  }
+  return end;
+}
+
+bool Loans::has_any_below(Sequence end) const {
+  return std::ranges::any_of(loans_, [&](const Loan& each) { return each.gets.begin < end; });
+}
+
+bool TargetReferences::contest(Sequence put) {
+  if (pulls.contains(contested_)) return false;
+  contested_ = put;
+  return true;
+}
+
+bool TargetReferences::recall(const RegionView& region, Instant by) {
+  Sequence end = loans.end_of(region);
+  for (const Pull& pull : pulls.all()) {
+    const auto is_its = [&](const RegionPin& pin) { return pin.get() == &region; };
+    if (std::ranges::any_of(pull.pins, is_its)) end = std::max(end, pull.operations.end);
+  }
+  if (end == Sequence{}) return false;
+  if (!owes_recalled()) recalled_by_ = by;
+  recalled_end_ = std::max(recalled_end_, end);
+  return true;
+}
+
+bool TargetReferences::owes_recalled() const {
+  return recalled_by_ != kNever &&
+         (pulls.oldest() < recalled_end_ || loans.has_any_below(recalled_end_));
+}
+
+Instant TargetReferences::due(Duration round_trip) const {
+  const Duration timeout = pulls.contains(contested_) ? kContestedPullTimeout : kPullTimeout;
+  return std::min(pulls.overdue_at(timeout + 2 * round_trip),
+                  owes_recalled() ? recalled_by_ : kNever);
+}
+
+}  // namespace stile::protocol
