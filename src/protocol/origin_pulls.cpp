@@ -77,6 +77,7 @@ Instant Origin::pulls_due(const OriginChannel& channel) const {
 
 Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant now) {
   if (!channel.references || !channel.is_up()) return nullptr;
+  channel.references->pulls.note_started(now);
   if (now >= pulls_due(channel)) {
     STILE_RARE("origin: a mover is closed for being late");
     handle_broken(channel, now);
@@ -92,7 +93,7 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
     Operation* const get = queue_.awaiting(sequence);
     STILE_RARE_IF(get != nullptr && get->landing, "origin: a loan finds its duplicate landing");
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
-    if (pull == nullptr) pull = &pulls.begin(sequence, now);
+    if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
     pull->add(source, get->local_place());
     get->landing = true;

@@ -40,12 +40,12 @@ Sequence Pulls::oldest() const {
 }
 
 Instant Pulls::overdue_at(Duration timeout) const {
-  return empty() ? kNever : moved_at_ + timeout;
+  return empty() || moved_at_ == kNever ? kNever : moved_at_ + timeout;
 }
 
-Pull& Pulls::begin(Sequence first, Instant now) {
+Pull& Pulls::begin(Sequence first) {
   if (spare_.empty()) spare_.emplace_back();
-  if (empty()) moved_at_ = now;
+  if (empty()) moved_at_ = kNever;
   under_way_.splice(under_way_.end(), spare_, spare_.begin());
   Pull& pull = under_way_.back();
   pull.operations = {first, first};

@@ -8,6 +8,7 @@
 //   - It calls handle_closed() only once the mover has closed. That ends the remaining pulls.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <list>
 #include <optional>
@@ -64,12 +65,14 @@ class Pulls {
   [[nodiscard]] bool contains(Sequence operation) const;
   /// The first operation that any of them has, or none.
   [[nodiscard]] Sequence oldest() const;
-  /// When one last ended, or began while there was none.
+  /// When one last ended, or was started while there was none. Never, until the mover has it.
   [[nodiscard]] Instant moved_at() const { return moved_at_; }
   /// When they will have stood still for so long, or never.
   [[nodiscard]] Instant overdue_at(Duration timeout) const;
 
-  [[nodiscard]] Pull& begin(Sequence first, Instant now);
+  [[nodiscard]] Pull& begin(Sequence first);
+  /// The driver is back for more. Until then any delay was its thread's, and not the lane's.
+  void note_started(Instant now) { moved_at_ = std::min(moved_at_, now); }
   void end(const Pull& pull, Instant now) noexcept;
   void trim() { spare_.clear(); }
 

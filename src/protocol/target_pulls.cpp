@@ -45,6 +45,7 @@ void Target::drop_reference(TargetChannel& channel, const Arrival& put) {
 Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant now) {
   if (!channel.references || !channel.is_open()) return nullptr;
   TargetReferences& references = *channel.references;
+  references.pulls.note_started(now);
   if (now >= channel.pulls_due()) {
     STILE_RARE("target: a mover is closed for being late");
     close(channel);
@@ -78,7 +79,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
       continue;
     }
     if (pull == nullptr) {
-      pull = &references.pulls.begin(put.sequence, now);
+      pull = &references.pulls.begin(put.sequence);
       pull->device = to.device;
       pull->expires = lease_.deadline();
     }
