@@ -12,7 +12,11 @@ void check_arrival(const wire::Arrival& arrival, Bytes body) {
   STILE_CHECK(arrival.barrier <= arrival.sequence);
   STILE_CHECK(arrival.sequence + wire::kWindowOperations > arrival.sequence);
   STILE_CHECK(operation.length <= wire::kMaxPieceBytes);
-  if (operation.opcode == wire::Opcode::put || wire::is_call(operation.opcode)) {
+  if (arrival.is_put_by_reference()) {
+    STILE_CHECK(!arrival.is_bulk() && arrival.data >= body.data() &&
+                arrival.data + sizeof(Reference) <= body.data() + body.size());
+    STILE_CHECK(arrival.source().suits(operation.length));
+  } else if (operation.opcode == wire::Opcode::put || wire::is_call(operation.opcode)) {
     STILE_CHECK(operation.opcode == wire::Opcode::put ||
                 (!arrival.is_bulk() && operation.length <= kMaxCallBytes &&
                  operation.offset < raw(arrival.sequence)));
@@ -43,7 +47,9 @@ void run(Input input) {
     STILE_CHECK(wire::peek_frame(input.rest().first(frame.size() - 1)).state ==
                 wire::Frame::State::incomplete);
 
-    if (wire::decode_bundle(frame.body, frame.header.count, arrivals)) {
+    for (const bool references : {false, true}) {
+      if (!wire::decode_bundle(frame.body, frame.header.count, arrivals, references)) continue;
+      STILE_CHECK(references || std::ranges::none_of(arrivals, &wire::Arrival::by_reference));
       STILE_CHECK(arrivals.size() == frame.header.count);
       for (const wire::Arrival& arrival : arrivals) check_arrival(arrival, frame.body);
     }

@@ -9,6 +9,7 @@
 
 #include "guarded_memory.hpp"
 #include "input.hpp"
+#include "lender.hpp"
 #include "support/forged_frames.hpp"
 
 namespace stile::fuzz {
@@ -30,6 +31,8 @@ struct Connection {
   OriginChannel* channel = nullptr;
   std::span<const Bytes> slices;  ///< Of the write under way, if any.
   ByteQueue unread;               ///< Sent by the target.
+  EchoingLender lender;
+  std::vector<Pull*> pulls;
 };
 
 class Attack {
@@ -124,7 +127,8 @@ class Attack {
   }
 
   void act_as_target(Connection& connection) {
-    const std::size_t action = input_.below(16);
+    const std::size_t action = input_.below(movers_ ? 22 : 16);
+    if (action > 18) return move_pulls(connection);
     if (action == 0) return hang_up(connection);
     if (action == 1) return begin_write(connection);
     begin_write(connection);
@@ -143,8 +147,16 @@ class Attack {
     } else if (action == 13) {
       wire::append_frame(connection.unread, wire::FrameType::results,
                          wire::Fetched{draw_sequence(), 1});
-    } else {
+    } else if (action < 16) {
       send_reply(connection.unread);
+    } else if (action == 16) {
+      const Bytes message = input_.take(input_.below(40));
+      if (!wire::append_mover_frame(connection.unread, message)) return;
+    } else {
+      wire::append_frame(connection.unread, wire::FrameType::reply,
+                         wire::Reply{.sequence = draw_sequence(), .by_reference = 1},
+                         sizeof(Reference));
+      connection.unread.append_value(draw_reference(input_));
     }
     if (action != 6 && input_.one_in(4)) add_credit(connection.unread, frame_at);
     read(connection, input_.one_in(8) ? input_.below(64) : SIZE_MAX);
@@ -191,7 +203,8 @@ class Attack {
             .quiet_us = input_.one_in(2) ? 0U : UINT32_MAX,
             .generation = static_cast<Generation>(input_.near(raw(channel.generation))),
             .lane = static_cast<LaneId>(input_.near(raw(channel.lane))),
-            .busy = input_.one_in(4)};
+            .busy = input_.one_in(4),
+            .pull_is_overdue = movers_ && input_.one_in(4)};
   }
 
   void add_credit(ByteQueue& out, std::size_t frame_at) {
@@ -246,6 +259,25 @@ class Attack {
     }
   }
 
+  /// Likewise.
+  void move_pulls(Connection& connection) {
+    if (!connection.slices.empty()) return;
+    land_replies(connection);
+    if (!connection.pulls.empty() && !input_.one_in(3)) {
+      Pull& pull = *connection.pulls.back();
+      connection.pulls.pop_back();
+      land(pull);
+      origin_.end_pull(*connection.channel, pull, !input_.one_in(4), now_);
+      land_replies(connection);
+    }
+    while (Pull* const pull = origin_.poll_pull(*connection.channel, 4 << 10, now_))
+      connection.pulls.push_back(pull);
+  }
+
+  static void land(const Pull& pull) {
+    make_reads(pull, [](MutableBytes slice) { std::ranges::fill(slice, test::kForgedByte); });
+  }
+
   void begin_write(Connection& connection) {
     land_replies(connection);
     if (connection.slices.empty())
@@ -263,6 +295,7 @@ class Attack {
   void hang_up(Connection& connection) {
     end_write(connection, 0);
     land_replies(connection);
+    for (const Pull* const pull : connection.pulls) land(*pull);
     origin_.handle_closed(*connection.channel, now_);
     connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   }
@@ -273,6 +306,7 @@ class Attack {
       if (channel->driver == nullptr)
         channel->driver = &connections_.emplace_back(Connection{channel});
       Connection& connection = *static_cast<Connection*>(channel->driver);
+      if (movers_) channel->lender = &connection.lender;
       if (!channel->is_closed()) {
         read(connection, 0);
       } else if (connection.slices.empty()) {
@@ -293,6 +327,7 @@ class Attack {
   }
 
   Input input_;
+  const bool movers_ = has_movers(input_);
   std::deque<GuardedMemory> buffers_;
   std::size_t completed_ = 0;
   Debts debts_;

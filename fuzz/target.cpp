@@ -10,6 +10,7 @@
 #include "guarded_memory.hpp"
 #include "handlers.hpp"
 #include "input.hpp"
+#include "lender.hpp"
 #include "support/forged_frames.hpp"
 
 namespace stile::fuzz {
@@ -53,9 +54,10 @@ class Memory final : public Regions, public StagingBudget {
     STILE_CHECK(entry.pins > 0 && (!signalled || allows(region.rights, Rights::atomic)));
     if (--entry.pins == 0 && entry.revoked) entry.memory.seal();
   }
-  void revoke(std::size_t index) {
+  const RegionView& revoke(std::size_t index) {
     entries_[index].revoked = true;
     if (entries_[index].pins == 0) entries_[index].memory.seal();
+    return entries_[index].view;
   }
   [[nodiscard]] bool any_pinned() const {
     return std::ranges::any_of(entries_, [](const Entry& entry) { return entry.pins > 0; });
@@ -99,6 +101,8 @@ struct Connection {
   std::span<const MutableBytes> slices;  ///< Of the read under way, if any.
   std::span<const Copy> copies;          ///< Under way, likewise.
   ByteQueue answers;                     ///< Sent by the target.
+  EchoingLender lender;
+  std::vector<Pull*> pulls;
 
   [[nodiscard]] bool in_call() const { return !slices.empty() || !copies.empty(); }
 };
@@ -126,7 +130,7 @@ class Attack final : Sockets, BootClock {
   Duration boot_time() override { return now_.time_since_epoch(); }
 
   void act(Connection& connection) {
-    switch (input_.below(18)) {
+    switch (input_.below(movers_ ? 23 : 18)) {
       case 0:
         return hang_up(connection);
       case 1:
@@ -136,7 +140,7 @@ class Attack final : Sockets, BootClock {
         return wire::append_frame(connection.unread, wire::FrameType::probe,
                                   wire::Probe{Sequence{input_.near(raw(floor_))}});
       case 3:
-        return memory_.revoke(input_.below(kRights.size()));
+        return target_.recall(memory_.revoke(input_.below(kRights.size())), now_);
       case 4:
         now_ += input_.below(100) * 1ms;
         handlers_.set_room(now_.time_since_epoch() / 1ms % 2 == 0);
@@ -157,6 +161,15 @@ class Attack final : Sockets, BootClock {
       case 13:
       case 14:
         return begin_copy(connection);
+      case 18:
+        wire::append_mover_frame(connection.unread, input_.take(input_.below(40)));
+        return;
+      case 19:
+      case 20:
+        return begin_pulls(connection);
+      case 21:
+      case 22:
+        return end_pull(connection);
       default:
         return send_bundle(connection);
     }
@@ -182,6 +195,7 @@ class Attack final : Sockets, BootClock {
     Connection& connection = connections_.emplace_back();
     connection.channel = &target_.handle_hello(hello);
     connection.channel->driver = &connection;
+    if (movers_) connection.channel->lender = &connection.lender;
     write(connection, SIZE_MAX);
   }
 
@@ -219,8 +233,32 @@ class Attack final : Sockets, BootClock {
       stride.step_bytes =
           static_cast<std::uint32_t>(input_.near(stride.slice_bytes * (1 + input_.below(6))));
     }
+    const Reference source = movers_ ? draw_reference(input_) : Reference();
+    for (wire::Descriptor& operation : operations) {
+      if (movers_ && operation.length > wire::kMaxInlineBytes && !input_.one_in(4))
+        operation.atomic = wire::kByReference;
+    }
     test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0),
-                        stride);
+                        stride, movers_ ? &source : nullptr);
+  }
+
+  void begin_pulls(Connection& connection) {
+    if (connection.in_call()) return;
+    while (Pull* const pull = target_.poll_pull(*connection.channel, 4 << 10, now_))
+      connection.pulls.push_back(pull);
+  }
+
+  /// Its bytes land only now, even if the channel has been closed.
+  void end_pull(Connection& connection) {
+    if (connection.in_call() || connection.pulls.empty()) return;
+    std::swap(connection.pulls.at(input_.below(connection.pulls.size())), connection.pulls.back());
+    Pull& pull = *connection.pulls.back();
+    connection.pulls.pop_back();
+    make_reads(pull, [&](MutableBytes slice) {
+      memory_.check_writable(slice);
+      std::ranges::fill(slice, test::kForgedByte);
+    });
+    target_.end_pull(*connection.channel, pull, !input_.one_in(8), now_);
   }
 
   void begin_read(Connection& connection) {
@@ -294,6 +332,7 @@ class Attack final : Sockets, BootClock {
       }
       begin_read(connection);
       end_read(connection, 0);
+      begin_pulls(connection);
       write(connection, 0);
     }
   }
@@ -308,7 +347,7 @@ class Attack final : Sockets, BootClock {
     STILE_CHECK(!connections_.empty() || memory_.borrowed_bytes() == 0);
     bool in_call = false;
     for (const Connection& connection : connections_) {
-      in_call |= connection.in_call();
+      in_call |= connection.in_call() || (movers_ && connection.channel->uses_regions());
       STILE_CHECK(connection.channel->input.size() <= 3 * kFrameBytes);
       STILE_CHECK(connection.channel->output.size() <=
                   kTuning.unsent_reply_bytes + kRegionBytes + kFrameBytes / 4);
@@ -318,6 +357,7 @@ class Attack final : Sockets, BootClock {
   }
 
   Input input_;
+  const bool movers_ = has_movers(input_);
   Memory memory_;
   Handlers handlers_{kTuning.credit_bytes};
   Target target_{{kIncarnation, memory_, memory_, *this, handlers_, *this}, kSession, kTuning};

@@ -38,6 +38,8 @@ template <typename Choice>
 
 /// A feature: the origin understands a welcome that has wire::kPutOffUnwelcomed.
 inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
+/// Payload may go by reference (protocol/pulls.hpp). No node offers it yet.
+inline constexpr std::uint64_t kMovers = 1U << 1U;
 
 struct Offer {
   std::uint64_t features = kPutsOffResets;  ///< A bit for each that this end has.

@@ -60,6 +60,8 @@ class ReferencesAtATarget : public testing::Test {
   }
   Pull* poll(TargetEnd& end) {
     Pull* const pull = rig.target.poll_pull(*end.channel, kAnyAmount, rig.now);
+    // A driver asks until there is none.
+    EXPECT_EQ(rig.target.poll_pull(*end.channel, kAnyAmount, rig.now), nullptr);
     rig.run(&end);
     return pull;
   }

@@ -18,15 +18,18 @@ inline void append_forged_bytes(protocol::ByteQueue& out, std::size_t count) {
 }
 
 /// An atomic's operand is 1, compare_swap expects 0, and a put_part announces
-/// `later_bytes`. A put that claims to be longer than any can be gets no payload.
+/// `later_bytes`. A put that claims to be longer than any can be gets no payload. Nor does
+/// one that has kByReference, if there is a `source` for it.
 inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle& bundle,
                           std::span<const protocol::wire::Descriptor> operations, bool flush = true,
-                          std::uint64_t later_bytes = 0, Stride stride = {}) {
+                          std::uint64_t later_bytes = 0, Stride stride = {},
+                          const Reference* source = nullptr) {
   namespace wire = protocol::wire;
   protocol::ByteQueue table;
   std::size_t bulk_bytes = 0;
   for (const wire::Descriptor& operation : operations) {
     table.append_value(operation);
+    const std::size_t bulk_before = bulk_bytes;
     if (operation.opcode == wire::Opcode::put_part) table.append_value(later_bytes);
     if (operation.opcode == wire::Opcode::get_part) {
       table.append_value(std::array<std::uint64_t, 2>{later_bytes, 0});
@@ -49,6 +52,10 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
     } else if (operation.opcode != wire::Opcode::get) {
       table.append_value(std::uint64_t{1});
       if (operation.atomic == AtomicOp::compare_swap) table.append_value(std::uint64_t{0});
+    }
+    if (source != nullptr && operation.atomic == wire::kByReference && bulk_bytes > bulk_before) {
+      table.append_value(*source);
+      bulk_bytes = bulk_before;
     }
   }
   out.append_value(

@@ -1,0 +1,1 @@
+stile_test(movers stile_movers)

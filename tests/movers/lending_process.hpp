@@ -1,0 +1,111 @@
+// A process that has the listener's end of a mover, and lends its memory as it is told.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "movers/mover.hpp"
+#include "os/file.hpp"
+#include "support/forked_child.hpp"
+
+namespace stile::movers {
+
+class LendingProcess {
+ public:
+  static constexpr std::size_t kBytes = 4 << 20;
+  static constexpr std::byte kScribble{0xff};
+
+  /// What its memory holds until it is scribbled on. It is never zero.
+  static std::byte byte_at(std::size_t offset) { return std::byte(1 + offset * 31 % 251); }
+
+  explicit LendingProcess(const std::function<std::unique_ptr<Mover>()>& make)
+      : sockets_(make_sockets()), child_([&] { serve(*make()); }), pid_(ask({}).pid) {}
+
+  /// Carries messages until neither has any.
+  void join(Mover& mover) {
+    for (Bytes said = mover.take_message(); !said.empty(); said = mover.take_message()) {
+      Packet packet{.order = Order::hear};
+      packet.set_message(said);
+      const Packet answer = ask(packet);
+      EXPECT_TRUE(answer.message().empty() || mover.handle_message(answer.message()));
+    }
+  }
+  [[nodiscard]] Reference lend(std::size_t offset, std::size_t size_bytes, Stride stride = {}) {
+    return ask({.order = Order::lend, .size_bytes = size_bytes, .reference = {offset, 0, stride}})
+        .reference;
+  }
+  /// Its mover closes, and then it makes other use of its memory. It does not wait for that.
+  void begin_to_close() { send(0, {.order = Order::close}); }
+  void close() { ask({.order = Order::close}); }
+  /// Returns once it has stopped, or died.
+  void signal(int number) const {
+    ::kill(pid_, number);
+    siginfo_t state{};
+    ::waitid(P_PID, pid_, &state, WSTOPPED | WEXITED | WNOWAIT);
+  }
+
+ private:
+  enum class Order : std::uint8_t { none, hear, lend, close };
+  struct Packet {
+    Order order{};
+    pid_t pid = 0;
+    std::size_t size_bytes = 0;
+    Reference reference{};
+    std::array<std::byte, 1024> bytes{};
+
+    [[nodiscard]] Bytes message() const { return Bytes(bytes).first(size_bytes); }
+    void set_message(Bytes message) {
+      size_bytes = message.size();
+      std::ranges::copy(message, bytes.begin());
+    }
+  };
+
+  static std::array<os::File, 2> make_sockets() {
+    std::array<int, 2> ends{-1, -1};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
+    return {os::File(ends[0]), os::File(ends[1])};
+  }
+  void send(std::size_t end, const Packet& packet) const {
+    EXPECT_GT(::send(sockets_.at(end).get(), &packet, sizeof packet, MSG_NOSIGNAL), 0);
+  }
+  [[nodiscard]] Packet receive(std::size_t end) const {
+    Packet packet;
+    EXPECT_GT(::recv(sockets_.at(end).get(), &packet, sizeof packet, 0), 0);
+    return packet;
+  }
+  Packet ask(const Packet& packet) {
+    send(0, packet);
+    return receive(0);
+  }
+
+  [[noreturn]] void serve(Mover& mover) const {
+    std::vector<std::byte> memory(kBytes);
+    for (std::size_t at = 0; at < kBytes; ++at) memory[at] = byte_at(at);
+    for (;;) {
+      Packet packet = receive(1);
+      packet.pid = ::getpid();
+      if (packet.order == Order::hear) {
+        packet.set_message(mover.handle_message(packet.message()) ? mover.take_message() : Bytes());
+      } else if (packet.order == Order::lend) {
+        const Place source{&memory.at(packet.reference.address), packet.size_bytes,
+                           packet.reference.stride};
+        packet.reference = mover.lend(source).value_or(Reference());
+      } else if (packet.order == Order::close) {
+        for (mover.close(); mover.stage() != Mover::Stage::closed;) std::ignore = mover.poll({});
+        std::ranges::fill(memory, kScribble);
+      }
+      send(1, packet);
+    }
+  }
+
+  std::array<os::File, 2> sockets_;
+  test::ForkedChild child_;
+  pid_t pid_;
+};
+
+}  // namespace stile::movers
