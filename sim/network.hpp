@@ -68,6 +68,7 @@ class Socket final : public Actor, Flow::Ends {
   /// That which carries what is written here. Null where there are no links.
   [[nodiscard]] const Flow* outflow() const { return peer_.flow_.get(); }
   [[nodiscard]] std::size_t lane() const { return lane_; }
+  [[nodiscard]] const LaneCondition& condition() const { return condition_; }
   [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] bool hung_up() const { return hung_up_; }
   /// A read would give an error or the end of the stream.
