@@ -183,9 +183,7 @@ void DeadlineChecker::perhaps_answered() {
   asked_ = false;
 }
 
-// Only where a link's queue is made to be that deep. In any other weather it is no excuse.
 void DeadlineChecker::delivered(Duration ago) {
-  if (world_.scenario.weather != Weather::creep) return;
   not_after_ = std::max(not_after_, clock_.now() - ago + kDeadline);
 }
 

@@ -58,8 +58,12 @@ class OriginNode::Outbound final : public Task {
     const Flow* const flow = self.socket_->outflow();
     if (flow == nullptr) return {};
     const Duration age = self.node_.clock_.measure(self.world_.now() - flow->acknowledged_at());
-    self.node_.deadline_checker_.delivered(age);
     return {flow->round_trip(), age};
+  }
+
+  void report_delivery() const {
+    if (!gone_ && channel_.is_up())
+      node_.deadline_checker_.delivered(tcp_state(channel_).unacknowledged_for);
   }
 
   /// For how long a question has been waiting for this thread.
@@ -564,6 +568,10 @@ void OriginNode::handle_timeout() {
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
   deadline_checker_.standing_still(moved_at);
+  // Only there is a link's queue made to be so deep that TCP's word counts.
+  if (world_.scenario.weather == Weather::creep) {
+    for (const auto& each : connections_) each->report_delivery();
+  }
   origin_.heed_deep_queues(Outbound::tcp_state, now());
   if (in_throng_) {
     heed_siblings(now() - due);
