@@ -13,7 +13,14 @@ One layout did work every time: a range with just enough ports for one node. So 
 
 The error is `peer_failed`, after two seconds, as when the peer restarts on other ports. `peer_restarted` would say that a reset can succeed.
 
-Nothing is added to the path of an operation.
+**Under load.** Eight ranks filled a range of eight ports, and three restarted every 0.1 s or so, for 30 s. Meanwhile 32 threads looked up the last twelve addresses. One run each, on three cores:
+
+| | Right | Another process's value | Errors |
+|---|---|---|---|
+| Before | 46,498 | 36,978 | 759 |
+| After | 1,140 | 0 | 480 |
+
+There are fewer lookups because each error takes its two seconds. Nothing is added to the path of an operation.
 
 ## Mooncake
 

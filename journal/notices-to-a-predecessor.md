@@ -13,6 +13,8 @@ Only the successor knows of its claim, so it must tell the predecessor. [Prototy
 | Who sends? | A thread of its own. The one that renews may hang on etcd for longer than the predecessor stays unsure |
 | Most predecessors are dead | The endpoint is left out of logs and metrics, and the thread ends once every lane refuses. A silent one is dialled for as long as etcd is away, within a day of the claim |
 
+Notices at first broke the test of two restores: the old engine stayed unsure, so each of its 20 writes waited 4 s, and the successor gave up on etcd. That engine now drops the notices, so that the test still judges the wait alone.
+
 It does not help [a living holder that loses its name](bugs/standby-ousts-living-holder-in-emptied-etcd.md). There the claimant has never heard of the holder, or has found it dead, and its claim is the later one. A sender cannot tell that from any other replacement, after which connections must go to the new node.
 
 ## A day out of touch
