@@ -18,6 +18,15 @@ An old reading gives less: 0.16 s less for each second of its age, and nothing a
 | Grant at least a second anyway, and wait longer | Built first. After 29 s of idleness a reset would wait 7.9 s. The simulator's bound on that wait failed in 26 of 50,000 seeds |
 | Ask for a new reading after 7 s of idleness, as was done after 30 s | Chosen. No seed fails, and no limit changed. It costs a round trip for endpoints that were idle for 7 to 30 s |
 
+**Cost.** A handoff of 2 MiB with a key, on loopback and three shared cores, the released build and this in turn:
+
+| Median time, three runs | Released | Now |
+|---|---|---|
+| In a closed loop (`stile-bench pair`) | 807, 952, 797 µs | 872, 817, 872 µs |
+| From Python, on each of 60 endpoints that had been idle for 8 s | 2.28, 2.17, 2.19 ms | 2.61, 2.39, 2.58 ms |
+
+To win that round trip back, either the wait must grow with idleness, as in the first option, or both ends must count leases by a raw clock.
+
 The simulator slews only the target's lease clock, by both ends' worth, in three targets of eight. It draws no new random number for that, so seeds kept their scenes.
 The dating of reports (`SilenceClock`) still allows for 3%. Under a slew it can misjudge when a peer fell silent, which costs time or an error, and no wrong answer.
 

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <malloc.h>
+#include <cstddef>
 
 namespace stile::os {
 
 /// glibc gives the system back only what is free at the very top of a heap, unless it is asked. It
-/// is the application's heap too, and this takes milliseconds, so it is done only for much.
-inline void trim_heap() {
-#ifdef __GLIBC__
-  ::malloc_trim(0);
-#endif
-}
+/// then walks the application's heap too, which stops its threads for a time in proportion. So it
+/// is asked only if `freed_bytes` is a fair part of the process's memory. Says whether it was.
+bool trim_heap(std::size_t freed_bytes);
 
 }  // namespace stile::os

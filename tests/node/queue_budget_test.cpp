@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/outbound/submission_queue.hpp"
+#include "os/heap.hpp"
 #include "support/heap.hpp"
 #include "support/pair.hpp"
 
@@ -144,6 +145,14 @@ TEST_F(AnOverloadedNode, QueuesAMillionOperationsInAllAndThenGivesTheirMemoryBac
   for (Endpoint& each : stuck) must(each.reset());
   test::await("the memory to be given back",
               [&] { return test::resident_bytes() - before < taken / 8; });
+}
+
+TEST(TheHeap, IsTrimmedOnlyForAFairPartOfTheProcesssMemory) {
+  constexpr std::size_t kApplicationBytes = 64 << 20;
+  const std::vector<char> applications(kApplicationBytes, 1);
+  EXPECT_FALSE(os::trim_heap(kApplicationBytes / 32));
+  EXPECT_TRUE(os::trim_heap(static_cast<std::size_t>(test::resident_bytes())));
+  EXPECT_EQ(std::ranges::count(applications, 1), kApplicationBytes);
 }
 
 TEST_F(AnOverloadedNode, LeavesAHealthyEndpointItsWholeQueue) {

@@ -227,9 +227,11 @@ Result<HostChanges> HostChanges::open() {
 
 // ENOBUFS says that messages were dropped. The kernel drops more, and does not say so
 // again, until the queue has been emptied.
-void HostChanges::clear() const {
-  char ignored = 0;
-  while (::recv(fd(), &ignored, sizeof ignored, 0) >= 0 || errno == ENOBUFS) continue;
+bool HostChanges::clear() const {
+  bool only_routes = true;
+  for (nlmsghdr first{}; ::recv(fd(), &first, sizeof first, 0) >= 0 || errno == ENOBUFS; first = {})
+    only_routes &= first.nlmsg_type == RTM_NEWROUTE || first.nlmsg_type == RTM_DELROUTE;
+  return only_routes;
 }
 
 }  // namespace stile::ports

@@ -63,13 +63,13 @@ struct Host {
 [[nodiscard]] bool has_local_ipv6_route(const SocketAddress& address);
 
 /// A netlink socket that becomes readable when a link, an address or a route changes. The
-/// messages are not read for what they say, so it does not matter if some are lost.
+/// messages are read only for their kind, so it does not matter if some are lost.
 class HostChanges {
  public:
   [[nodiscard]] static Result<HostChanges> open();
 
-  /// Call Host::read() after this, not before.
-  void clear() const;
+  /// Call Host::read() after this, not before. True if nothing but routes can have changed.
+  [[nodiscard]] bool clear() const;
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:

@@ -96,8 +96,8 @@ void Sweeper::let_go(std::shared_ptr<Session> session) {
   freed_bytes_ += Session::Access(*session)->most_heap_bytes();
   session.reset();
   if (freed_bytes_ < kWorthTrimmingBytes) return;
-  freed_bytes_ = 0;
-  os::trim_heap();
+  untrimmed_bytes_ += std::exchange(freed_bytes_, 0);
+  if (os::trim_heap(untrimmed_bytes_)) untrimmed_bytes_ = 0;
 }
 
 }  // namespace stile::node

@@ -38,7 +38,8 @@ class Sweeper final : public Task {
   // Peers decide how many sessions there are and how large, so a sweep may take many turns.
   std::vector<OriginId> unswept_;
   std::vector<OriginId> surplus_;
-  std::size_t freed_bytes_ = 0;  // Since the heap was last trimmed.
+  std::size_t freed_bytes_ = 0;      // Since the heap was last trimmed.
+  std::size_t untrimmed_bytes_ = 0;  // Freed before those, but too little beside the application.
   Instant next_sweep_{};
 };
 

@@ -5,6 +5,8 @@
 namespace stile::node {
 namespace {
 
+/// Roughly what a share's operations take of the heap.
+constexpr std::size_t kShareBytes = 120 * QueueBudget::kShare;
 /// Some 30 MiB.
 constexpr std::size_t kWorthTrimming = (std::size_t{1} << 18U) / QueueBudget::kShare;
 /// By then most endpoints have freed their buffers.
@@ -23,6 +25,7 @@ bool QueueBudget::borrow(std::size_t shares, Pace pace, bool regardless) {
   } while (!account.compare_exchange_weak(lent, lent + shares));
   const std::size_t in_all = pace == Pace::behind ? lent_ += shares : lent + shares;
   if (in_all > peak_) peak_ = in_all;
+  if (in_all > most_ever_) most_ever_ = in_all;
   return true;
 }
 
@@ -54,7 +57,7 @@ void QueueBudget::call_for_trim() {
 Task::Next QueueBudget::run(std::uint32_t /*events*/) {
   Instant at = trim_at_;
   if (clock_now() < at || !trim_at_.compare_exchange_strong(at, kNever)) return {.at = at};
-  os::trim_heap();
+  os::trim_heap(most_ever_ * kShareBytes);
   return {};
 }
 

@@ -59,6 +59,7 @@ class QueueBudget final : public Task {
   std::atomic<std::size_t> lent_behind_{0};  // Of those.
   std::atomic<std::size_t> peak_{0};         // Since a trim was last called for.
   std::atomic<std::size_t> least_{0};        // What was lent then.
+  std::atomic<std::size_t> most_ever_{0};
   std::atomic<Instant> trim_at_{kNever};
   std::atomic<Instant> recovering_until_{};
 };

@@ -22,8 +22,17 @@ using ports::Port;
 using ports::PortName;
 
 /// For what no message will announce: a failure to look or to listen, or having no netlink.
-constexpr int kRetryAfterMs = 1000;
-constexpr int kNeighboursEveryMs = 30'000;
+constexpr Duration kRetryAfter = std::chrono::seconds(1);
+constexpr Duration kNeighboursEvery = std::chrono::seconds(30);
+/// A look reads every route, and a routing daemon may change some all the time. So a change of
+/// routes alone waits until so many times the last look's cost has passed. A link's never waits.
+constexpr int kRestPerLook = 20;
+
+Duration thread_cpu_time() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
 
 bool is_on_a_card(const PortName& name) {
   return !name.is_loopback() && !name.is_wildcard();
@@ -315,16 +324,27 @@ void PortKeeper::follow() {
   std::array<pollfd, 2> watched = {{{.fd = stop_signal_.get(), .events = POLLIN},
                                     {.fd = changes_ ? changes_->fd() : -1, .events = POLLIN}}};
   // The first look may have failed, so there is a second.
-  for (bool settled = false;;) {
+  Instant look_at = clock_now() + kRetryAfter;
+  Instant rested_at{};
+  for (;;) {
+    const Duration wait = std::clamp<Duration>(look_at - clock_now(), {}, kNeighboursEvery);
     const int ready =
-        ::poll(watched.data(), watched.size(), settled ? kNeighboursEveryMs : kRetryAfterMs);
+        ::poll(watched.data(), watched.size(),
+               static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count()));
     if (watched[0].revents != 0) return;
-    if (changes_) changes_->clear();
+    if (ready > 0 && changes_)
+      look_at = std::min(look_at, changes_->clear() ? rested_at : Instant());
+    if (ready > 0 && clock_now() < look_at) continue;
     try {
-      if (ready != 0 || !settled) settled = refresh();
+      if (clock_now() >= look_at) {
+        const Duration before = thread_cpu_time();
+        look_at = refresh() ? kNever : clock_now() + kRetryAfter;
+        rested_at =
+            clock_now() + std::min(kRestPerLook * (thread_cpu_time() - before), kRetryAfter);
+      }
       watch_neighbours();
     } catch (const std::bad_alloc&) {
-      settled = false;
+      look_at = clock_now() + kRetryAfter;
     }
   }
 }
