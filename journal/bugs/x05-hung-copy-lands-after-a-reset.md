@@ -13,9 +13,7 @@ Neither end had been given `device_failed`.
 forgotten meanwhile. Its welcomes say so by a bit of the header, which older nodes ignore. An origin with writes in
 doubt then fails the reset with `device_failed`.
 
-To withhold the welcome was rejected: the origin would report a living peer as failed. So was failing every reset. An
-endpoint whose put has had `device_failed` is promised that it can go on to other memory, and its caller knows that
-the copy may land, so its reset succeeds as before.
+To withhold the welcome was rejected: the origin would report a living peer as failed. So was failing every reset, at first: [that came later](gpu-copy-cannot-be-recalled.md).
 
 The cost is that an endpoint which was not told cannot be used until the device has caught up, and nor can transfers
 to that peer if one was abandoned. Both ends need the fix. It has run only on the stand-in driver.

@@ -1,0 +1,24 @@
+# Checksums in the inbox's file
+
+**Problem.** An agent's file had no checksums. With a page zeroed, the next agent gave out wrong bytes, or lost four confirmed blocks, with no error.
+And a changed boot id deleted waiting blocks, because nothing could tell whether they were torn.
+
+**Format.** A version 2 would have stopped released programs from attaching to a new agent. A sender's text needs 801 of its 1,024 bytes, so the checks took the last 32, and two words of the header that were zero. The version is still 1, and either release reads the other's files.
+
+**Finding lost blocks.** Blocks are taken in order, so the waiting ones must be exactly those from `taken` to `arrived`. That works on old files too. `taken` may lag by one if a taker died, so the agent now advances it before it clears a slot.
+A test that damages every word in turn then found one more hole: one flipped bit made the oldest sealed block look taken. Sealing now makes the count exact.
+
+**When to hash.** XXH3 takes 31 µs for 2 MiB in the cache, and 170 µs from memory. The handler holds up its sender's endpoint meanwhile.
+
+Blocks of 2 MiB, 16 in flight, from Python through an agent to an attached program that only releases them. All three shared three cores of a busy machine, with a key. Each row is against the released build, run in turn.
+
+| Option | Released, GB/s | This, GB/s | What it leaves |
+|---|---|---|---|
+| Only as the agent stops | | Not built | Nothing is checked after a kill, and damage under a running agent is blessed |
+| Every block, before its answer, outside the table's lock | 2.5, 2.8, 3.7, 4.2 | 1.9, 1.8, 2.5, 2.2 | Nothing |
+| **The same, but put off while programs keep up** | @OLD@ | @NEW@ | A kill leaves the last moment's long blocks unchecked |
+
+In the chosen one, damage goes unseen only if it hits such a block after such a kill. The next agent logs that it has some, and a salvage drops them. With no program attached, or one that lags, every block is hashed before its answer.
+A program checks a block only if it has waited for 100 ms: no check covers the time after it anyway.
+
+**A boot in doubt.** The agent refuses to start. A checksum proves a block whole, but not that it has not been received, so to salvage is the operator's choice. A file that shows no waiting block only gets a warning, or every crash would need an operator.
