@@ -16,7 +16,9 @@ Blocks of 2 MiB, 16 in flight, from Python through an agent to an attached progr
 |---|---|---|---|
 | Only as the agent stops | | Not built | Nothing is checked after a kill, and damage under a running agent is blessed |
 | Every block, before its answer, outside the table's lock | 2.5, 2.8, 3.7, 4.2 | 1.9, 1.8, 2.5, 2.2 | Nothing |
-| **The same, but put off while programs keep up** | @OLD@ | @NEW@ | A kill leaves the last moment's long blocks unchecked |
+| **The same, but put off while programs keep up** | 2.8, 3.2, 3.3, 3.4, 3.4 | 2.6, 2.7, 2.8, 3.3, 4.3 | A kill leaves the last moment's long blocks unchecked |
+
+The runs are noisy: the last row's medians differ by 14%, and four earlier pairs by 8%, though only about one block in twenty was hashed. Blocks of 4 KiB, which always are, went at 19,000 to 25,000 a second in both.
 
 In the chosen one, damage goes unseen only if it hits such a block after such a kill. The next agent logs that it has some, and a salvage drops them. With no program attached, or one that lags, every block is hashed before its answer.
 A program checks a block only if it has waited for 100 ms: no check covers the time after it anyway.

@@ -166,7 +166,8 @@ def test_an_exit_cancels_work_that_stays_held(work: str) -> None:
         inbox = stile.Inbox(peer, 1, 8)
         {work}
     """
-    run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?")
+    dropped = r"(.*an inbox is \w+ with 1 confirmed .*\n){2}" if "Outbox" in work else ""
+    run_program(source, stderr=r"(the process is ending, .*\n)+(.* cancelled: .*\n)?" + dropped)
 
 
 def test_an_exit_cancels_a_mooncake_transfer_that_stays_held() -> None:
