@@ -1,40 +1,48 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 26 are open, 79 fixed in part and 658 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 90 fixed in part and 676 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
-- [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI hangs in a put into a dynamic window on another host](fabric-mpi-dynamic-window-hangs.md)
-- [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
-- [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
-- [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [In LMCache, the pages that a dead peer was writing stay taken](lmcache-dead-writers-pages-stay-taken.md)
 - [With LMCache's synchronous PD backend, a restarted decode loses slots to a living prefill](lmcache-sync-restarted-decode-loses-its-slots.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
-- [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
-- [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
 - [An endpoint that cannot get through where its siblings do fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
 
 ## Fixed in part
 
-- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
+- [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
+- [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
+- [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
+- [While a receiver's clock was slewed, a released or failed write landed afterwards](slewed-clock-lets-failed-write-land.md)
+- [After a host's ranks restarted, one answered for another](restarted-rank-answers-for-its-neighbour.md)
+- [A NIXL program that waited on its node's notifications never woke](nixl-notifications-wake-no-waiter.md)
+- [While a clock was slewed, a Mooncake write succeeded into a later buffer](mooncake-slewed-clock-writes-into-later-buffer.md)
+- [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
+- [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
+- [The next agent gave out blocks that were damaged in the inbox's file](inbox-file-damage-is-delivered.md)
+- [After a long batch, Stile trimmed the application's heap, which stopped its threads](heap-trim-freezes-the-application.md)
+- [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
+- [Stile could pass a plain copy, spoil a capture, and flood the driver](gpu-calls-and-the-applications-own.md)
+- [A dead sender's write landed on a later transfer that had succeeded](dead-senders-write-destroys-confirmed-transfer.md)
 - [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)
 - [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
@@ -77,12 +85,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
 - [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
-- [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
 - [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
-- [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
@@ -118,6 +124,26 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [Every stage of a vLLM pipeline would read the first stage's layers](vllm-pipeline-stages-read-the-first-stage.md)
+- [With a sliding window, vLLM's decode cached blocks that prefill had dropped](vllm-caches-blocks-that-a-window-dropped.md)
+- [A block was confirmed that the agent's file then called damaged](unreadable-sender-is-confirmed.md)
+- [Every change of any route made each node read all routes again](route-changes-take-a-core.md)
+- [An endpoint kept a dead process's lanes beside its successor's](restored-lanes-outlast-the-silence.md)
+- [One slow lane failed a live peer, and slowed a failover to seconds](one-slow-lane-holds-the-others-back.md)
+- [NIXL's exit gave up on a notification that was still moving](nixl-exit-drops-slow-notification.md)
+- [After 16,384 outboxes, each new one made the inbox scan every sender](new-outboxes-stall-an-old-inbox.md)
+- [One lossy lane delayed `peer_restarted` by over a second](lossy-lane-delays-peer-restarted.md)
+- [A failed write dropped a chunk between LMCache's lookup and its retrieval](lmcache-sync-failure-drops-a-found-chunk.md)
+- [An LMCache reader that outlived its lock ended another reader's](lmcache-late-unlock-ends-anothers-lock.md)
+- [With LMCache 0.5.9 and Mooncake's API, a read that timed out was not cancelled](lmcache-059-mooncake-read-is-not-cancelled.md)
+- [With LMCache 0.5.8, the guard made a failed load hang](lmcache-058-guard-hangs-failed-load.md)
+- [With LMCache 0.5.0 to 0.5.6, the guard lost a prefix that two requests shared](lmcache-05-guard-drops-shared-prefix.md)
+- [After a late `faulthandler.enable()`, a peer could kill the process by `SIGBUS`](late-faulthandler-lets-peer-kill.md)
+- [A node with no key that ran as `nobody` in a container admitted other users](keyless-nobody-admits-other-users.md)
+- [Open MPI loses puts in silence when the ranks do not divide among the hosts](fabric-mpi-uneven-hosts-lose-puts.md)
+- [Open MPI 4.1.4 gives rare wrong answers with `MPI_THREAD_MULTIPLE`](fabric-mpi-threads-give-wrong-answers.md)
+- [A dead sender's write landed through a second engine](dead-write-lands-through-second-engine.md)
+- [A NumPy array could be resized under its region](array-is-resized-under-a-region.md)
 ### Operations, errors and memory
 
 - [A target that was stopped in a system call for the time wrote after the reset](stop-in-clock-call-lets-write-land-late.md)
@@ -677,8 +703,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Stile's LMCache guard accepted a load that had outlasted the owner's lock](lmcache-guard-accepts-read-after-lock-expired.md)
 - [The guard for LMCache's PD backend let a second sender write into another prompt's slot](lmcache-pd-second-sender-overwrites-reused-slot.md)
 - [After decode is paused for 12 s, LMCache 0.4 serves chunks that never arrived](lmcache-pd-serves-failed-write-after-a-pause.md)
-- [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
-- [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
 - [A decode server whose cache fills up stops answering](vllm-full-cache-stops-decode.md)
 - [A handoff with a block beyond its prompt shifted decode's cache](vllm-handoff-has-a-block-too-many.md)
 - [One client that hangs up during prefill ends the prefill server](vllm-hang-up-ends-prefill.md)
