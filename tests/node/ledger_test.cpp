@@ -3,10 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <list>
 #include <random>
+#include <thread>
 
 namespace stile::node {
 namespace {
@@ -279,6 +281,37 @@ TEST_F(Ledgers, NoDeadWritersByteLandsOnAWriteOrAPullThatBeganAfterItsDeath) {
   for (Write& each : copying) ledger_.end(each.copy);
   EXPECT_EQ(overwritten, 0U);
   EXPECT_GT(landed, 1'000'000U);
+}
+
+// The bytes are not atomic, so ThreadSanitizer sees two copies that meet.
+TEST_F(Ledgers, CopiesOfStandingTicketsOwnTicketsAndPullsNeverMeet) {
+  std::vector<std::uint8_t> memory(40'000);
+  const auto work = [&](std::uint8_t writer) {
+    std::mt19937 dice(writer);
+    std::uint64_t ticket = 0;
+    for (int admitted = 0; admitted < 20'000;) {
+      Ledger::Copy copy;
+      if (writer != 0) {
+        ledger_.begin(copy, static_cast<std::uint32_t>(ticket), now_);
+      } else if (!ledger_.begin_own(copy, now_)) {
+        continue;
+      }
+      const std::uintptr_t at = dice() % (dice() % 2 == 0 ? 100 : memory.size() - 32);
+      const bool may_write = ledger_.admit(copy, {at, at + 32});
+      if (may_write) {
+        const auto bytes = std::span(memory).subspan(at, 32);
+        std::ranges::fill(bytes, writer);
+        EXPECT_EQ(std::ranges::count(bytes, writer), 32);
+        ++admitted;
+      }
+      ledger_.end(copy);
+      if (may_write || writer == 0) continue;
+      ledger_.close(std::exchange(ticket, writer == 1 ? open(writer) : standing(writer)));
+    }
+  };
+  std::array<std::jthread, 4> threads;
+  for (std::uint8_t writer = 0; std::jthread & thread : threads)
+    thread = std::jthread(work, writer++);
 }
 
 // Admitted bytes land at any time until their copy ends. Each ticket has a writer of its own.
