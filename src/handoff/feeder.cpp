@@ -465,6 +465,7 @@ void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
   failure_ =
       explain(last_failure_.code, last_failure_.detail.empty() ? story : last_failure_.detail);
+  failure_.set_silence(stuck && stuck->was_silence());
   if (last_failure_.has_moved && stalled_bytes_ == 0) clear_silence();
   if (last_failure_.has_stalled)
     stalled_bytes_ = std::max(stalled_bytes_, std::min(issued.batch.bytes, kLargestPacketBytes));

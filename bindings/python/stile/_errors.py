@@ -11,6 +11,8 @@ class Error(Exception):
     code: ClassVar[str] = ""
     """The error's name in the C++ API and in the documents, such as "peer_failed"."""
 
+    _was_silence = False  # As Error::was_silence() in C++.
+
     __module__ = "stile"  # For tracebacks.
 
     def __init_subclass__(cls) -> None:

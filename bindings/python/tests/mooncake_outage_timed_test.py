@@ -5,6 +5,7 @@ import time
 
 import pytest
 from engines import PAGE, Far, Near
+from mooncake_senders_test import DeliveringRelay
 from stile import Direction, Fault
 from stile.mooncake import _setup
 from support import MIB, private_host
@@ -55,6 +56,23 @@ def test_and_for_one_that_is_first_met_at_the_end_of_a_long_pause(spawn, etcd):
     time.sleep(Near.lease_s + 2)
     threading.Timer(1.5, far.process.thaw).start()
     assert near.write(far) == 0
+
+
+def test_and_for_one_whose_first_connection_is_reset(near, far):
+    with DeliveringRelay(far.register().name) as relay:
+        far.name = relay.address
+        far.process.freeze()
+        threading.Timer(1, relay.hang_up).start()
+        threading.Timer(OUTAGE_S, far.process.thaw).start()
+        assert near.write(far) == 0
+    assert far.read(0, PAGE) == near.read(0, PAGE)
+
+
+def test_but_not_for_a_stranger_that_always_hangs_up(near, far):
+    with DeliveringRelay(far.register().name) as relay:
+        far.name = relay.address
+        relay.refuse()
+        assert seconds_to_fail(near.write, far) < VERDICT_S
 
 
 def test_a_write_goes_on_after_an_outage_in_its_middle(near, far):

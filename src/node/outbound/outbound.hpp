@@ -15,6 +15,7 @@
 #include "node/outbound/failure_report.hpp"
 #include "node/outbound/issue_times.hpp"
 #include "node/outbound/key_witness.hpp"
+#include "node/outbound/lane_reply.hpp"
 #include "node/outbound/outbound_health.hpp"
 #include "node/outbound/submission_queue.hpp"
 #include "node/peers/peer_lanes.hpp"
@@ -72,7 +73,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message,
-                         bool is_denial = false) const noexcept;
+                         LaneReply reply = LaneReply::refusal) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
       if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
@@ -198,6 +199,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void adopt(Lanes lanes);
   void publish_outcomes() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane, Instant since = {}) const;
+  [[nodiscard]] bool was_silent(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
   [[nodiscard]] std::vector<ports::Partner> pairing(const PortStates& own) const;
 
@@ -209,7 +211,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   struct LaneError {
     std::string message;
     Instant at{};
-    bool is_denial = false;  // Of our key.
+    LaneReply reply = LaneReply::none;
+    std::uint8_t hang_ups = 0;  // In the present silence.
   };
   std::vector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
 

@@ -6,6 +6,16 @@
 #include "values/check.hpp"
 
 namespace stile::node {
+namespace {
+
+LaneReply reply_in(const lanes::Link& failed) {
+  const Errc code = failed.failure()->code();
+  if (code == Errc::access_denied) return LaneReply::denial;
+  if (code != Errc::system || failed.was_refused()) return LaneReply::refusal;
+  return failed.was_hung_up_on() ? LaneReply::hang_up : LaneReply::none;
+}
+
+}  // namespace
 
 Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
   Turn turn;
@@ -155,10 +165,9 @@ void OutboundConnection::detach() {
   } else if (ran_out_of_memory()) {
     origin.note_lane_error(channel_.lane, kOutOfMemory);
   } else if (is_cut_off()) {
-    origin.note_lane_error(channel_.lane, kCutOff);
+    origin.note_lane_error(channel_.lane, kCutOff, LaneReply::none);
   } else if (link_ && link_->failure()) {
-    origin.note_lane_error(channel_.lane, link_->failure()->message(),
-                           link_->failure()->code() == Errc::access_denied);
+    origin.note_lane_error(channel_.lane, link_->failure()->message(), reply_in(*link_));
     if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
       origin.note_refusal(channel_.lane);
     // Even a refusal has come back by the right card.

@@ -110,7 +110,8 @@ bool OutboundConnection::dial() {
       lanes::Socket::dial(departure.from, dialled_, departure.device, /*speaks_first=*/true);
   if (!socket) {
     if (channel_.is_extra()) return false;
-    access().note_lane_error(channel_.lane, socket.error().message());
+    const LaneReply reply = errno == EHOSTUNREACH ? LaneReply::none : LaneReply::refusal;
+    access().note_lane_error(channel_.lane, socket.error().message(), reply);
     context_.cap->socket_failed();
     return false;
   }

@@ -19,16 +19,22 @@ std::string_view noun(protocol::wire::Opcode opcode) {
   return opcode == protocol::wire::Opcode::get ? "a get" : "an atomic";
 }
 
+/// As from a proxy with nobody behind it.
+constexpr std::uint8_t kHangUpsOfARefusal = 3;
+
 }  // namespace
 
 void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view message,
-                                       bool is_denial) const noexcept {
+                                       LaneReply reply) const noexcept {
   std::vector<LaneError>& errors = outbound_.lane_errors_;
   const std::size_t at = protocol::raw(lane);
   try {
     errors.resize(std::max(errors.size(), at + 1));
+    if (errors[at].at < outbound_.origin_.silent_since_unexcused()) errors[at].hang_ups = 0;
+    if (reply == LaneReply::hang_up && errors[at].hang_ups < kHangUpsOfARefusal)
+      ++errors[at].hang_ups;
     errors[at].at = clock_now();
-    errors[at].is_denial = is_denial;
+    errors[at].reply = reply;
     errors[at].message = message;
   } catch (const std::bad_alloc&) {
     if (at < errors.size()) errors[at].message.clear();
@@ -42,7 +48,7 @@ bool Outbound::has_been_denied() const {
   const std::size_t count = std::min(lane_errors_.size(), lanes_.address().lanes.size());
   for (std::size_t at = 0; at < count; ++at) {
     const LaneError& error = lane_errors_[at];
-    if (!error.is_denial || error.at < origin_.silent_since_unexcused()) continue;
+    if (error.reply != LaneReply::denial || error.at < origin_.silent_since_unexcused()) continue;
     const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
     if (lanes_.socket(lane) == peer_->search().proof.read().port) return true;
   }
@@ -55,6 +61,14 @@ std::string_view Outbound::lane_error(std::size_t lane, Instant since) const {
     if (!lane_errors_[lane].message.empty()) return lane_errors_[lane].message;
   }
   return (starved_lanes_ >> lane & 1U) != 0 ? kOutOfMemory : std::string_view();
+}
+
+bool Outbound::was_silent(std::size_t lane) const {
+  if (lane_error(lane, origin_.silent_since_unexcused()).empty()) return true;
+  if (lane >= lane_errors_.size()) return false;  // Memory has run out.
+  const LaneError& last = lane_errors_[lane];
+  return last.reply == LaneReply::none ||
+         (last.reply == LaneReply::hang_up && last.hang_ups < kHangUpsOfARefusal);
 }
 
 Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept try {
@@ -82,14 +96,18 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   if (failure.code == Errc::access_denied && failure.rejected &&
       is_atomic(failure.rejected->opcode))
     message += "; no region on a GPU takes atomics";
+  bool was_silence = false;
   if (failure.code == Errc::peer_failed) {
     for (unsigned lane = 0; lane < lanes_.address().lanes.size(); ++lane) {
       const std::string_view error =
           lane_error(raw(lanes_.lane(lane)), origin_.silent_since_unexcused());
       message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
+      was_silence |= was_silent(raw(lanes_.lane(lane)));
     }
   }
-  return {failure.code, std::move(message)};
+  Error error(failure.code, std::move(message));
+  error.set_silence(was_silence);
+  return error;
 } catch (const std::bad_alloc&) {
   return Error(failure.code);
 }

@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import _thread
 import copy
-import errno
 import functools
-import os
 import time
 from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, TypeVar
@@ -17,12 +15,6 @@ from . import _names
 # While searches go unanswered, this is how often another begins.
 _EVERY_S = 0.1
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.0002, 0.02
-_SILENCES = (
-    "no answer",
-    "our own port is down",
-    os.strerror(errno.ETIMEDOUT),
-    os.strerror(errno.EHOSTUNREACH),
-)
 
 _Result = TypeVar("_Result")
 
@@ -59,7 +51,7 @@ def look(node: Node, engine: _core.Engine, name: str, in_etcd: bool) -> Found:
 
 def was_silence(error: Exception) -> bool:
     """As in an outage. A lane that refuses a connection, or our key, has answered."""
-    return any(reason in str(error) for reason in _SILENCES)
+    return bool(getattr(error, "_was_silence", False))
 
 
 def pauses() -> Iterator[float]:

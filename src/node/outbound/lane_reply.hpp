@@ -1,0 +1,15 @@
+// What a lane's last error says of whoever is at its other end.
+#pragma once
+
+#include <cstdint>
+
+namespace stile::node {
+
+enum class LaneReply : std::uint8_t {
+  none,     ///< Nothing: the path or our own port has failed.
+  hang_up,  ///< One may be the network's doing.
+  refusal,  ///< By it, or by this host to dial it.
+  denial,   ///< Of our key.
+};
+
+}  // namespace stile::node
