@@ -15,7 +15,7 @@ constexpr Duration kLongestStandstill = 2s;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 /// One seed in so many has a takeover or a crawl after its own weather, another has calls,
-/// a third has a device, and a fourth has slices.
+/// a third has a device, a fourth has slices, and a fifth has movers.
 constexpr std::uint64_t kSeedsPerExtraRun = 8;
 
 class Simulation {
@@ -134,8 +134,10 @@ class Simulation {
     const Instant sound_from = faults_end();
     const Scenario& scenario = world_.scenario;
     // A throng may be so far off that one handshake takes longer.
-    const Duration longest_standstill = kLongestStandstill + scenario.time_to_send_a_table() +
-                                        scenario.round_trips(scenario.is_a_throng() ? 4 : 0);
+    const Duration longest_standstill =
+        kLongestStandstill + scenario.time_to_send_a_table() +
+        (scenario.weather == Weather::creep ? time_to_retransmit(scenario) : 0ns) +
+        scenario.round_trips(scenario.is_a_throng() ? 4 : 0);
     while (!finished() && world_.now() < limit) {
       const Instant moved_at =
           std::max({sound_from, world_.progress_at, world_.expiring_until, world_.withheld_until});
@@ -284,7 +286,12 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
       seed % kSeedsPerExtraRun == 3 * kSeedsPerExtraRun / 4) {
     repeat(Scenario::draw(Weather::slices, random), random, choices.trace, outcome);
   }
-  if (weather == Weather::calls || weather == Weather::devices || weather == Weather::slices)
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == 1) {
+    repeat(Scenario::draw(Weather::movers, random), random, choices.trace, outcome);
+  }
+  if (weather == Weather::calls || weather == Weather::devices || weather == Weather::slices ||
+      weather == Weather::movers)
     outcome.weather = weather;
   outcome.reached = rare_branches_reached;
   return outcome;

@@ -65,7 +65,7 @@ struct Operation : Request {
   bool awaits_result = false;  ///< No acknowledgement settles a get, fetch or call without it.
   Errc outcome = Errc::ok;
   bool landing = false;  ///< A get has its reply, which is being copied to its buffer.
-  bool begun = false;    ///< A put has been written, at least in part, whatever its outcome.
+  bool begun = false;    ///< Its destination may have been written in part, whatever its outcome.
   bool refused = false;  ///< Softly: its outcome is its own.
   bool spoilt = false;   ///< Its device has failed, and it is sent only to be rejected.
 
@@ -116,6 +116,9 @@ class EndpointQueue {
   [[nodiscard]] bool has_succeeded(Sequence piece) const;
   /// Their replies have not reached the device. True if the error has to stick.
   [[nodiscard]] bool revoke_success(Range gets, Errc reason);
+  /// A hung device may yet finish a copy, so no reset that has not completed may say ok. True if
+  /// the endpoint must now fail.
+  [[nodiscard]] bool spoil_resets();
 
   // What the target says.
   void acknowledge(Range applied);
@@ -135,6 +138,8 @@ class EndpointQueue {
   /// When the first reset that is held may complete, or never.
   [[nodiscard]] Instant held_until() const { return held_until_; }
   void release_resets(Instant now);
+  /// Those that have been acknowledged, and have not completed, are held at least until then.
+  void hold_resets(Instant until);
   /// What failed before it was cut, and waits for such a reset, must not keep later work uncut.
   /// `in_use` is as for retire(), which comes first.
   void clear_the_way(Sequence in_use);
@@ -187,6 +192,7 @@ class EndpointQueue {
     bool unacknowledged_reset = false;
     Errc outcome = Errc::ok;
     Incarnation answerer{};
+    bool refused = false;         // Its failure is soft.
     Instant held_until = kNever;  // Never, if it is not held.
   };
 

@@ -30,6 +30,7 @@
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
+#include "protocol/search/deep_queue.hpp"
 #include "protocol/silence_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
@@ -128,6 +129,8 @@ class Origin {
   [[nodiscard]] Sequence in_use() const;
   /// These gets had their replies, and fail all the same.
   void handle_unlanded(Range gets, Errc reason) noexcept;
+  /// A get has failed, and its device may yet finish the copy. Say so until it has caught up.
+  void handle_hung_get() noexcept;
   /// After any of that.
   void handle_staged() { follow_up(); }
 
@@ -159,6 +162,14 @@ class Origin {
   /// After end_read(), and for as long as the channel has `copies`, the driver makes them and calls
   /// this, even if the channel has been closed.
   void end_copy(OriginChannel& channel, Instant now);
+
+  // For a channel that has a lender, as pulls.hpp says. Not between a begin_ call and its end_
+  // call.
+  [[nodiscard]] Pull* poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant now);
+  void end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now);
+  [[nodiscard]] Instant pulls_due(const OriginChannel& channel) const;
+  /// Its work goes to other lanes now, though handle_closed() has to wait for the mover.
+  void handle_broken(OriginChannel& channel, Instant now);
 
   /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
   void handle_activity(OriginChannel& channel, Instant now);
@@ -195,6 +206,11 @@ class Origin {
   [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
   /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
   void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
+  /// Just before handle_timeout(). It asks only once the two seconds are over.
+  void heed_deep_queues(TcpStateOf state_of, Instant now) {
+    if (is_waiting() && now >= clock_.expires_at())
+      clock_.handle_siblings_proof(last_deep_delivery(paths_, state_of, now));
+  }
   /// While the peer denies this one's key, nothing that others hear puts its deadline off.
   void set_denied(bool denied) { clock_.set_denied(denied); }
   /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
@@ -255,7 +271,7 @@ class Origin {
   /// It takes effect when the lanes are next tended, which is soon while work waits.
   void set_ration(Ration ration) { dialer_.set_ration(ration); }
   /// Likewise.
-  void set_queue(const QueueGauge::Reading& queue) { dialer_.set_queue(queue); }
+  void set_queue(LaneId lane, const QueueGauge::Reading& queue) { dialer_.set_queue(lane, queue); }
   /// That lane may always take so long where others do not, so its round trip proves no queue.
   [[nodiscard]] bool may_only_be_longer(LaneId lane, Duration round_trip) const {
     return dialer_.may_only_be_longer(lane, round_trip);
@@ -317,7 +333,6 @@ class Origin {
   struct Doubt {
     Incarnation process = Incarnation::unknown;
     Instant expires_at{};
-    bool device_failed = false;  ///< The caller has been told so, and knows what may yet land.
   };
   void note_owner(Incarnation owner, Sequence first);
   void note_call(Sequence sequence);
@@ -385,6 +400,18 @@ class Origin {
   [[nodiscard]] bool is_awaited(const Flight& flight) const;
   void hedge(OriginChannel& channel, Instant now);
   void settle(Instant now);
+
+  // origin_pulls.cpp: payload by reference.
+  [[nodiscard]] OriginReferences& references(OriginChannel& channel);
+  [[nodiscard]] bool append_reference(OriginChannel& channel, Sequence sequence,
+                                      std::size_t descriptor_at);
+  [[nodiscard]] bool compose_mover_message(OriginChannel& channel);
+  [[nodiscard]] bool handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body);
+  void recall_lent_puts();
+  void forget_references(const OriginReferences& references, Instant now);
+  void ask_anew_for(Sequence get);
+  void extend_doubt(Incarnation process, Instant now);
+  void confirm_loans(Instant now);
 
   // origin_calls.cpp: calls, notifications and soft refusals.
   [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);

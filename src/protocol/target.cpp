@@ -99,6 +99,10 @@ void Target::abandon() noexcept {
 
 void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   const bool used_regions = channel.uses_regions();
+  if (channel.is_open()) {
+    lease_.read(host_.clock);
+    lease_.handle_hang_up();
+  }
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(channel.unstage());
   // It may have applied what the others had held, and taken the acknowledgement with it.
@@ -179,7 +183,8 @@ Usage Target::usage() const {
   for (const auto& channel : channels_) {
     if (channel->is_closed()) continue;
     usage.established = ++usage.connections;
-    const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel);
+    const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel) ||
+                              (channel->references && channel->references->uses_regions());
     const Duration trip = heard ? channel->round_trip : channel->handshake;
     const Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
     const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;
@@ -205,6 +210,7 @@ void Target::trim(TargetChannel& channel) {
   channel.input.trim();
   channel.output.trim();
   channel.slices = std::vector<MutableBytes>();
+  if (channel.references) channel.references->pulls.trim();
   if (!channel.has_gets()) channel.gets.reset();
   channel.lookahead_bytes = 0;
   if (channel.in_bundle()) return;
