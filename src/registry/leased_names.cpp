@@ -121,8 +121,9 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
   if (!confirmations_.usable()) return Birth::refusal();
   const auto key = registry_.key_of(name);
   if (!key) return tl::unexpected(key.error());
-  const auto but = [&](Errc code, std::string_view why) {
-    return fail(code, fmt::format("{} is registered, but {}", name, why));
+  const auto but = [&](const Error& why) {
+    return tl::unexpected(
+        why.with_message(fmt::format("{} is registered, but {}", name, why.message())));
   };
 
   Status renewed;
@@ -139,19 +140,19 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
     if (!holding) return tl::unexpected(holding.error());
     if (holding->is_vacant() && !holding->claim) return holding->not_found();
     if (!holding->with_last_entry().is_claimed() || !holding->claim) {
-      return but(Errc::peer_failed, "no node has claimed it");
+      return but({Errc::peer_failed, "no node has claimed it"});
     }
     const registry::Claim& claim = *holding->claim;
     if (claim.transfer_lease != length_) {
-      return but(Errc::invalid_argument,
-                 fmt::format("its name lease is {} ms, and ours {} ms",
-                             claim.transfer_lease.count(), length_.count()));
+      return but(
+          {Errc::invalid_argument, fmt::format("its name lease is {} ms, and ours {} ms",
+                                               claim.transfer_lease.count(), length_.count())});
     }
     // After a verdict on a dead holder, only a successor is worth asking.
     if (std::exchange(last_asked, claim.standing) != claim.standing) {
       give_up_at = asked_at + kRenewalsToRecover * registry::renewal_interval(claim.length);
     } else if (!renewed && (renewed.error().code() != Errc::try_again || asked_at >= give_up_at)) {
-      return but(renewed.error().code(), renewed.error().message());
+      return but(renewed.error());
     }
     renewed = ask_whether_renewed(node, *holding, length_, stop);
     if (renewed) {

@@ -137,22 +137,23 @@ Result<Endpoint> Registry::connect(Node& node, std::string_view name, nanosecond
     const auto holding = Holding::find(*etcd_, *key, deadline);
     const auto address = holding.and_then(&Holding::address);
     if (!address) return tl::unexpected(address.error());
-    const auto but = [&](Errc code, std::string_view why) {
-      return fail(code, fmt::format("{} is registered, but {}", name, why));
+    const auto but = [&](const Error& why) {
+      return tl::unexpected(
+          why.with_message(fmt::format("{} is registered, but {}", name, why.message())));
     };
     // One with no lease was written by hand, perhaps for a node that knows nothing of it.
     if (!holding->is_claimed() && holding->entry.lease != registry::LeaseId::none) {
-      return but(Errc::peer_failed, "no node has claimed it; use find");
+      return but({Errc::peer_failed, "no node has claimed it; use find"});
     }
     const auto reading = registry::ask_holder(node, *holding, deadline);
-    if (!reading) return but(reading.error().code(), reading.error().message());
+    if (!reading) return but(reading.error());
     if (const auto& standing = *reading; standing && !standing->is_sure()) {
-      return but(Errc::try_again,
-                 "its node has been out of touch with etcd, and is not yet sure that it still has "
-                 "the name");
+      return but({Errc::try_again,
+                  "its node has been out of touch with etcd, and is not yet sure that it still has "
+                  "the name"});
     }
     const Status latest = registry::admit_holder(*etcd_, node, *holding, asked_at, deadline);
-    if (!latest) return but(latest.error().code(), latest.error().message());
+    if (!latest) return but(latest.error());
     return holding->connect(node, completions);
   });
 }

@@ -145,7 +145,11 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
 
   if (deadline.stop.stop_requested()) return Deadline::stopped();
   if (!issued) return tl::unexpected(issued.error());
-  if (!done) return failure(Errc::peer_failed, "no answer in time" + lane_errors(asker, peer));
+  if (!done) {
+    auto silence = failure(Errc::peer_failed, "no answer in time" + lane_errors(asker, peer));
+    silence.value().set_silence(true);
+    return silence;
+  }
   const Error error = done->ok() ? Error(Errc::ok) : endpoint.error().value_or(Error(done->code));
   const bool has_answered = done->ok() || error.code() == Errc::bad_key;
   if (!has_answered) return tl::unexpected(error);

@@ -1,0 +1,62 @@
+# One ledger for every write into an engine's memory
+
+**Problem.** [Tickets](tickets.md) kept a dead Mooncake sender's write off later writes. It still [landed on a later NIXL WRITE, and on the receiver's own READ](bugs/dead-senders-write-destroys-confirmed-transfer.md).
+A Mooncake write gets its ticket with the question that it must ask anyway. A NIXL write asks nothing, and a short one carries its notification too.
+
+## NIXL's writes
+
+| Option | Why not, or why |
+|---|---|
+| A ticket for each write, as in Mooncake | Right, and a prototype held. But a short write with a notification takes three round trips, where it took one. Kept for writes of over 8 MiB |
+| Ask in the same flight as the bytes | Wrong. The network can hold the question too, and the dead writer then gets the newest ticket |
+| Ask ahead of time, and use that ticket as any other | Wrong. The living writer's ticket may be older than the dead one's |
+| Order by the leases' clock readings | It would cover old senders too. But every write would be recorded always, and it puts the ledger into the protocol. Not built |
+| **A standing ticket** | Chosen |
+
+**Why it is right.** A ticket proves that its writer lived when it was given. A standing ticket's bytes are recorded under a *stamp*, a number newer than every ticket given before they land.
+A dead writer's tickets were all given before the later write began, so they are older than its stamp, and are refused there. The age of the living writer's ticket plays no part.
+A stamp is taken anew if a ticket is given during a copy, since the same copy may go on with a later write's bytes.
+
+**What it costs** is false refusals: a writer is refused wherever another has written since its ticket was given, though that write is long over. So the ticket is renewed behind a push once it is 10 ms old, and is not used after a second.
+After a refusal each push asks first for a second, so senders that take turns at one page resend once a second and not every time. Those three numbers, and the 8 MiB, were chosen and not measured.
+
+## The receiver's own pulls
+
+| Option | Why not, or why |
+|---|---|
+| Close every ticket when a pull starts | Steady pulls would starve every long write, though to other pages. Not built |
+| **Record each batch under a stamp before it is asked for** | Chosen. It waits for a peer's copy that is under way there, as into a GPU. With no ticket open it records nothing, so an engine that only reads pays a lock for each MiB |
+
+This is in `Transfers`, so neither API has a line for it.
+
+## Two mappings of one file
+
+To refuse the second registration would break programs that work today. So a byte of a shared file is recorded at a hash of its device and inode, plus its offset, where no address lies.
+That holds from the first mapping on, so nothing has to be moved when a second comes. Two files that collide only cause a refusal, which is repeated. Each registration asks the kernel once more about its mappings, which was not timed.
+Two processes that map one file have two ledgers, and are not ordered.
+
+## Earlier agents
+
+They write with the region's plain key, so that still works, outside the ledger. One bit of the metadata's edition says that an agent gives tickets, and an earlier reader sees only a larger edition.
+WRITEs, READs, notifications and serialized lists were run both ways against d1fd20d7.
+
+## Cost
+
+Microseconds from `transfer` to `DONE`, with a notification: shuffled pages of a pool of 32 MiB for each sender, between processes on loopback, with a key. Each run gives the median over 0.7 s.
+The table has the median and the range of five runs, in turn with d1fd20d7. All shared four cores of a machine whose load was 50 on 32, so only large differences mean anything.
+
+| | One sender: d1fd20d7 | Now | Two senders: d1fd20d7 | Now |
+|---|---|---|---|---|
+| `WRITE` of 4 KiB | 91 (79 to 107) | 94 (89 to 118) | 108 (55 to 117) | 83 (74 to 124) |
+| `WRITE` of 32 × 64 KiB | 765 (661 to 832) | 765 (644 to 863) | 1,484 (1,220 to 1,573) | 1,473 (1,357 to 1,907) |
+| `WRITE` of 512 × 64 KiB | 12,677 (11,879 to 13,755) | 13,879 (11,256 to 16,629) | 23,376 (17,286 to 25,294) | 24,134 (21,533 to 33,613) |
+| `WRITE` of 8,192 × 1 KiB | 7,384 (6,277 to 9,392) | 8,031 (6,694 to 8,572) | 12,979 (9,931 to 13,788) | 19,819 (18,543 to 26,805) |
+| `READ` of 4 KiB | 184 (130 to 240) | 201 (137 to 248) | 144 (103 to 201) | 184 (126 to 213) |
+| `READ` of 32 × 64 KiB | 1,217 (1,067 to 1,581) | 1,146 (1,007 to 1,470) | 1,986 (1,549 to 2,483) | 1,925 (1,630 to 2,158) |
+| `READ` of 512 × 64 KiB | 14,164 (11,170 to 14,695) | 11,834 (10,367 to 17,704) | 20,432 (17,320 to 26,032) | 19,896 (16,267 to 21,960) |
+| `READ` of 8,192 × 1 KiB | 6,478 (5,441 to 8,710) | 6,558 (6,003 to 8,108) | 11,474 (10,647 to 11,845) | 10,430 (7,635 to 11,921) |
+| `WRITE` of 4 KiB after a second idle | 1,262 (946 to 2,216) | 1,731 (1,502 to 3,130) |  |  |
+
+Two things show. Several senders of tiny pages get about 0.6 of their old rate, [as in Mooncake](tickets.md), since each page is recorded. And a write after a second idle takes one more round trip.
+
+At first an idle standing ticket made every page written since look contested, so each took the ledger's lock: 16, 24 and 28 ms for two senders of 1 KiB pages. Such a ticket can record nothing below the newest number, so it no longer counts. The gain is within this machine's noise.
