@@ -56,9 +56,9 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.
   std::unique_ptr<Ticketing> tickets;
-  std::shared_ptr<node::Ledger> ledger;  ///< For a pull, if this process has one.
-  Instant barred_since = kNever;         ///< While a peer's copy into its pages keeps it waiting.
-  Instant resume_at;                     ///< While it is paused.
+  std::shared_ptr<stile::node::Ledger> ledger;  ///< For a pull, if this process has one.
+  Instant barred_since = kNever;  ///< While a peer's copy into its pages keeps it waiting.
+  Instant resume_at;              ///< While it is paused.
   Instant started_at;
   Duration deadline{};
   /// How much of the deadline is used up. During an outage, add Recovery::counted().
