@@ -56,10 +56,6 @@ extern "C" const Sequence<CopyCode> stile_copy, stile_stream;
 
 [[nodiscard]] const Sequence<AtomicCode>& atomic_sequence(AtomicOp op, bool is_wide) noexcept;
 
-/// By a counter that takes no system call, and how far it may go in less than a lease's slack.
-[[nodiscard]] std::uint64_t cycles() noexcept;
-[[nodiscard]] std::uint64_t cycles_in_a_moment() noexcept;
-
 /// In a signal handler's context.
 [[nodiscard]] std::uint64_t instruction_pointer(const void* context) noexcept;
 void set_instruction_pointer(void* context, std::uint64_t address) noexcept;

@@ -161,18 +161,6 @@ const Sequence<AtomicCode>& atomic_sequence(AtomicOp op, bool is_wide) noexcept 
   return *by_operation[2 * static_cast<std::size_t>(op) + (is_wide ? 1 : 0)];
 }
 
-std::uint64_t cycles() noexcept {
-  std::uint64_t count = 0;
-  asm volatile("isb; mrs %0, cntvct_el0" : "=r"(count) : : "memory");
-  return count;
-}
-
-std::uint64_t cycles_in_a_moment() noexcept {
-  std::uint64_t per_second = 0;
-  asm("mrs %0, cntfrq_el0" : "=r"(per_second));
-  return per_second / 256 + 1;
-}
-
 std::uint64_t instruction_pointer(const void* context) noexcept {
   return static_cast<const ucontext_t*>(context)->uc_mcontext.pc;
 }

@@ -136,14 +136,6 @@ const Sequence<AtomicCode>& atomic_sequence(AtomicOp op, bool is_wide) noexcept 
   return *kByOperation[2 * static_cast<std::size_t>(op) + (is_wide ? 1 : 0)];
 }
 
-std::uint64_t cycles() noexcept {
-  return __builtin_ia32_rdtsc();
-}
-
-std::uint64_t cycles_in_a_moment() noexcept {
-  return 1 << 23;
-}
-
 std::uint64_t instruction_pointer(const void* context) noexcept {
   return static_cast<std::uint64_t>(
       static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP]);

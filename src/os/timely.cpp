@@ -14,6 +14,38 @@ namespace {
 /// No kernel knows that its virtual machine was paused, so the clock is read this often anyway.
 constexpr std::size_t kStepBytes = 64 << 10;
 
+/// By a counter that takes no system call. Zero where there are no sequences to protect.
+std::uint64_t cycles() {
+  std::uint64_t count = 0;
+#if defined(__x86_64__)
+  count = __builtin_ia32_rdtsc();
+#elif defined(__aarch64__)
+  asm volatile("isb; mrs %0, cntvct_el0" : "=r"(count) : : "memory");
+#endif
+  return count;
+}
+
+/// A few milliseconds, which is less than a lease's slack.
+std::uint64_t cycles_in_a_moment() {
+#ifdef __aarch64__
+  std::uint64_t per_second = 0;
+  asm("mrs %0, cntfrq_el0" : "=r"(per_second));
+  return per_second / 256 + 1;
+#else
+  return 1 << 23;
+#endif
+}
+
+// With some clock sources a reading is a system call, and a stop in one may abort no sequence. So a
+// reading that took long is repeated.
+bool has_come(Duration deadline) {
+  for (;;) {
+    const std::uint64_t before = cycles();
+    if (boot_time() >= deadline) return true;
+    if (cycles() - before < cycles_in_a_moment()) return false;
+  }
+}
+
 template <typename Word>
 std::atomic_ref<Word> atomic_at(MutableBytes word) {
   return std::atomic_ref(*reinterpret_cast<Word*>(word.data()));
@@ -44,16 +76,6 @@ Word update_word(std::atomic_ref<Word> word, const Update& change) {
 }
 
 #ifdef STILE_HAS_SEQUENCES
-
-// With some clock sources a reading is a system call, and a stop in one may abort no sequence. So a
-// reading that took long is repeated.
-bool has_come(Duration deadline) {
-  for (;;) {
-    const std::uint64_t before = cycles();
-    if (boot_time() >= deadline) return true;
-    if (cycles() - before < cycles_in_a_moment()) return false;
-  }
-}
 
 std::size_t copy_by(const Sequence<CopyCode>& sequence, Duration deadline, Bytes from,
                     std::byte* to) {
@@ -116,7 +138,7 @@ bool has_restartable_writes() noexcept {
 
 std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
   std::size_t done = 0;
-  while (done < from.size() && boot_time() < deadline) {
+  while (done < from.size() && !has_come(deadline)) {
     const std::size_t step = std::min(from.size() - done, kStepBytes);
     if (!try_access({to + done, step}, [&] { std::copy_n(&from[done], step, to + done); })) break;
     done += step;
@@ -131,7 +153,7 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
 std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
                                            const Update& change) noexcept {
   std::uint64_t old = 0;
-  if (boot_time() >= deadline || !try_access(word, [&] { old = update(word, change); }))
+  if (has_come(deadline) || !try_access(word, [&] { old = update(word, change); }))
     return std::nullopt;
   return old;
 }
