@@ -37,3 +37,10 @@ at how long a damaged byte may lie in a socket. The older episodes keep their or
 | A pulled cable | The lane was `up` in every snapshot. |
 | 256 GiB queued | 322 MiB more memory within 1.3 s, against 0.5 MiB since. |
 | Lost answers | 71 handoffs failed with their add applied, and every block was whole. Only the wording had been wrong. |
+
+## Two flips that were not repaired
+
+An independent model's relay once reported that 2 of 4,864 single flips in a connection were not repaired, on a busy machine. Neither the relay nor its output could be found.
+Another relay then flipped each bit of a connection in turn, both ways, on cores that compilers kept full: with a key, without one and encrypted; for operations, `resolve` and `lookup`; by a whole address and a typed one; from one origin and from a new one each time.
+It passed hang-ups on as resets, as plain closes, and for a sample not at all. In about 91,000 flips on that build and 55,000 on a later one, no call failed, took over half a second or gave a wrong answer. So the cause is unknown, and may have been that relay.
+`DamageToBit` in tests/faults flips every bit of a connection without a key.
