@@ -69,7 +69,8 @@ class Tensor:
     """It lends memory by DLPack, and does not say whose."""
 
     def __init__(self, values) -> None:
-        self._array = np.ctypeslib.as_array(ctypes.cast(values, ctypes.POINTER(ctypes.c_uint8)), [8])
+        first = ctypes.cast(values, ctypes.POINTER(ctypes.c_uint8))
+        self._array = np.ctypeslib.as_array(first, [8])
 
     def __dlpack__(self, **options):
         return self._array.__dlpack__(**options)
