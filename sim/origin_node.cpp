@@ -546,9 +546,9 @@ void OriginNode::learn_lanes() {
 }
 
 void OriginNode::heed_queue() {
-  for (std::uint8_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
+  for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     origin_.set_queue(
-        protocol::LaneId{lane},
+        protocol::LaneId{static_cast<std::uint8_t>(lane)},
         machine_.queue.read({.lane = static_cast<unsigned>(network_lane(lane))}, clock_.now()));
   }
 }
