@@ -14,7 +14,7 @@ namespace {
 using protocol::raw;
 
 /// An answer that is held up lands within this time, or never. It is less than a lease's term.
-constexpr Duration kLongestFlight = 1500ms;
+constexpr Duration kLongestFlight = 1900ms;
 
 std::deque<MutableBytes> slices_at(std::byte* start, std::size_t size_bytes, Stride stride) {
   std::deque<MutableBytes> slices;
@@ -91,6 +91,7 @@ void Mover::start(protocol::Pull& pull) {
   const auto job = std::make_shared<Job>(Job{.pull = &pull});
   if (world_.scenario.mover_retries != 0ns)
     job->gives_up_at = world_.now() + world_.scenario.mover_retries;
+  job->lurks = world_.scenario.weather == Weather::takeover && world_.random.one_in(2);
   cut_into_packets(*job);
   job->unlanded = job->packets.size();
   draw_fault();
@@ -184,6 +185,12 @@ void Mover::serve(const Event& event) {
     if (until < job.gives_up_at) return plan(until + draw_flight(), event);
     return plan(job.gives_up_at, {Event::Kind::fail, event.job});
   }
+  // The latest that bytes can land. Nobody is there to close this end, and chance seldom finds it.
+  const bool lurks = job.lurks && host_.process.paused() && world_.faults_allowed;
+  if (const Instant last = std::min(peer_->closed_at_ - 1us, world_.now() + 1ms);
+      lurks && last > world_.now()) {
+    return plan(last, event);
+  }
   Packet& packet = job.packets[event.packet];
   packet.sample.assign(packet.source.begin(), packet.source.end());
   STILE_RARE_IF(peer_->host_.process.paused(), "mover: a paused process is read");
@@ -191,8 +198,10 @@ void Mover::serve(const Event& event) {
     host_.ledger.touched(*region, packet.operation, packet.source);
 
   Duration flight = draw_flight();
-  if (world_.faults_allowed && world_.random.one_in(4 * world_.scenario.mover_fault_odds)) {
-    flight = world_.random.spread(world_.random.one_in(2) ? flight : 500ms, kLongestFlight);
+  if (lurks ||
+      (world_.faults_allowed && world_.random.one_in(4 * world_.scenario.mover_fault_odds))) {
+    flight =
+        world_.random.spread(lurks || world_.random.one_in(2) ? 1500ms : flight, kLongestFlight);
     world_.trace("fault: part of #{} is held up for {} us", raw(packet.operation), flight / 1us);
     world_.impair(0ns, 1U << lane_);
   }
@@ -231,8 +240,11 @@ Mover::Ended Mover::take_ended() {
 
 Duration Mover::close() {
   Duration span = world_.random.spread(10us, 2ms);
-  if (world_.faults_allowed && world_.random.one_in(2 * world_.scenario.mover_fault_odds)) {
-    span = world_.random.spread(2ms, 1500ms);
+  const bool may_lurk =
+      world_.scenario.weather == Weather::takeover && is_open() && peer_->host_.process.paused();
+  if (world_.faults_allowed &&
+      world_.random.one_in(may_lurk ? 2 : 2 * world_.scenario.mover_fault_odds)) {
+    span = world_.random.spread(may_lurk ? 500ms : 2ms, 1500ms);
     world_.impair(span);
   }
   world_.trace("lane {}'s mover takes {} us to close", lane_, span / 1us);

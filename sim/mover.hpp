@@ -63,6 +63,7 @@ class Mover final : public Actor, public protocol::Lender {
     std::vector<Packet> packets;
     std::size_t unlanded = 0;
     Instant gives_up_at = kNever;
+    bool lurks = false;  // While its process is paused, it is served only as its lender closes.
     bool ended = false;
   };
   struct Event {

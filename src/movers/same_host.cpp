@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <memory>
+#include <utility>
 
 #include "os/timely.hpp"
 
@@ -17,8 +17,6 @@ namespace {
 
 using Role = SameHostMover::Role;
 
-/// It stays in a core's cache.
-constexpr std::size_t kScratchBytes = 256 << 10;
 constexpr std::size_t kMostSlices = 256;
 
 // A pid that came by the wire could be any process's. So each end has an abstract socket, whose
@@ -72,8 +70,8 @@ bool land(Duration expires, Bytes from, std::byte* to) {
 /// What one system call reads.
 class SameHostMover::Batch {
  public:
-  Batch(pid_t peer, const Guard& guard, Duration expires)
-      : peer_(peer), guard_(guard), expires_(expires) {}
+  Batch(pid_t peer, const Guard& guard, Duration expires, std::byte* scratch)
+      : peer_(peer), guard_(guard), expires_(expires), scratch_(scratch) {}
 
   /// False if this, or anything before it, has failed.
   [[nodiscard]] bool add(const Read& read) {
@@ -94,11 +92,10 @@ class SameHostMover::Batch {
 
   /// With nothing added, it only looks at the guard.
   [[nodiscard]] bool flush() {
-    thread_local const auto scratch = std::make_unique_for_overwrite<std::byte[]>(kScratchBytes);
     const std::size_t count = std::exchange(count_, 0);
     const std::size_t size_bytes = std::exchange(size_bytes_, 0);
     std::uint64_t guard = 0;
-    const std::array into{iovec{scratch.get(), size_bytes}, iovec{&guard, sizeof guard}};
+    const std::array into{iovec{scratch_, size_bytes}, iovec{&guard, sizeof guard}};
     sources_.at(count) = {std::bit_cast<void*>(guard_.address), sizeof guard};
     const ssize_t got =
         ::process_vm_readv(peer_, into.data(), into.size(), sources_.data(), count + 1, 0);
@@ -106,7 +103,7 @@ class SameHostMover::Batch {
       return false;
 
     bool ok = true;
-    const std::byte* from = scratch.get();
+    const std::byte* from = scratch_;
     for (std::size_t at = 0; ok && at < count; from += sources_.at(at++).iov_len)
       ok = land(expires_, {from, sources_.at(at).iov_len}, destinations_.at(at));
     std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -117,14 +114,15 @@ class SameHostMover::Batch {
   const pid_t peer_;
   const Guard guard_;
   const Duration expires_;
+  std::byte* const scratch_;
   std::array<iovec, kMostSlices + 1> sources_{};
   std::array<std::byte*, kMostSlices> destinations_{};
   std::size_t count_ = 0;
   std::size_t size_bytes_ = 0;
 };
 
-SameHostMover::SameHostMover(Role role, const Binding& binding)
-    : role_(role), binding_(binding), guard_(draw_guard()) {
+SameHostMover::SameHostMover(Role role, const Binding& binding, ScratchOwner& scratch_owner)
+    : role_(role), binding_(binding), scratch_owner_(scratch_owner), guard_(draw_guard()) {
   if (role == Role::dialler) offer();
 }
 
@@ -145,7 +143,7 @@ bool SameHostMover::meet(const Guard& peers) {
   if (peers.value == 0) return false;
   peer_ = owner_of(socket_name(binding_, role_ == Role::dialler ? Role::listener : Role::dialler));
   peers_guard_ = peers;
-  return peer_ != 0 && Batch(peer_, peers, Duration::max()).flush();
+  return peer_ != 0 && Batch(peer_, peers, Duration::max(), nullptr).flush();
 }
 
 Bytes SameHostMover::take_message() {
@@ -189,7 +187,7 @@ void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expir
 std::size_t SameHostMover::poll(std::span<EndedPull> ended) {
   if (jobs_.empty() || ended.empty()) return 0;
   const Job job = jobs_.front();
-  Batch batch(peer_, peers_guard_, job.expires);
+  Batch batch(peer_, peers_guard_, job.expires, scratch_owner_.scratch().data());
   const bool ok =
       std::ranges::all_of(job.reads, [&](const Read& each) { return batch.add(each); }) &&
       batch.flush();

@@ -23,8 +23,20 @@ class SameHostMover final : public Mover {
   /// The same at both ends of one connection. Nobody can make it the same for another.
   using Binding = std::array<std::uint8_t, 32>;
 
+  /// It stays in a core's cache.
+  static constexpr std::size_t kScratchBytes = 256 << 10;
+  /// A node has thousands of movers, and only those that are inside poll() need a buffer.
+  class ScratchOwner {
+   public:
+    /// The calling thread's, until poll() returns.
+    [[nodiscard]] virtual std::span<std::byte, kScratchBytes> scratch() = 0;
+
+   protected:
+    ~ScratchOwner() = default;
+  };
+
   /// The dialler's has its first message at once.
-  SameHostMover(Role role, const Binding& binding);
+  SameHostMover(Role role, const Binding& binding, ScratchOwner& scratch_owner);
   SameHostMover(const SameHostMover&) = delete;
   SameHostMover& operator=(const SameHostMover&) = delete;
   ~SameHostMover() override { close(); }
@@ -56,6 +68,7 @@ class SameHostMover final : public Mover {
 
   const Role role_;
   const Binding binding_;
+  ScratchOwner& scratch_owner_;
   Stage stage_ = Stage::joining;
   std::atomic<std::uint64_t> guard_;
   os::File socket_;  // Until the peer has asked the kernel whose it is.

@@ -120,7 +120,7 @@ class Target {
   /// What its mover is to read next, or null. It has at least one put, however few `most_bytes`.
   [[nodiscard]] Pull* poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant now);
   void end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now);
-  void handle_broken(TargetChannel& channel) noexcept { close(channel); }
+  void handle_broken(TargetChannel& channel) noexcept;
   /// The region is being revoked. Pulls and loans that pin it soon end, or their channels close.
   void recall(const RegionView& region, Instant now) noexcept;
 

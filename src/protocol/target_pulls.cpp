@@ -48,7 +48,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
   references.pulls.note_started(now);
   if (now >= channel.pulls_due()) {
     STILE_RARE("target: a mover is closed for being late");
-    close(channel);
+    handle_broken(channel);
     return nullptr;
   }
   if (references.waiting.next() == nullptr || most_bytes == 0 || references.pulls.is_full())
@@ -101,7 +101,7 @@ void Target::end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now) 
   const std::size_t size_bytes = pull.size_bytes;
   STILE_RARE_IF(!ok, "target: a pull fails");
   // If it has been closed meanwhile, its puts may belong to an era that has ended.
-  if (!ok || !channel.is_open()) return close(channel);
+  if (!ok || !channel.is_open()) return handle_broken(channel);
   applied_.make_room();
   channel.references->pulls.end(pull, now);
   channel.references->note_settled(size_bytes);
@@ -113,6 +113,15 @@ void Target::end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now) 
   handle_activity(channel, now);
   lease_.read(host_.clock);
   follow_up(channel);
+}
+
+// As with any hang-up, the origin may have died.
+void Target::handle_broken(TargetChannel& channel) noexcept {
+  if (channel.is_open()) {
+    lease_.read(host_.clock);
+    lease_.handle_hang_up();
+  }
+  close(channel);
 }
 
 bool Target::is_being_pulled(Sequence put) const {

@@ -18,14 +18,20 @@ using Buffer = std::vector<std::byte>;
 constexpr std::size_t kPageBytes = 32 << 10;
 constexpr std::size_t kBlockBytes = 2 << 20;
 
+struct OneScratch final : SameHostMover::ScratchOwner {
+  std::span<std::byte, SameHostMover::kScratchBytes> scratch() override { return bytes; }
+  std::array<std::byte, SameHostMover::kScratchBytes> bytes{};
+};
+OneScratch scratch_owner;
+
 /// A kind of mover makes the two ends of one connection.
 struct SameHost {
   SameHost() { randombytes_buf(binding.data(), binding.size()); }
   [[nodiscard]] std::unique_ptr<Mover> dialler() const {
-    return std::make_unique<SameHostMover>(Role::dialler, binding);
+    return std::make_unique<SameHostMover>(Role::dialler, binding, scratch_owner);
   }
   [[nodiscard]] std::unique_ptr<Mover> listener() const {
-    return std::make_unique<SameHostMover>(Role::listener, binding);
+    return std::make_unique<SameHostMover>(Role::listener, binding, scratch_owner);
   }
 
   SameHostMover::Binding binding{};
