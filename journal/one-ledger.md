@@ -29,6 +29,8 @@ After a refusal each push asks first for a second, so senders that take turns at
 
 This is in `Transfers`, so neither API has a line for it.
 
+At first a pull ignored exclusive tickets, on the guess that only a racy program would care. An independent model then kept READing into some bytes while a peer 10 ms away wrote them, as a two-way benchmark does. That WRITE was refused 250 times, and failed after 37 s. Pulls now wait for an exclusive write, as other writers do.
+
 ## Two mappings of one file
 
 To refuse the second registration would break programs that work today. So a byte of a shared file is recorded at a hash of its device and inode, plus its offset, where no address lies.
@@ -57,6 +59,6 @@ The table has the median and the range of five runs, in turn with d1fd20d7. All 
 | `READ` of 8,192 × 1 KiB | 6,478 (5,441 to 8,710) | 6,558 (6,003 to 8,108) | 11,474 (10,647 to 11,845) | 10,430 (7,635 to 11,921) |
 | `WRITE` of 4 KiB after a second idle | 1,262 (946 to 2,216) | 1,731 (1,502 to 3,130) |  |  |
 
-Two things show. Several senders of tiny pages get about 0.6 of their old rate, [as in Mooncake](tickets.md), since each page is recorded. And a write after a second idle takes one more round trip.
+An independent model also found three senders to the *same* bytes 2.5 to 3 times slower than before. Here two things show. Several senders of tiny pages get about 0.6 of their old rate, [as in Mooncake](tickets.md), since each page is recorded. And a write after a second idle takes one more round trip.
 
 At first an idle standing ticket made every page written since look contested, so each took the ledger's lock: 16, 24 and 28 ms for two senders of 1 KiB pages. Such a ticket can record nothing below the newest number, so it no longer counts. The gain is within this machine's noise.

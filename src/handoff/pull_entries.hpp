@@ -13,7 +13,7 @@ class Ledger;
 
 namespace stile::handoff {
 
-/// Before the gets are issued. False if a peer's bytes are being copied there: try again later.
+/// Before the gets are issued. False if they must wait for a peer's write: try again later.
 [[nodiscard]] bool enter(node::Ledger& ledger, std::span<const Get> gets, Instant now);
 [[nodiscard]] bool enter(node::Ledger& ledger, std::span<const StridedCopy> gets, Instant now);
 

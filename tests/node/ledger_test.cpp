@@ -198,6 +198,18 @@ TEST_F(Ledgers, AStandingTicketCannotOvertakeAnExclusiveOne) {
   EXPECT_TRUE(write(starved, {0, 8}));
 }
 
+TEST_F(Ledgers, NorCanAPullUntilThatIsClosedOrStalls) {
+  const std::uint64_t starved = open(kBob, true);
+  EXPECT_FALSE(pull({0, 8}));
+  EXPECT_TRUE(write(starved, {0, 8}));
+  ledger_.close(starved);
+  EXPECT_TRUE(pull({0, 8}));
+  const std::uint64_t dead = open(kBob, true);
+  now_ += Ledger::kStalledAfter;
+  EXPECT_TRUE(pull({0, 8}));
+  EXPECT_FALSE(write(dead, {0, 8}));
+}
+
 TEST_F(Ledgers, APullWaitsForACopyUnderWayAndIsThenSafeFromEarlierTickets) {
   const std::uint64_t dead = open(kAlice);
   Ledger::Copy slow;

@@ -93,11 +93,14 @@ std::optional<std::uint64_t> Ledger::open_standing(std::uint64_t writer, Instant
   return ticket->second.stamp = ticket->first;
 }
 
+bool Ledger::is_held_back(std::uint64_t writer, Instant now) const {
+  const auto holder = open_.find(exclusive_);
+  return holder != open_.end() && holder->second.writer != writer &&
+         now - holder->second.used_at < kStalledAfter;
+}
+
 Ledger::OpenTickets::iterator Ledger::add_ticket(std::uint64_t writer, Instant now) {
-  if (const auto found = open_.find(exclusive_); found != open_.end()) {
-    const Open& holder = found->second;
-    if (holder.writer != writer && now - holder.used_at < kStalledAfter) return open_.end();
-  }
+  if (is_held_back(writer, now)) return open_.end();
   close_lapsed(writer, now);
   const auto ticket = open_.emplace_hint(open_.end(), take_number(writer), Open{writer, now});
   newest_given_ = ticket->first;
@@ -153,6 +156,7 @@ void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {
 
 bool Ledger::begin_own(Copy& copy, Instant now) {
   const std::lock_guard lock(mutex_);
+  if (is_held_back(kOwner, now)) return true;  // Or steady pulls would starve that writer.
   close_lapsed(kOwner, now);
   if (open_.empty() && copies_.empty()) {
     forget_unless_contested();

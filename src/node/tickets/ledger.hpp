@@ -99,6 +99,7 @@ class Ledger final : public CallHandler {
   void begin(Copy& copy, std::uint32_t low_bits, Instant now);
   /// For bytes that this process is about to write itself. No ticket given so far writes on what
   /// admit() allows, even after end(). False, with nothing begun, if none can write anywhere.
+  /// During an exclusive write, nothing is admitted.
   [[nodiscard]] bool begin_own(Copy& copy, Instant now);
   [[nodiscard]] bool admit(Copy& copy, AddressRange range);
   void end(Copy& copy);
@@ -125,6 +126,7 @@ class Ledger final : public CallHandler {
   };
   using OpenTickets = std::map<std::uint64_t, Open>;
 
+  [[nodiscard]] bool is_held_back(std::uint64_t writer, Instant now) const;
   [[nodiscard]] OpenTickets::iterator add_ticket(std::uint64_t writer, Instant now);
   [[nodiscard]] std::uint64_t take_number(std::uint64_t writer);
   [[nodiscard]] std::uint64_t stamp_of(Open& standing);
