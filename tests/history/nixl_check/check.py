@@ -1,6 +1,7 @@
-"""The transfers' faults and rules, less those of resets and blocks, and one for `send_notif`."""
+"""The transfers' faults and rules, less those of resets and blocks, and some for `send_notif`."""
 
 import collections
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -47,29 +48,50 @@ def a_lone_notification_is_lost_only_with_its_process(history: History) -> Itera
     for life, target, number in history.sent.keys() - taken:
         if {life, target} <= history.survivors or number < last.get((life, target), 0):
             yield life, target, number
-    yield from _unfounded_raises(history, taken)
 
 
-def _unfounded_raises(history: History, taken: set) -> Iterator[SimpleNamespace]:
-    """Each one for a living process needs its own earlier loss, to another of the same name."""
+def _calls_by_name(history: History) -> Iterator[list[tuple]]:
+    """What one sender sent to one name, in order: each with its raises, and how it was taken."""
     node = {each.life: each.node for each in history.of["start"]}
-    doubtful = collections.defaultdict(collections.deque)
-    for name, sent in sorted(history.sent.items(), key=lambda item: item[1].at):
-        retired_at = history.retiring[sent.target]
-        # The answer to one that was taken can die with its process.
-        if retired_at < NEVER and (name not in taken or sent.at > retired_at - rules.RECOVERY_S):
-            doubtful[sent.life, sent.target].append(max(sent.at, retired_at))
-    for each in sorted(history.of["raised"], key=lambda each: each.at):
-        if each.at >= history.retiring[each.target]:
-            continue
-        namesakes = (doubtful[each.life, life] for life in node if node[life] == node[each.target])
-        if losses := next((it for it in namesakes if it and it[0] < each.at), None):
-            losses.popleft()
-            # Two calls tell of them all: one of those that were lost, and one of those that wait.
-            while len(losses) > 1 and losses[1] < each.at:
-                losses.popleft()
-        else:
-            yield each
+    taken = {(each.sender, each.life, each.number): each for each in history.of["taken"]}
+    raises, calls = collections.defaultdict(list), collections.defaultdict(list)
+    for each in history.of["raised"]:
+        raises[each.life, each.target, each.number].append(each)
+    for name, sent in history.sent.items():
+        calls[sent.life, node[sent.target]].append((sent, raises[name], taken.get(name)))
+    yield from calls.values()
+
+
+def none_arrives_after_a_loss_that_was_not_raised(history: History) -> Iterator[object]:
+    """Nor at a successor. One that was sent to a dead process is surely lost."""
+    for calls in _calls_by_name(history):
+        untold = None
+        for sent, raises, taken in calls:
+            if raises:
+                untold = None
+            if taken and untold:
+                yield untold, sent
+            if sent.at > history.unreachable[sent.target]:
+                untold = sent
+
+
+def each_raise_tells_of_a_new_doubt(history: History) -> Iterator[object]:
+    """One raise tells of all that went before. So it needs a doubt of the last that was sent."""
+    history = history.with_gaps_as_stops()
+
+    def is_in_doubt(last: SimpleNamespace, taken: SimpleNamespace, raised: SimpleNamespace) -> bool:
+        until = min(raised.at, history.retiring[last.target])
+        if last.target == raised.target and until == raised.at:
+            return False
+        if not taken or until - taken.at < rules.RECOVERY_S:  # Its answer may not have come.
+            return True
+        silence = history.silence((last.life, last.target), taken.at, until)
+        return until - taken.at - silence < rules.RECOVERY_S
+
+    for calls in _calls_by_name(history):
+        yield from calls[0][1]
+        for (last, _, taken), (_, raises, _) in itertools.pairwise(calls):
+            yield from raises[1:] if raises and is_in_doubt(last, taken, raises[0]) else raises
 
 
 def _poor_carriers(history: History) -> Iterator[tuple]:
@@ -87,15 +109,30 @@ def _poor_carriers(history: History) -> Iterator[tuple]:
         yield rules.every_failure_has_its_own_cause, end, [*failure, *_carriers(History(story))]
 
 
+def _false_reports(sent: SimpleNamespace) -> Iterator[tuple]:
+    """Before the first that a living process took, one went to a predecessor, which is made up."""
+    dead = [
+        SimpleNamespace(kind="start", life=-1, node=0, at=-30),
+        *(SimpleNamespace(kind=kind, life=-1, at=-20) for kind in ("retiring", "unreachable")),
+    ]
+    early, lost = (SimpleNamespace(**vars(sent) | {"target": -1, "at": at}) for at in (-25, -10))
+    taken = SimpleNamespace(kind="taken", life=-1, sender=sent.life, number=sent.number, at=-25)
+    raised = SimpleNamespace(**vars(sent) | {"kind": "raised"})
+    yield none_arrives_after_a_loss_that_was_not_raised, sent, [*dead, lost, sent]
+    for story in (
+        [sent, raised],
+        [*dead, early, taken, sent, raised],
+        [*dead, lost, sent, raised, raised],
+    ):
+        yield each_raise_tells_of_a_new_doubt, sent, story
+
+
 def all_forgeries(history: History) -> list[tuple]:
     taken = next(e for e in history.of["taken"] if (e.life, e.number) == (0, 1))
     sent = next(e for e in history.of["notify"] if e.target == 0 and e.life in history.survivors)
-    lies = [SimpleNamespace(**vars(sent) | lie) for lie in ({"number": NEVER}, {"kind": "raised"})]
+    lost = SimpleNamespace(**vars(sent) | {"number": NEVER})
     rule = a_lone_notification_is_lost_only_with_its_process
-    ours = [(rule, taken, []), *((rule, sent, [sent, lie]) for lie in lies)]
-    heir = next(e for e in history.of["notify"] if e.target == history.of["start"][-1].life)
-    raised = SimpleNamespace(**vars(heir) | {"kind": "raised"})
-    ours.append((rule, heir, [heir, *[raised] * 5]))
+    ours = [(rule, taken, []), (rule, sent, [sent, lost]), *_false_reports(sent)]
     theirs = [*forgeries.of_transfers(history), *forgeries.of_the_rest(history)]
     return [*theirs, *ours, *_poor_carriers(history)]
 
@@ -116,6 +153,8 @@ NIXL = SimpleNamespace(
     untimed=(
         *(rule for rule in rules.UNTIMED if rule not in LEFT_OUT),
         a_lone_notification_is_lost_only_with_its_process,
+        none_arrives_after_a_loss_that_was_not_raised,
+        each_raise_tells_of_a_new_doubt,
     ),
     timed=tuple(rule for rule in rules.TIMED if rule not in LEFT_OUT),
     exercised=exercised,

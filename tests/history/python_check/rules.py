@@ -131,18 +131,14 @@ def nothing_succeeds_on_what_was_shut_or_dead(run):
 def _meant_for_the_dead(run, transfers):
     """Those that began after their target had died, and before its successor was probed.
 
-    The engine cannot refuse an address at which it has never seen a buffer.
+    A client probes each process before it sends there, so its engine can see every restart.
     """
     probes = [record for record in run.records["probe"] if record.answered]
     for each in (each for each in transfers if not each.plain):
         begin, end = each.begin, run.window_of(each).life.end
         if begin.at_ns < end.at_ns:
             continue
-        seen = any(
-            other.ok and other.begin.kind == begin.kind and other.finish.at_ns < end.since_ns
-            for other in run.neighbours(each)
-        )
-        if seen and not any(
+        if not any(
             (probe.life, probe.target) == (begin.life, begin.target)
             and end.since_ns < probe.at_ns
             and probe.since_ns < each.begun_ns
