@@ -20,3 +20,4 @@ The wrong guess was that separate gauges would soon learn alike. Each sees a qua
 Any answer can lower a lane's delay, where only handshakes did. When a lane that was late is prompt again, all are cleared, since the fallback may not be dialled for hours.
 
 **Cost.** A full link drains at 50% load, where it did at 55 to 60%. Winning that back is for admission, and not for the schedule.
+The main job is no slower: with a key, on a busy machine's loopback and in turn with d1fd20d7, it made 1,074 to 1,243 handoffs a second against 820 to 1,049. That build had other changes too.
