@@ -34,7 +34,9 @@ At first a pull ignored exclusive tickets, on the guess that only a racy program
 ## Two mappings of one file
 
 To refuse the second registration would break programs that work today. So a byte of a shared file is recorded at a hash of its device and inode, plus its offset, where no address lies.
-That holds from the first mapping on, so nothing has to be moved when a second comes. Two files that collide only cause a refusal, which is repeated. Each registration asks the kernel once more about its mappings, which was not timed.
+That holds from the first mapping on, so nothing has to be moved when a second comes. Two files that collide only cause a refusal, which is repeated. Each registration asks the kernel once more about its mappings: 40,000 take 0.31 s of CPU against 0.28 in private memory, and 0.52 against 0.26 in shared, in one run.
+The table was first a vector that each registration copied, so that copies needed no lock. An independent model registered 40,000 buffers in one shared mapping, which took 13 s of CPU against 0.26 before. It is now a tree, and a copy remembers the stretch that it last looked up.
+An entry of about 64 bytes stays after its deregistration, until those addresses are registered again.
 Two processes that map one file have two ledgers, and are not ordered.
 
 ## Earlier agents

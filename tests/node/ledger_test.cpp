@@ -77,6 +77,15 @@ TEST_F(LedgersTimed, ACopyTakesNoLongerForTheNumberUnderWay) {
   EXPECT_LT(std::clock() - began, 5 * CLOCKS_PER_SEC);
 }
 
+TEST_F(LedgersTimed, ABufferInAFileTakesNoLongerToNoteForTheNumberBeforeIt) {
+  const std::clock_t began = std::clock();
+  for (std::uint64_t at = 0; at < 100'000; ++at) {
+    const std::array file{os::SharedFile{16 * at, 16 * at + 8, 1, 7, 16 * at}};
+    ledger_.note_files({16 * at, 16 * at + 8}, file);
+  }
+  EXPECT_LT(std::clock() - began, 5 * CLOCKS_PER_SEC);
+}
+
 TEST_F(Ledgers, ATicketThatIsClosedOrWasNeverGivenWritesNothing) {
   const std::uint64_t ticket = open(kAlice);
   EXPECT_FALSE(write(ticket + 1, {0, 8}));
@@ -238,6 +247,10 @@ TEST_F(Ledgers, TwoMappingsOfOneFileAreTheSameBytesUntilOneIsReplaced) {
   ledger_.note_files({1500, 1505}, {});
   EXPECT_TRUE(write(dead, {1500, 1505}));
   EXPECT_FALSE(write(dead, {1505, 1506}));
+  ledger_.note_files({1500, 1505}, std::array{os::SharedFile{1500, 1505, 1, 7, 500}});
+  EXPECT_FALSE(write(dead, {1400, 1501}));
+  EXPECT_FALSE(write(dead, {1509, 1510}));
+  EXPECT_TRUE(write(dead, {1000, 1500}));
 }
 
 // Writers live for a while, and use any ticket that they have. Their puts are admitted at any later

@@ -1,5 +1,8 @@
 #include "node/tickets/file_places.hpp"
 
+#include <iterator>
+#include <mutex>
+
 namespace stile::node {
 namespace {
 
@@ -13,32 +16,45 @@ std::uintptr_t first_place_of(const os::SharedFile& file) {
 
 }  // namespace
 
-std::shared_ptr<const FilePlaces> FilePlaces::with(std::shared_ptr<const FilePlaces> known,
-                                                   AddressRange memory,
-                                                   std::span<const os::SharedFile> files) {
-  const FilePlaces none;
-  const FilePlaces& old = known ? *known : none;
-  const auto first = old.first_ending_after(memory.begin);
-  if (files.empty() && (first == old.windows_.end() || !first->overlaps(memory))) return known;
-
-  auto next = std::make_shared<FilePlaces>();
-  next->windows_.reserve(old.windows_.size() + files.size() + 1);
-  for (const Window& each : old.windows_)
-    next->append({{each.begin, std::min(each.end, memory.begin)}, each.shift});
+void FilePlaces::note(AddressRange memory, std::span<const os::SharedFile> files) {
+  Windows added;
   for (const os::SharedFile& each : files)
-    next->append({{each.start, each.end}, first_place_of(each) + each.offset - each.start});
-  for (const Window& each : old.windows_)
-    next->append({{std::max(each.begin, memory.end), each.end}, each.shift});
-  return next->windows_.empty() ? nullptr : next;
+    added[each.end] = {{each.start, each.end}, first_place_of(each) + each.offset - each.start};
+  const std::lock_guard lock(mutex_);
+  split_at(memory.begin);
+  split_at(memory.end);
+  windows_.erase(windows_.upper_bound(memory.begin), windows_.upper_bound(memory.end));
+  windows_.merge(added);
+  join_at(memory.begin);
+  join_at(memory.end);
+  has_any_ = !windows_.empty();
 }
 
-void FilePlaces::append(Window window) {
-  if (window.begin >= window.end) return;
-  if (windows_.empty() || windows_.back().end != window.begin ||
-      windows_.back().shift != window.shift) {
-    return windows_.push_back(window);
+FilePlaces::Stretch FilePlaces::stretch_at(std::uintptr_t address) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = windows_.upper_bound(address);
+  if (next != windows_.end() && next->second.begin <= address) return next->second;
+  return {{next != windows_.begin() ? std::prev(next)->first : 0,
+           next != windows_.end() ? next->second.begin : UINTPTR_MAX}};
+}
+
+void FilePlaces::split_at(std::uintptr_t address) {
+  const auto around = windows_.upper_bound(address);
+  if (around == windows_.end() || around->second.begin >= address) return;
+  windows_[address] = {{around->second.begin, address}, around->second.shift};
+  around->second.begin = address;
+}
+
+void FilePlaces::join_at(std::uintptr_t address) {
+  const auto before = windows_.find(address);
+  if (before == windows_.end()) return;
+  const auto after = std::next(before);
+  if (after == windows_.end() || after->second.begin != address ||
+      after->second.shift != before->second.shift) {
+    return;
   }
-  windows_.back().end = window.end;
+  after->second.begin = before->second.begin;
+  windows_.erase(before);
 }
 
 }  // namespace stile::node

@@ -3,52 +3,56 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
-#include <memory>
+#include <map>
 #include <span>
-#include <vector>
 
+#include "node/mutex.hpp"
 #include "node/tickets/written_ranges.hpp"
 #include "os/memory_map.hpp"
 
 namespace stile::node {
 
-/// It never changes, so a copy can use it with no lock.
+/// Any thread may use it.
 ///
-/// What it says of memory that is no longer registered may be stale, and two files may get the same
-/// numbers. Either can only make the ledger refuse a write, which is then repeated.
+/// What it says of memory that is no longer registered stays until those addresses are registered
+/// again, and two files may get the same numbers. Either can only make the ledger refuse a write,
+/// which is then repeated.
 class FilePlaces {
  public:
-  /// As `known`, but that `files` are all that is mapped in `memory`. Null stands for none at all.
-  [[nodiscard]] static std::shared_ptr<const FilePlaces> with(
-      std::shared_ptr<const FilePlaces> known, AddressRange memory,
-      std::span<const os::SharedFile> files);
+  /// Addresses whose places are all at one distance from them.
+  struct Stretch : AddressRange {
+    std::uintptr_t shift = 0;  ///< It may wrap. It is 0 outside files.
+  };
 
-  /// Asks of each part of the range, by its place, until the answer is no.
+  /// `files` are all that is mapped in `memory`. If this throws, no place has changed.
+  void note(AddressRange memory, std::span<const os::SharedFile> files);
+
+  /// Asks of each part of the range, by its place, until the answer is no. `last` spares most calls
+  /// the lock. It starts empty, and holds only for memory that had been noted by then.
   template <typename Test>
-  [[nodiscard]] bool all_places_of(AddressRange range, const Test& test) const {
-    for (auto next = first_ending_after(range.begin); range.begin < range.end;) {
-      const bool is_in_file = next != windows_.end() && next->begin <= range.begin;
-      std::uintptr_t end = range.end;
-      if (next != windows_.end()) end = std::min(end, is_in_file ? next->end : next->begin);
-      const std::uintptr_t shift = is_in_file ? next++->shift : 0;
-      if (!test(AddressRange{range.begin + shift, end + shift})) return false;
+  [[nodiscard]] bool all_places_of(AddressRange range, Stretch& last, const Test& test) const {
+    if (!has_any_ || range.begin == range.end) return test(range);
+    while (range.begin < range.end) {
+      if (range.begin < last.begin || range.begin >= last.end) last = stretch_at(range.begin);
+      const std::uintptr_t end = std::min(range.end, last.end);
+      if (!test(AddressRange{range.begin + last.shift, end + last.shift})) return false;
       range.begin = end;
     }
     return true;
   }
 
  private:
-  struct Window : AddressRange {
-    std::uintptr_t shift = 0;  ///< From an address to its place. It may wrap.
-  };
+  using Windows = std::map<std::uintptr_t, Stretch>;  // By their ends.
 
-  [[nodiscard]] std::vector<Window>::const_iterator first_ending_after(std::uintptr_t at) const {
-    return std::ranges::upper_bound(windows_, at, {}, &Window::end);
-  }
-  void append(Window window);
+  [[nodiscard]] Stretch stretch_at(std::uintptr_t address) const;
+  void split_at(std::uintptr_t address);
+  void join_at(std::uintptr_t address);
 
-  std::vector<Window> windows_;  // Sorted, and apart.
+  mutable Mutex mutex_;
+  Windows windows_;
+  std::atomic<bool> has_any_{false};
 };
 
 }  // namespace stile::node

@@ -67,8 +67,7 @@ CallResult Ledger::handle(const Caller& /*caller*/, std::span<const std::byte> r
 }
 
 void Ledger::note_files(AddressRange memory, std::span<const os::SharedFile> files) {
-  const std::lock_guard lock(mutex_);
-  files_ = FilePlaces::with(files_, memory, files);
+  files_.note(memory, files);
 }
 
 std::optional<std::uint64_t> Ledger::open(std::uint64_t writer, bool exclusive, Instant now) {
@@ -170,7 +169,6 @@ bool Ledger::begin_own(Copy& copy, Instant now) {
 
 void Ledger::enlist(Copy& copy) {
   ++copying_[copy.ticket_];
-  copy.files_ = files_;
   // A standing ticket that is not copying will record nothing below the newest one given.
   copy.oldest_live_ = std::min(copying_.begin()->first, newest_given_.load());
   if (!unstamped_.empty()) copy.oldest_live_ = std::min(copy.oldest_live_, *unstamped_.begin());
@@ -181,8 +179,8 @@ void Ledger::enlist(Copy& copy) {
 }
 
 bool Ledger::admit(Copy& copy, AddressRange range) {
-  if (!copy.files_ || range.begin == range.end) return admit_place(copy, range);
-  return copy.files_->all_places_of(range, [&](auto place) { return admit_place(copy, place); });
+  return files_.all_places_of(range, copy.stretch_,
+                              [&](auto place) { return admit_place(copy, place); });
 }
 
 bool Ledger::admit_place(Copy& copy, AddressRange range) {

@@ -63,7 +63,7 @@ class Ledger final : public CallHandler {
     std::uint64_t ticket_ = 0;
     Author author_;  // What its bytes are recorded under: that ticket, or a stamp.
     bool is_standing_ = false;
-    std::shared_ptr<const FilePlaces> files_;
+    FilePlaces::Stretch stretch_;
     std::uint64_t oldest_live_ =
         0;                     // Nothing was being recorded below it as this began, nor will be.
     bool has_chores_ = false;  // Its first admission must take the ledger's lock.
@@ -152,7 +152,7 @@ class Ledger final : public CallHandler {
   std::map<std::uint64_t, std::size_t> copying_;  // How many of those each ticket has.
   Author newest_;                                 // A ticket or a stamp.
   std::atomic<std::uint64_t> newest_given_{0};    // A ticket. It changes under the lock.
-  std::shared_ptr<const FilePlaces> files_;
+  FilePlaces files_;                              // It has a lock of its own.
   std::uint64_t exclusive_ = 0;
   std::uint64_t run_start_ = 0;  // Every number from this one on is of one writer.
   // Both are null unless an earlier ticket than that is open or copying: a lone writer pays
