@@ -127,6 +127,10 @@ class Attack final : Sockets, BootClock {
     return channel.driver == nullptr ? 0 : static_cast<Connection*>(channel.driver)->unread.size();
   }
 
+  Lender* lender(const TargetChannel& channel) override {
+    return movers_ ? &static_cast<Connection*>(channel.driver)->lender : nullptr;
+  }
+
   Duration boot_time() override { return now_.time_since_epoch(); }
 
   void act(Connection& connection) {
@@ -195,7 +199,6 @@ class Attack final : Sockets, BootClock {
     Connection& connection = connections_.emplace_back();
     connection.channel = &target_.handle_hello(hello);
     connection.channel->driver = &connection;
-    if (movers_) connection.channel->lender = &connection.lender;
     write(connection, SIZE_MAX);
   }
 

@@ -72,7 +72,7 @@ Bytes Mover::take_message() {
 
 bool Mover::handle_message(Bytes message) {
   if (is_open()) return false;
-  peer_ = protocol::wire::exactly<const Mover*>(message).value_or(nullptr);
+  peer_ = std::bit_cast<const Mover*>(protocol::wire::exactly<std::uintptr_t>(message).value_or(0));
   has_message_ = host_.memory != nullptr;
   return is_open();
 }
@@ -122,7 +122,8 @@ void Mover::cut_into_packets(Job& job) {
     for (std::size_t left = length; left > 0 && !from.empty();) {
       const bool is_put = host_.memory != nullptr;
       const std::size_t most = is_put ? world_.random.between(length / 4 + 1, length) : left;
-      Packet& packet = job.packets.emplace_back(operation, take_front(from, std::min(left, most)));
+      Packet& packet =
+          job.packets.emplace_back(Packet{operation, take_front(from, std::min(left, most))});
       for (std::size_t rest = packet.source.size(); rest > 0;)
         rest -= packet.destinations.emplace_back(take_front(to, rest)).size();
       left -= packet.source.size();

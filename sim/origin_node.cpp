@@ -123,9 +123,6 @@ class OriginNode::Outbound final : public Task {
           if (link_runs_out()) break;
           const Instant returned_at = node_.clock_.now();
           co_await preemption();
-          // It may have overtaken the first question, which still waits for another thread.
-          if (channel_.is_up()) node_.deadline_checker_.asked(node_.longest_held_question());
-          writing_since_ = kNever;
           end_write(write.moved_bytes(), returned_at);
           again = write.complete() && origin_.has_more_to_write(channel_);
         }
@@ -134,12 +131,8 @@ class OriginNode::Outbound final : public Task {
       }
       if (must_read) {
         co_await preemption();
-        end_pulls();
         MutableBytes into;
-        if (!node_.attempt([&] { into = origin_.begin_read(channel_); })) {
-          node_.follow_up();
-          break;
-        }
+        if (!begin_read(into)) break;
         SystemCall<MutableBytes> read({&into, 1});
         do {
           co_await preemption();
@@ -299,6 +292,9 @@ class OriginNode::Outbound final : public Task {
   }
 
   void end_write(std::size_t count, Instant returned_at) {
+    // It may have overtaken the first question, which still waits for another thread.
+    if (channel_.is_up()) node_.deadline_checker_.asked(node_.longest_held_question());
+    writing_since_ = kNever;
     if (!channel_.flights.empty()) {
       const protocol::Range last = channel_.flights.back().range;
       trace("has written {}; its last bundle is #{}..{}", count, raw(last.begin),
@@ -308,6 +304,13 @@ class OriginNode::Outbound final : public Task {
     }
     node_.attempt([&] { origin_.end_write(channel_, count, returned_at); });
     node_.follow_up();
+  }
+
+  bool begin_read(MutableBytes& into) {
+    end_pulls();
+    if (node_.attempt([&] { into = origin_.begin_read(channel_); })) return true;
+    node_.follow_up();
+    return false;
   }
 
   bool copy_in(SystemCall<MutableBytes>& read) {

@@ -27,7 +27,7 @@ class TargetNode::Inbound final : public Task, Witness {
   }
   /// Only the network would wake it now.
   [[nodiscard]] bool rests() const { return finished() || sleeps_until_ > world_.now(); }
-  [[nodiscard]] bool has_ended_pulls() const { return mover_ && mover_->has_ended_pulls(); }
+  [[nodiscard]] Mover* mover() const { return mover_.get(); }
   [[nodiscard]] bool has_pulls_or_loans() const {
     return channel_->references && channel_->references->uses_regions();
   }
@@ -111,13 +111,7 @@ class TargetNode::Inbound final : public Task, Witness {
       over |= socket.hung_up() && (blocked_ || !reading_);
       if (again || over) continue;
       if (std::exchange(trim_wanted, false)) target().trim(*channel_);
-      // As SO_RCVLOWAT has it, a socket that is filling up is readable whatever is awaited.
-      wakes_for_bytes_ =
-          std::clamp<std::size_t>(channel_->awaited_bytes, 1, world_.scenario.socket_bytes / 2);
-      const Instant due = channel_->awaited_bytes > 0 ? node_.clock_.now() + protocol::kHeartbeat
-                                                      : channel_->parked_until;
-      sleeps_until_ = node_.clock_.when(std::min(due, channel_->pulls_due()));
-      co_await sleep(sleeps_until_);
+      co_await sleep(prepare_to_sleep());
       sleeps_until_ = {};
     }
     co_await preemption();
@@ -128,6 +122,15 @@ class TargetNode::Inbound final : public Task, Witness {
   [[nodiscard]] bool ready() const override {
     return socket.hung_up() || (reading_ && socket.unread_bytes() >= wakes_for_bytes_) ||
            (blocked_ && socket.writable());
+  }
+
+  Instant prepare_to_sleep() {
+    // As SO_RCVLOWAT has it, a socket that is filling up is readable whatever is awaited.
+    wakes_for_bytes_ =
+        std::clamp<std::size_t>(channel_->awaited_bytes, 1, world_.scenario.socket_bytes / 2);
+    const Instant due = channel_->awaited_bytes > 0 ? node_.clock_.now() + protocol::kHeartbeat
+                                                    : channel_->parked_until;
+    return sleeps_until_ = node_.clock_.when(std::min(due, channel_->pulls_due()));
   }
 
   std::uint32_t draw_room() {
@@ -165,7 +168,6 @@ class TargetNode::Inbound final : public Task, Witness {
   void attach_mover() {
     mover_ = Mover::for_lane(world_, socket, {node_.process, *this, ledger_, &node_.memory});
     if (!mover_) return;
-    channel_->lender = mover_.get();
     node_.with_movers_.push_back(this);
     channel_->round_trip = std::chrono::ceil<protocol::TargetChannel::Span>(
         2 * world_.scenario.latencies[socket.lane()]);
@@ -546,8 +548,12 @@ std::size_t TargetNode::unread_bytes(const protocol::TargetChannel& channel) {
   return static_cast<const Inbound*>(channel.driver)->socket.unread_bytes();
 }
 
+protocol::Lender* TargetNode::lender(const protocol::TargetChannel& channel) {
+  return static_cast<const Inbound*>(channel.driver)->mover();
+}
+
 bool TargetNode::has_ended_pulls(const protocol::TargetChannel& channel) {
-  return static_cast<const Inbound*>(channel.driver)->has_ended_pulls();
+  return static_cast<const Inbound*>(channel.driver)->mover()->has_ended_pulls();
 }
 
 protocol::Incast* TargetNode::incast(const protocol::TargetChannel& channel) {

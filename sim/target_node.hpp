@@ -56,6 +56,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override;
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
+  protocol::Lender* lender(const protocol::TargetChannel& channel) override;
   bool has_ended_pulls(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
   Duration boot_time() override { return clock_.boot_time(); }

@@ -65,6 +65,7 @@ struct OriginChannel {
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool wakeup_queued = false;
+  ReplyMeter replies;
   Flights flights;
   StreamProgress progress;
 
@@ -72,7 +73,6 @@ struct OriginChannel {
   SendBuffer output;
   BufferUse in_use;
   ReceiveBuffer input;
-  ReplyMeter replies;
   std::vector<Copy> copies;  ///< Under way, from replies in `input`.
   FrameAllowance allowance;
   std::unique_ptr<OriginReferences> references;

@@ -41,6 +41,8 @@ class Sockets {
   [[nodiscard]] virtual std::size_t unread_bytes(const TargetChannel& channel) = 0;
   /// Its driver stands still, so the origin had better send its work by another lane.
   [[nodiscard]] virtual bool is_neglected(const TargetChannel& /*channel*/) { return false; }
+  /// The same from its hello on. Null, unless both ends have agreed to movers.
+  [[nodiscard]] virtual Lender* lender(const TargetChannel& /*channel*/) { return nullptr; }
   /// Its mover has ended a pull, which waits for the driver. That is no fault of the lane's.
   [[nodiscard]] virtual bool has_ended_pulls(const TargetChannel& /*channel*/) { return false; }
   /// Those who come in by the same link, if that is known.

@@ -36,7 +36,7 @@ struct Greeting {
 };
 
 /// Drivers read `state`, `wait`, `queued`, `parked_until` and `awaited_bytes`, and own `driver`,
-/// `lender`, `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets
+/// `handshake`, `round_trip` and two of `member`'s fields. They may ask about its gets
 /// with no lock held: only calls for this channel change those. The rest is the protocol's.
 struct TargetChannel {
   enum class State : std::uint8_t {
@@ -71,16 +71,18 @@ struct TargetChannel {
 
   const Greeting hello;
   void* driver = nullptr;
-  Lender* lender = nullptr;  ///< From its hello on, if both ends have agreed to movers.
-  Span handshake{};          ///< From accepting it to its hello: a round trip, and any pause.
-  Span round_trip{};         ///< As the system has it, which knows nothing of relays.
+  Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
+  Span round_trip{};  ///< As the system has it, which knows nothing of relays.
   Instant welcomed_at{};
 
   // The bundle being received.
   [[no_unique_address]] ByteQueue table;  ///< Its body, which inline puts point into.
   std::uint32_t next = 0;                 ///< The arrivals before this are dealt with.
   std::vector<wire::Arrival> arrivals;
-  std::size_t received_bytes = 0;   ///< Of the next one's payload.
+  std::uint32_t received_bytes = 0;  ///< Of the next one's payload.
+  /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It
+  /// still reads once in a kHeartbeat.
+  std::uint32_t awaited_bytes = 0;
   HeldOperations::Payload staging;  ///< Where that payload is going, if it is early.
   Sequence composed_at{};           ///< The origin's floor when it composed the bundle.
   Instant parked_until = kNever;    ///< When a wait for a barrier is thought over.
@@ -90,16 +92,10 @@ struct TargetChannel {
 
   // The read under way.
   [[no_unique_address]] ByteQueue input;
-  std::uint32_t lookahead_bytes = 0;
+  std::uint32_t lookahead_bytes : 17 = 0;  ///< At most a frame and a half.
+  std::uint32_t payload_slices : 15 = 0;   ///< Those before the one that fills `input`.
   std::vector<MutableBytes> slices;
-  std::uint32_t payload_slices = 0;  ///< Those before the one that fills `input`.
-  bool wakeup_queued = false;
-  bool pulls = false;  ///< It has asked for a long reply.
-  /// It is parked, but not first in line: another channel waits for an earlier barrier. It is woken
-  /// when that changes, and so one turn ahead of its own. Only where there are extra streams.
-  bool queued = false;
-  bool is_answering = false;  ///< The answer to a probe is in `output`.
-  Range writing;              ///< The puts whose places in memory it has been given.
+  Range writing;  ///< The puts whose places in memory it has been given.
   PinnedRegions pins;
   std::unique_ptr<TargetReferences> references;
   Instant delivered_at{};
@@ -110,9 +106,12 @@ struct TargetChannel {
   Incast::Member member;
   std::uint64_t read_bytes = 0;  ///< Since the hello.
   std::uint64_t seen_bytes = 0;  ///< The same, with those that a report has found waiting.
-  /// If not zero, so many more are sure to come, and the driver need not wake for fewer. It
-  /// still reads once in a kHeartbeat.
-  std::uint32_t awaited_bytes = 0;
+  bool wakeup_queued = false;
+  bool pulls = false;  ///< It has asked for a long reply.
+  /// It is parked, but not first in line: another channel waits for an earlier barrier. It is woken
+  /// when that changes, and so one turn ahead of its own. Only where there are extra streams.
+  bool queued = false;
+  bool is_answering = false;  ///< The answer to a probe is in `output`.
   State state = State::greeted;
   Wait wait = Wait::none;
   bool reading = false;

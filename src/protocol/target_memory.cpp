@@ -72,11 +72,13 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
 
 PinnedRegions::Resolved PinnedRegions::resolve_without_region(const wire::Descriptor& operation) {
   const bool raw = operation.offset == sizeof(std::int64_t);
-  std::int64_t& clock = clocks_[raw ? 1 : 0];
   const bool asks_the_time = operation.opcode == Opcode::get && operation.key == kNodeClock.key &&
-                             (operation.offset == 0 || raw) && operation.length == sizeof clock;
+                             (operation.offset == 0 || raw) &&
+                             operation.length == sizeof(std::int64_t);
   const auto now = asks_the_time ? regions_.read_clock(raw) : std::nullopt;
   if (!now) return {.error = Errc::bad_key};
+  if (!clocks_) clocks_ = std::make_unique<std::array<std::int64_t, 2>>();
+  std::int64_t& clock = clocks_->at(raw ? 1 : 0);
   clock = *now;
   return {.at = reinterpret_cast<std::byte*>(&clock)};
 }

@@ -122,7 +122,8 @@ class PinnedRegions {
   Regions& regions_;
   RegionView* pinned_ = nullptr;
   const std::byte* signalled_ = nullptr;  // The word of an atomic under this pin.
-  std::array<std::int64_t, 2> clocks_{};  // The last readings, from which replies are copied.
+  // The last readings, from which replies are copied. Apart, since few channels ask for any.
+  std::unique_ptr<std::array<std::int64_t, 2>> clocks_;
 };
 
 }  // namespace stile::protocol

@@ -161,7 +161,8 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
   const Resolved from = channel.pins.resolve(get);
   if (from.error != Errc::ok) return false;
   RegionPin pin(host_.regions.pin(get.descriptor.key), Unpin{&host_.regions});
-  const auto source = pin ? channel.lender->lend(get.place_at(from.at)) : std::nullopt;
+  const auto source =
+      pin ? host_.sockets.lender(channel)->lend(get.place_at(from.at)) : std::nullopt;
   if (!source) return false;
   channel.references->loans.add(get.sequence, std::move(pin));
   wire::append_frame(channel.output, wire::FrameType::reply,

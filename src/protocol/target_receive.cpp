@@ -74,7 +74,7 @@ void Target::plan_read(TargetChannel& channel) {
       follow_up(channel);
       lookahead_bytes = kLongLookahead;
     }
-    channel.payload_slices = static_cast<std::uint32_t>(channel.slices.size());
+    channel.payload_slices = channel.slices.size() & 0x7fffU;
   }
   channel.slices.push_back(channel.input.room(lookahead_bytes));
   if (writing.empty()) return;
@@ -122,7 +122,7 @@ void Target::take_read(TargetChannel& channel, std::size_t count, bool written) 
   count -= filled;
   channel.input.commit(count);
   if (count == channel.slices.back().size()) {
-    channel.lookahead_bytes = static_cast<std::uint32_t>(std::min(8 * count, kLongLookahead));
+    channel.lookahead_bytes = std::min(8 * count, kLongLookahead) & 0x1'ffffU;
   }
 }
 
@@ -200,7 +200,8 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     if (valid) lease_.extend_to(probe->deadline);
     channel.report_due = true;
   } else if (frame.header.type == wire::FrameType::mover) {
-    valid = channel.lender != nullptr && channel.lender->handle_message(frame.body);
+    Lender* const lender = host_.sockets.lender(channel);
+    valid = lender != nullptr && lender->handle_message(frame.body);
   }
   if (valid) {
     if (frame.header.credit) credit_.handle_question();
@@ -216,10 +217,11 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   channel.table.clear();
   channel.table.append(frame.body);
   channel.next = 0;
+  const Lender* const lender = host_.sockets.lender(channel);
   const auto bundle = wire::decode_bundle(channel.table.bytes(), frame.header.count,
-                                          channel.arrivals, channel.lender != nullptr);
+                                          channel.arrivals, lender != nullptr);
   if (!bundle || !confirm(bundle->confirmed)) return false;
-  if (channel.lender != nullptr && !channel.lender->is_open() &&
+  if (lender != nullptr && !lender->is_open() &&
       std::ranges::any_of(channel.arrivals, &Arrival::by_reference)) {
     return false;
   }
@@ -244,7 +246,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {
     channel.lookahead_bytes =
-        static_cast<std::uint32_t>(std::max(kShortLookahead, frame.size() + frame.size() / 2));
+        std::max(kShortLookahead, frame.size() + frame.size() / 2) & 0x1'ffffU;
   }
   return true;
 }
@@ -312,7 +314,7 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
 // A put that is discarded in part is discarded to its end, so if its last bytes
 // were written, all were.
 void Target::received(TargetChannel& channel, std::size_t count, bool written) {
-  channel.received_bytes += count;
+  channel.received_bytes += static_cast<std::uint32_t>(count);
   if (written) return mark_written(channel);
   const Arrival& put = channel.arrivals[channel.next];
   if (channel.received_bytes < put.descriptor.length) return;
@@ -345,7 +347,8 @@ void Target::mark_written(TargetChannel& channel) {
   held_.discard(puts);  // A duplicate may have been staged in full during this read.
   applied_.insert(puts);
   counters_.applied_operations += count;
-  counters_.applied_bytes += std::exchange(channel.received_bytes, left_bytes) - left_bytes;
+  counters_.applied_bytes += channel.received_bytes - left_bytes;
+  channel.received_bytes = static_cast<std::uint32_t>(left_bytes);
   channel.next += static_cast<std::uint32_t>(count);
 }
 

@@ -24,8 +24,8 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     wake(channel);
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
-  if (channel.lender != nullptr && channel.is_open())
-    wire::append_mover_frame(channel.output, channel.lender->take_message());
+  if (Lender* const lender = host_.sockets.lender(channel); lender != nullptr && channel.is_open())
+    wire::append_mover_frame(channel.output, lender->take_message());
   // News for an origin that does not read stays one flag, however much there is.
   if (channel.owes_ack() && channel.output.size() < tuning_.unsent_reply_bytes) {
     compose_results(channel);

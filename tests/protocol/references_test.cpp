@@ -54,7 +54,7 @@ class ReferencesAtATarget : public testing::Test {
  protected:
   TargetEnd& connect(unsigned lane) {
     TargetEnd& end = rig.connect(lane);
-    end.channel->lender = &lender;
+    end.lender = &lender;
     end.slow_to_close = true;
     return end;
   }
@@ -220,7 +220,7 @@ TEST_F(ReferencesAtATarget, ARevocationClosesALoanThatIsNotConfirmedInTime) {
 }
 
 TEST_F(ReferencesAtATarget, AReferenceIsRefusedUnlessAMoverIsOpen) {
-  first.channel->lender = nullptr;
+  first.lender = nullptr;
   lender.open = false;
   for (TargetEnd* end : {&first, &second}) {
     rig.tell(*end, forge::bundle(1_s, {referenced_put(0, 0x10000)}));
@@ -239,7 +239,7 @@ TEST_F(ReferencesAtATarget, MoversTalkThroughTheStreamOnlyIfThatWasAgreed) {
   rig.tell(first, frame);
   EXPECT_EQ(lender.heard, filled(9, 'q'));
   EXPECT_EQ(first.written, forge::frame(wire::FrameType::mover, filled(7, 'r')));
-  second.channel->lender = nullptr;
+  second.lender = nullptr;
   rig.tell(second, frame);
   EXPECT_TRUE(second.channel->is_closed());
 }

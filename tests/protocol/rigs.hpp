@@ -41,6 +41,7 @@ struct End {
   std::size_t readable_bytes = SIZE_MAX;  ///< How much more a target has time to read.
   bool challenged = false;                ///< As OriginRig::challenged, for this one alone.
   bool slow_to_copy = false;              ///< The test ends its copies.
+  Lender* lender = nullptr;               ///< A target's.
   bool slow_to_close = false;             ///< It has a mover, and lasts until the test kills it.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
@@ -152,6 +153,9 @@ class TargetRig : Regions, StagingBudget, Sockets, BootClock {
   bool borrow(std::size_t bytes) override;
   void repay(std::size_t bytes) override { borrowed_bytes -= bytes; }
   std::size_t unread_bytes(const TargetChannel& channel) override;
+  Lender* lender(const TargetChannel& channel) override {
+    return static_cast<const TargetEnd*>(channel.driver)->lender;
+  }
   Duration boot_time() override {
     on_clock();
     return now.time_since_epoch();

@@ -47,12 +47,12 @@ class Flights : private Ring<Flight> {
 
   void push(const Flight& flight) {
     Ring::push(flight);
-    bytes_ += flight.bytes;
-    reply_bytes_ += flight.reply_bytes;
+    bytes_ += static_cast<std::uint32_t>(flight.bytes);
+    reply_bytes_ += static_cast<std::uint32_t>(flight.reply_bytes);
   }
   void pop() {
-    bytes_ -= front().bytes;
-    reply_bytes_ -= front().reply_bytes;
+    bytes_ -= static_cast<std::uint32_t>(front().bytes);
+    reply_bytes_ -= static_cast<std::uint32_t>(front().reply_bytes);
     Ring::pop();
   }
   void clear() {
@@ -72,8 +72,9 @@ class Flights : private Ring<Flight> {
   }
 
  private:
-  std::size_t bytes_ = 0;
-  std::size_t reply_bytes_ = 0;
+  // The window keeps these to tens of megabytes.
+  std::uint32_t bytes_ = 0;
+  std::uint32_t reply_bytes_ = 0;
 };
 
 }  // namespace stile::protocol

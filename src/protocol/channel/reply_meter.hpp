@@ -1,6 +1,7 @@
 // How many bytes of replies a channel has brought since the last report.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -11,7 +12,7 @@ class ReplyMeter {
  public:
   void note_reply(bool is_duplicate) { brings_duplicates_ = is_duplicate; }
   void note_read(std::size_t count) {
-    if (!brings_duplicates_) bytes_ = (bytes_ + count) & INT64_MAX;
+    if (!brings_duplicates_) bytes_ = std::min<std::size_t>(bytes_ + count, INT32_MAX) & INT32_MAX;
   }
   [[nodiscard]] std::size_t take_bytes() {
     const std::size_t bytes = bytes_;
@@ -20,7 +21,7 @@ class ReplyMeter {
   }
 
  private:
-  std::uint64_t bytes_ : 63 = 0;
+  std::uint32_t bytes_ : 31 = 0;        // More between two reports would earn no more.
   bool brings_duplicates_ : 1 = false;  // Going by its last reply.
 };
 
