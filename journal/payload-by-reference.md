@@ -38,7 +38,7 @@ The design was written before it was simulated. The simulator refuted three part
 |---|---|---|
 | References that wait for their barrier have not arrived, and are excused | Their lane counted as full. It was the best lane, so the retransmission that they waited for was never sent | They have arrived, as staged puts have, while nothing is being pulled. An overdue pull has a flag of its own in the report |
 | A failed pull requeues its gets | The lane whose duplicate reply had been dropped still owed it, and was too full to ask again | Lanes that have such a get lose their flights |
-| A pull's time counts from when the protocol lists it | Slow threads alone caused a retransmission in 1.6% of runs. The gate allows 1% | It counts from when the driver comes back for more: 0.8%, and 1.2% in a sample of 1,389 |
+| A pull's time counts from when the protocol lists it | Slow threads alone caused a retransmission in 1.6% of runs. The gate allows 1% | It counts from when the driver comes back for more: 70 of 7,003, which is at that limit. The rest is unexplained |
 
 Writing it showed five more:
 
@@ -53,6 +53,10 @@ in 100 ms, and a paused process can close nothing. Doubt covers that case.
 
 ## What the simulator shows
 
-SEEDS
+No promise fails in 150,000 seeds of *movers* weather. When it was added, 9,000 seeds of other weathers gave the same totals as before.
+
+Ten planted bugs are caught, nine of them within a few hundred seeds. The tenth ignores movers in doubt. It was missed in 40,000 seeds
+until the model held reads back for a paused target, and then took 48,623. An eleventh, an idle origin that never confirms its loans,
+is hidden by each run's last handoff. A unit test has that.
 
 It has no links, so nothing is known of rates, of slow movers, or of striping between a mover and a stream.
