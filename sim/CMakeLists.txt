@@ -80,12 +80,14 @@ if(NOT STILE_SANITIZE)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue
-  # may drop every packet of one for two seconds: about one seed in 850, which no sender can help.
+  # may drop every packet of one for two seconds: about one seed in 600, which no sender can help.
+  # One seed in 20 stands still and ends there, so a peer that would be failed later goes unseen.
   add_test(NAME sim.NoPeerFailsOnALinkThatCreeps COMMAND bash -c [[
       said=$("$0" --weather creep --seeds 1200 --threads 1 2>&1)
       grep -E '^seed .*peer_failed|seeds failed' <<<"$said"
       grep -q 'of 1200 seeds failed' <<<"$said" &&
-        test "$(grep -c '^seed .*beside other machines' <<<"$said")" -le 12 &&
+        test "$(grep -c '^seed .*beside other machines' <<<"$said")" -le 8 &&
+        test "$(grep -c '^seed .*stands still' <<<"$said")" -le 95 &&
         ! grep -E '^(seed|FAILED) ' <<<"$said" |
           grep -qvE 'the work stands still, though|beside other machines']] $<TARGET_FILE:stile-sim>)
 

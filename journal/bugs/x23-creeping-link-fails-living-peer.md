@@ -1,6 +1,6 @@
 # On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed
 
-**Status:** fixed, but for a machine whose packets are all dropped for two seconds. Work can still stand still.
+**Status:** fixed, but for a machine whose packets are all dropped for two seconds. Work can still stand still, and rarely for so long that a live peer is failed.
 
 **Found by** the simulator, whose rates were then [raised until it passed](../writes-that-expire.md). An independent model that audited the tests found that. On real sockets, 1 MiB failed after 13.8 s at 0.5 Mbit/s behind a queue of 160 kB.
 
@@ -25,5 +25,8 @@ Not built: a first window so small that the queue stays short. The handshake doe
 
 **What is left.** Where another machine keeps the queue full, all of an origin's packets can be dropped for two seconds, and nothing tells that from an outage. An endpoint that has no connection up has no such evidence either.
 Work stands still for over four times the queue's length in one seed of 21. Both need senders that keep the queue short, as by grants from the receiver.
+
+A standstill ends its seed, so the table misses what follows one. An independent model that read the changed tests let them go on, for 12,000 seeds: 20 failed a peer beside another machine, and two (499 and 991) with one machine alone.
+In 499 the target read bytes for 30 s that moved nothing, while its origin dialled about 11 times a second, until the limit on progress failed it. No test has this.
 
 **Test.** `sim.NoPeerFailsOnALinkThatCreeps`, and `ADeepQueue.*` in tests/protocol. In `creep` weather alone, the checkers count TCP's acknowledgements as answers, and allow one retransmission through the full queue.

@@ -1,0 +1,34 @@
+# A second reading of the tests that changed for 0.4
+
+An author who changes a test to suit a fix can hide a defect without meaning to. So an independent model, which wrote none of the code, read every existing test, checker and planted bug that changed or went. The verdicts are model-labelled, and come from reading unless a run is named.
+
+## Looser
+
+| Change | Does it hide a defect? |
+|---|---|
+| `creep` weather: a standstill is allowed, and ends its seed | **Yes.** Left to go on, [2 of 12,000 seeds fail the peer of a lone machine](bugs/x23-creeping-link-fails-living-peer.md). Standstills had no limit either. Now 95 of 1,200 may stand still (64 do), and 8 may fail beside another machine, not 12 (2 do) |
+| `creep`: any TCP acknowledgement puts the checker's deadline off | Only lateness. It is wider than the origin's rule, which needs a deep queue, and was widened after 5 seeds were up to 15 ms late. `creep` has no faults, and no other weather has the excuse |
+| `--holds`: one held endpoint excuses every origin's standstill, and may hang up any lane | It could hide a neighbour that waits for a held one. Runs without that flag are as before |
+| Movers: bytes out of order, pins under a pull or loan, a hang-up under a pull | No. Each needs a mover, and every byte and pin is still accounted for |
+| The planted bug `loans-never-confirmed` is gone | No. `AGetKeepsItsFenceUntilItsPullEndsAndIsThenConfirmed` requires that probe |
+| `AndThatLaneWaitsForNoTurn`: 60 to 70 dials a second, for 4 to 7 | No. That is the fix, and the other lanes now have a limit |
+| Five Mooncake tests probe, take the new name, or expect a refusal | No. They allow fewer writes to land. Senders that relied on the old rule must change, as the upgrade steps say |
+| `page_faults_test.cpp` waits for a tick before its fault | It steps over the 10 ms in which a displaced handler is not yet back. That is a known issue, with no test |
+| mpi4py's tests lower the thread level or pass the override | No. The default is refused, and a test requires that |
+
+## As strict, or stricter
+
+- `test_a_replaced_engine_gets_no_write_after_two_restores` was changed after it failed, but its scene is the old one: all 20 writes reach the old engine. It passed 3 runs of 3, and failed 3 of 3 once the successor's wait ignored restores. A notice can slip in before the fault is injected, which cost one write 2.7 s and changed no verdict.
+- `BrokenDevice` and `HungCopy` required a reset's wrong `ok`, and now require the error. Both ways of going on are still checked.
+- `Learning` has lost its wait, `SaturationTimed` is back at 2,250 ms, and the gate fails if a release history is not judged.
+- The bottleneck, schedule and other race tests follow the new calls, with no limit changed. So do the fuzzers and the engines' stand-ins.
+- Each other known issue whose test went has a required one. The siege's pinned seeds moved, and only show a known issue.
+
+## The histories
+
+NIXL's history had been eased twice. To retry a call that raised is sound, since such a call sends nothing, and a repeat would be caught. But it allowed two raises for each batch of losses, judged none for a dead target, and **required none**, though the promise is that nothing arrives after a loss that was not told.
+
+Now a call raises at most once, and only if the last one to that name is in doubt, and nothing arrives after a sure loss without a raise between. A history with 23,096 raises keeps both rules. With its raises deleted, it breaks the second 29,033 times.
+The old forgery planted five raises, which a node with enough predecessors excused. The new ones bring their own predecessor.
+
+The Python history excused a write for a dead process if its sender had never used that buffer. That excuse is gone.
