@@ -371,9 +371,10 @@ class OriginNode::Outbound final : public Task {
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure() && !may_hedge_a_pull) {
       // An extra stream is closed as soon as it is spent or silent.
-      // So is a lane that a ration does not cover, once the work is done.
+      // So is a lane that a ration does not cover, once the work is done, and a held fallback.
       const bool spare =
-          (world_.scenario.ration.one_lane || node_.in_throng_) && !origin_.is_waiting();
+          origin_.is_set_aside() ||
+          ((world_.scenario.ration.one_lane || node_.in_throng_) && !origin_.is_waiting());
       world_.require(!was_up || channel_.is_extra() || spare, Checker::spurious,
                      "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
@@ -480,6 +481,7 @@ void OriginNode::cancel() {
 }
 
 void OriginNode::submit() {
+  tempt_holder();
   if (!origin_.is_waiting()) {
     deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();

@@ -65,9 +65,11 @@ class OriginNode {
  private:
   class Outbound;
   class Timer;
+  class Holder;
 
   [[nodiscard]] std::size_t network_lane(std::size_t lane) const;
   void learn_lanes();
+  void tempt_holder();
   /// False if memory ran out in the call, and the origin has been abandoned.
   template <typename Call>
   bool attempt(Call call);
@@ -95,6 +97,7 @@ class OriginNode {
   Instant stalled_until_{};
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Task> holder_;
   std::vector<std::unique_ptr<Outbound>> connections_;
   std::size_t open_connections_ = 0;
   std::array<protocol::JoinBackoff, kMaxLanes> join_backoffs_;

@@ -255,8 +255,9 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
   Random random(seed);
   // Drawn in any case, so that a seed which has the chosen weather anyway gives the same run.
   const Weather weather = choices.weather.value_or(Scenario::draw_weather(random));
-  const Scenario scenario = choices.nodes == 0 ? Scenario::draw(weather, random)
-                                               : Scenario::port_failure(choices.nodes, random);
+  Scenario scenario = choices.nodes == 0 ? Scenario::draw(weather, random)
+                                         : Scenario::port_failure(choices.nodes, random);
+  scenario.holds = choices.holds;
   if (choices.trace) fmt::print("seed {}: ", seed);
   Outcome outcome = run(scenario, random, choices.trace);
   if (!outcome.violation) {

@@ -20,6 +20,7 @@ struct Arguments {
   Traffic traffic;
   std::string limit = "packets";
   double split_s = 3;
+  double lead_in_s = 3;
   bool timeline = false;
   std::string json_file;
 };
@@ -127,7 +128,11 @@ void add_congestion_scenarios(CLI::App& parent) {
   CLI::App& overload =
       add_scene(parent, "overload", "More handoffs than a link, or the cores, can take", *over);
   add_traffic_flags(overload, *over);
-  overload.callback([over] { report(*over, [&] { return run_overload(complete(*over)); }); });
+  overload.add_option("--lead-in", over->lead_in_s, "Seconds of light load before it")
+      ->check(CLI::Range(0, 60))
+      ->capture_default_str();
+  overload.callback(
+      [over] { report(*over, [&] { return run_overload(complete(*over), over->lead_in_s); }); });
 
   const auto mixed = make(1, 12);
   mixed->traffic.ranks = 32;

@@ -135,13 +135,20 @@ Figures run_partition(const Traffic& traffic, double split_s) {
   return figures;
 }
 
-Figures run_overload(const Traffic& traffic) {
+Figures run_overload(const Traffic& traffic, double lead_in_s) {
   const double capacity = capacity_of(traffic);
-  const Time length = from_seconds(traffic.seconds);
-  const Outcome outcome = play(
-      rig_for(traffic), draw_trains(traffic, capacity * traffic.load, traffic.seconds), length);
+  constexpr double kLightLoad = 0.3;
+  const Time surge_at = from_seconds(lead_in_s);
+  const Time length = surge_at + from_seconds(traffic.seconds);
+  std::vector<Train> trains = draw_trains(traffic, capacity * kLightLoad, lead_in_s);
+  for (Train train : draw_trains(traffic, capacity * traffic.load, traffic.seconds)) {
+    train.due += surge_at;
+    trains.push_back(train);
+  }
+  const Outcome outcome = play(rig_for(traffic), std::move(trains), length);
   Figures figures{{"capacity_per_s", capacity},
-                  {"goodput_share", outcome.goodput(length / 2, length) / capacity}};
+                  {"goodput_share", outcome.goodput((surge_at + length) / 2, length) / capacity},
+                  {"goodput_share_from_start", outcome.goodput(surge_at, length) / capacity}};
   add_totals(figures, outcome, length);
   return figures;
 }

@@ -27,7 +27,8 @@ struct Traffic {
 
 /// The machines are cut off from each other for so long, early in the run.
 [[nodiscard]] Figures run_partition(const Traffic& traffic, double split_s);
-[[nodiscard]] Figures run_overload(const Traffic& traffic);
+/// The load begins after so long at 30%. Goodput is that of its second half.
+[[nodiscard]] Figures run_overload(const Traffic& traffic, double lead_in_s);
 /// The `ranks` send trains of eight blocks to one receiver, each as soon as its last has ended. Two
 /// more nodes send it 32 KiB and 2 MiB, by new endpoints.
 [[nodiscard]] Figures run_mix(const Traffic& traffic);

@@ -26,6 +26,7 @@
 #include "node/regions/region_table.hpp"
 #include "node/roster.hpp"
 #include "node/threads/scheduler.hpp"
+#include "protocol/admission/admission.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/incast.hpp"
 #include "protocol/tuning.hpp"
@@ -58,6 +59,7 @@ struct Context {
   LaneNews news;
   Peers peers;
   protocol::Debts debts;
+  protocol::Admission admission;
   SpareDials spare_dials;
   AnswerDelays delays;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.

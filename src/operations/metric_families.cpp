@@ -122,6 +122,8 @@ void add_gauges(Families& all, const Snapshot& snapshot) {
         snapshot.notifications);
   gauge("held_endpoints", "Endpoints that wait for a peer to read notifications.",
         std::ranges::count(snapshot.endpoints, Held::by_target, &EndpointSnapshot::held));
+  gauge("endpoints_awaiting_admission", "Endpoints whose work this overloaded node holds back.",
+        std::ranges::count(snapshot.endpoints, Held::by_own_node, &EndpointSnapshot::held));
   gauge("endpoints", "Endpoints that are open.", snapshot.endpoints.size());
   gauge("failed_endpoints", "Endpoints that have an error, and await reset().", failed);
   gauge("origins", "Peers' endpoints that this node remembers.", snapshot.origins.size());

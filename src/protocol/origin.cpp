@@ -158,7 +158,7 @@ void Origin::handle_issued(Instant now) {
   const bool widens =
       !dialer_.needs_every_lane() && unsent_bytes_ + flight_bytes() > tuning_.bundle_bytes;
   if (widens) dialer_.widen();
-  if (queue_.waiting() && deadline_ == kNever) {
+  if (is_at_work() && deadline_ == kNever) {
     if (now - known_at_ >= tuning_.session_trusted || queue_.floor() == rejected_)
       doubt_session(now);
     dialer_.target_lag().handle_pause(now - clock_.since());
@@ -277,6 +277,7 @@ Duration Origin::probe_timeout() const {
 }
 
 void Origin::ask_again(Instant now) {
+  if (is_in_grace(now)) return;
   if (now - clock_.since() >= dialer_.target_lag().probe_timeout()) paths_.probe_all(now);
 }
 
@@ -288,7 +289,7 @@ Dialer::Times Origin::times(Instant now, Duration late) const {
 // While a lane that works has been asked nothing, or none works and none has been dialled, the
 // silence is of our own making.
 void Origin::excuse_delay_in_asking(Instant now) {
-  if (!clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
+  if (is_in_grace(now) || !clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
   const auto is_asked = [](const Path& path) {
     return path.works() &&
            (path.current->output.is_blocked() || path.current->owed_since() != kNever);
@@ -303,7 +304,10 @@ void Origin::excuse_delay_in_asking(Instant now) {
 }
 
 void Origin::tend_lanes(Instant now, Duration late) {
+  if (is_set_aside()) return;
   ++questions_;  // Heartbeats come by the clock, while work waits.
+  if (is_in_grace(now)) return;
+  if (grace_ > 0ns && !has_channels() && !dialer_.needs_every_lane()) dialer_.narrow();
   // While the peer says nothing at all, no other connection would do better.
   if (now - stuck_since() >= kTcpRecovery && now - clock_.unexcused_since() < kTcpRecovery / 2) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
@@ -328,7 +332,8 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
-  deadline_ = now + (is_paced() ? kSlowestTick : std::min(wait, kSlowestTick));
+  deadline_ =
+      now + (is_paced() ? kSlowestTick : std::min(std::max<Duration>(wait, grace_), kSlowestTick));
   for (const Path& path : paths_.all()) {
     if (path.pacer.is_delayed()) deadline_ = std::min(deadline_, now + path.pacer.delay_left());
   }
@@ -348,6 +353,7 @@ void Origin::follow_up(OriginChannel* running) {
   if (queue_.waiting()) {
     if (queue_.cut_end() < queue_.floor()) queue_.clear_the_way(in_use());
     invite_lanes(running);
+    if (is_set_aside() && deadline_ != kNever) stand_still();
   } else {
     deadline_ = kNever;
   }
@@ -373,17 +379,17 @@ void Origin::retire() {
 }
 
 void Origin::disconnect() {
-  if (idle()) hang_up_all();
+  if (idle() || is_set_aside()) hang_up_all();
 }
 
 void Origin::yield(Instant now) {
-  if (!queue_.waiting()) return disconnect();
+  if (!is_at_work()) return disconnect();
   dialer_.yield(now);
 }
 
 Usage Origin::usage() const {
-  Usage usage{.used_at = idle() ? clock_.since() : kNever};
-  if (queue_.waiting()) usage.unheard_from = dialer_.unheard_from(clock_.since());
+  Usage usage{.used_at = idle() || is_set_aside() ? clock_.since() : kNever};
+  if (is_at_work()) usage.unheard_from = dialer_.unheard_from(clock_.since());
   usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
   for (const auto& channel : paths_.channels()) {
     usage.connections += channel->is_closed() || channel->dial.is_queued() ? 0 : 1;
@@ -435,6 +441,7 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
   };
   snapshot.fence_waits = fence_timer_.waits();
   if (is_held()) snapshot.held = Held::by_target;
+  if (is_set_aside()) snapshot.held = Held::by_own_node;
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 

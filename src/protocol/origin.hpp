@@ -122,6 +122,29 @@ class Origin {
   }
   void handle_issued(Instant now);
 
+  // origin_hold.cpp: admission. None of these takes memory.
+  /// Nothing new leaves, beyond the end of a block that has begun to.
+  void hold();
+  /// True if it was held. If it has work, handle_issued() must follow.
+  [[nodiscard]] bool release();
+  /// It is held, and all that has left is settled. So it has no timer, and dials nothing.
+  [[nodiscard]] bool is_set_aside() const { return queue_.floor() >= held_from_ && has_work(); }
+  /// For the target.
+  [[nodiscard]] bool has_work() const { return queue_.waiting(); }
+  [[nodiscard]] bool has_bulk() const { return unsent_bytes_ > tuning_.bundle_bytes; }
+  /// Issued, and not settled.
+  [[nodiscard]] std::uint64_t open_bytes() const { return unsent_bytes_ + flight_bytes(); }
+  /// Ever, headers included. It wraps.
+  [[nodiscard]] std::uint32_t settled_bytes() const { return settled_bytes_; }
+  /// Its node is overloaded, and answers take up to so long. Until a silence has, it keeps to the
+  /// one question that it has asked: more would only join the same queue. Zero ends that.
+  void set_grace(Duration grace) { grace_ = std::chrono::ceil<decltype(grace_)>(grace); }
+  [[nodiscard]] bool is_connected() const { return paths_.any_up(); }
+  /// When the floor last rose, or work began to wait.
+  [[nodiscard]] Instant moved_at() const { return progress_at_; }
+  /// When anything last came by a connection that it still has, even a step of a handshake.
+  [[nodiscard]] Instant heard_at() const;
+
   // For a driver that stages requests for a device, by the queue's calls for that.
   [[nodiscard]] EndpointQueue& queue() { return queue_; }
   [[nodiscard]] Sequence unsent() const { return unsent_; }
@@ -231,9 +254,7 @@ class Origin {
   [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
   /// More waits to be sent than a lane takes at once.
-  [[nodiscard]] bool has_backlog() const {
-    return !failure_ && unsent_bytes_ > tuning_.bundle_bytes;
-  }
+  [[nodiscard]] bool has_backlog() const { return !failure_ && has_bulk() && unsent_ < held_from_; }
   /// Which bulk puts the driver would rather lend than copy.
   enum class Lending : std::uint8_t { none, trains, all };
   void set_lending(Lending lending) { lending_ = lending; }
@@ -248,11 +269,11 @@ class Origin {
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return queue_.waiting() && (now - clock_.since() >= kLapse || !paths_.any_up());
+    return is_at_work() && (now - clock_.since() >= kLapse || !paths_.any_up());
   }
   /// Work has waited so long that what comes next may be a failover.
   [[nodiscard]] bool is_overdue(Instant now) const {
-    return queue_.waiting() && now - stuck_since() >= kLapse;
+    return is_at_work() && now - stuck_since() >= kLapse;
   }
   /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
   [[nodiscard]] std::uint64_t unsent_pieces() const {
@@ -327,6 +348,11 @@ class Origin {
   void set_deadline(Instant now);
   /// A pacing delay that the target has asked for is no sign of trouble.
   [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
+
+  // origin_hold.cpp.
+  [[nodiscard]] bool is_at_work() const { return has_work() && !is_set_aside(); }
+  void stand_still();
+  [[nodiscard]] bool is_in_grace(Instant now) const;
 
   // origin_identity.cpp: whose the work is, and writes in doubt.
   /// Writes had left for that process when their era failed, and no reset has been answered since.
@@ -468,6 +494,7 @@ class Origin {
 
   // Sending.
   Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
+  Sequence held_from_ = Sequence::none;
   std::uint64_t unsent_bytes_ = 0;
   std::uint64_t fallback_bytes_ = 0;
   std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
@@ -476,6 +503,8 @@ class Origin {
   Stripe stripe_;                    // The block that the lanes are sharing out.
   Rate pace_{0};                     // At which work has been settling since it began to wait.
   std::uint32_t advances_ = 0;
+  std::uint32_t settled_bytes_ = 0;
+  std::chrono::duration<std::uint16_t, std::milli> grace_{};
   std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
   Instant progress_at_{};  // Or when work began to wait.

@@ -196,7 +196,8 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   channel.arrivals = SilenceClock::Arrivals(now);
   dialer_.handle_welcome(channel, *welcome, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
-  if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting())
+  if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting() &&
+      grace_ == 0ns)
     paths_.probe_all(now);
   // A target that is still working through our bytes is alive. A reset's completion is progress.
   if ((channel.is_closed() && busy) || completes_reset) clock_.restart(now);
@@ -343,6 +344,7 @@ void Origin::settle(Instant now) {
     detector_.handle_settled(*channel, *newest, now);
     dialer_.handle_delivered(*channel, *newest);
   }
+  settled_bytes_ += static_cast<std::uint32_t>(settled_bytes);
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.
     Duration wait = now - std::exchange(progress_at_, now);

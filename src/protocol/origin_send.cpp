@@ -66,8 +66,9 @@ Range Origin::next_run() {
   }
   queue_.cut(unsent_ + tuning_.cut_ahead_pieces);
   if (unsent_ < queue_.cut_end() && unsent_ >= queue_.floor()) head_for(queue_[unsent_]);
-  const Range run{
-      unsent_, std::min({queue_.cut_end(), rejected_, queue_.floor() + tuning_.window_operations})};
+  if (unsent_ >= held_from_) return {};
+  const Range run{unsent_, std::min({queue_.cut_end(), rejected_, held_from_,
+                                     queue_.floor() + tuning_.window_operations})};
   if (flight_bytes() > 0 && window_room() == 0) {
     STILE_RARE("origin: window full");
     if (!owes_flush() && takers_beyond_window(unsent_).none()) {

@@ -1,5 +1,6 @@
 // Many cold endpoints behind one link that passes only so many packets a second. Their dials must
 // not feed the queue that makes them late (journal/one-dial-schedule.md).
+#include "protocol/admission/turn.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -13,16 +14,24 @@ class Bottleneck {
   /// Toward the target, for an endpoint that needs one connection.
   static constexpr int kUsualPackets = 7;
 
-  explicit Bottleneck(int percent_busy)
-      : packet_time_(kBetweenEndpoints * percent_busy / 100 / kUsualPackets) {}
+  explicit Bottleneck(int percent_busy) { set_load(percent_busy); }
 
+  /// By slowing the link.
+  void set_load(int percent_busy) {
+    packet_time_ = kBetweenEndpoints * percent_busy / 100 / kUsualPackets;
+  }
+
+  /// From now on endpoints begin so much more often, or less, than the link was made for.
+  void scale_arrivals(int percent) { gap_ = kBetweenEndpoints * 100 / percent; }
+  /// From now on a SYN is lost if it would have to wait for longer.
+  void limit_queue(Duration longest) { longest_queue_ = longest; }
   /// From now on each endpoint begins with a reset.
   void reset_first() { resets_ = true; }
   /// New endpoints keep beginning meanwhile.
   void run(Duration time) {
     for (const Instant until = now_ + time; now_ < until;) {
       begin(pairs_.emplace_back());
-      advance(kBetweenEndpoints);
+      advance(gap_);
     }
   }
   /// The same, while every other one is cut off from its peer.
@@ -50,6 +59,22 @@ class Bottleneck {
       return pair.from.origin.failure() && pair.began_at + kPeerDeadline >= healed_at_ + to_spare;
     });
   }
+  [[nodiscard]] std::ptrdiff_t failed() const {
+    return std::ranges::count_if(
+        pairs_, [](const Pair& pair) { return pair.from.origin.failure().has_value(); });
+  }
+  /// Of those that have yet to end.
+  [[nodiscard]] Duration longest_wait() const {
+    const auto oldest = std::ranges::find(pairs_, kNever, &Pair::ended_at);
+    return oldest != pairs_.end() ? now_ - oldest->began_at : 0ns;
+  }
+  /// In the last so much time, as a percentage of what the link would carry with no packet wasted.
+  [[nodiscard]] std::int64_t goodput(Duration last) const {
+    const auto done = std::ranges::count_if(pairs_, [&](const Pair& pair) {
+      return pair.ended_at > now_ - last && pair.ended_at <= now_ && !pair.from.origin.failure();
+    });
+    return 100 * done * kUsualPackets * packet_time_ / last;
+  }
   [[nodiscard]] Duration queue_time() const { return std::max(free_at_[0], now_) - now_; }
   [[nodiscard]] bool each_success_was_applied_once() const {
     return std::ranges::all_of(pairs_, [](const Pair& pair) {
@@ -59,11 +84,28 @@ class Bottleneck {
 
  private:
   static constexpr Duration kDelay = 100us;
+  static constexpr std::size_t kCards = 5;
   enum class Way : std::uint8_t { out, back };
   struct Connection {
     TargetEnd* far = nullptr;
     Instant syn_at{};
     bool is_open = false;  // At the origin's end.
+  };
+  struct Pair;
+  class PairsTurn final : public Turn {
+   public:
+    PairsTurn(Bottleneck& link, Pair& pair, Admission& admission)
+        : Turn(pair.from.origin, admission, PeerKey{link.pairs_.size()}),
+          link_(link),
+          pair_(pair) {}
+
+   private:
+    void handle_placed() noexcept override {
+      link_.at(link_.now_, pair_, [this] { link_.take_turn(pair_); });
+    }
+
+    Bottleneck& link_;
+    Pair& pair_;
   };
   struct Pair {
     OriginRig from;
@@ -71,7 +113,10 @@ class Bottleneck {
     std::deque<Connection> connections;  // One for each of from.ends.
     QueueGauge* gauge = nullptr;         // Its node's.
     QueueGauge::Machine machine{};       // Its peer's.
+    PeerKey card{};                      // Which several peers share.
+    std::optional<PairsTurn> turn;
     Instant began_at{};
+    Instant ended_at = kNever;
     Instant timer = kNever;
     bool is_across = false;
   };
@@ -98,18 +143,26 @@ class Bottleneck {
     pair.is_across = pairs_.size() % 2 == 0;
     pair.from.dials_every_lane = pair.from.challenged = false;
     pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
+    pair.card = PeerKey{pairs_.size() % kCards};
+    pair.turn.emplace(*this, pair, admissions_.at(pairs_.size() / 2 % admissions_.size()));
     at(now_, pair, [&pair, this] {
       heed_queues(pair);
       if (resets_) pair.from.origin.reset({});
       pair.from.add(1);
+      pair.turn->follow(now_);
       pair.from.send();
     });
+  }
+  void take_turn(Pair& pair) {
+    heed_queues(pair);
+    if (pair.turn->follow(now_)) pair.from.send();
   }
 
   void send_syn(Pair& pair, OriginEnd& near, Connection& connection) {
     if (near.is_closed() || connection.is_open) return;
     connection.syn_at = now_;
     at(now_ + 1s, pair, [&, this] { send_syn(pair, near, connection); });
+    if (queue_time() > longest_queue_) return;
     send(pair, Way::out, 1, [&, this] {
       send(pair, Way::back, 1, [&, this] { handle_syn_ack(pair, near, connection); });
     });
@@ -121,6 +174,7 @@ class Bottleneck {
     pair.gauge->observe({pair.machine, near.lane}, round_trip, now_,
                         pair.from.origin.may_only_be_longer(near.channel->lane, round_trip));
     heed_queues(pair);
+    pair.turn->handle_connected(pair.card, now_ - near.channel->dial.began_at(), round_trip, now_);
     pair.from.origin.handle_connected(*near.channel, now_);
     send(pair, Way::out, 2, [&, this] {
       send(pair, Way::back, 2, [&] {
@@ -132,6 +186,8 @@ class Bottleneck {
 
   void follow_up(Pair& pair) {
     pair.from.run();
+    if (pair.turn->is_unsettled()) pair.turn->settle(now_);
+    if (pair.from.origin.idle()) pair.ended_at = std::min(pair.ended_at, now_);
     for (std::size_t index = 0; index < pair.from.ends.size(); ++index) {
       OriginEnd& near = pair.from.ends[index];
       if (index == pair.connections.size()) send_syn(pair, near, pair.connections.emplace_back());
@@ -141,7 +197,7 @@ class Bottleneck {
     pair.timer = pair.from.origin.deadline();
     at(pair.timer, pair, [&, this] {
       if (now_ >= pair.timer) pair.timer = kNever;
-      heed_queues(pair);
+      take_turn(pair);
       pair.from.origin.handle_timeout(now_);
     });
   }
@@ -157,8 +213,10 @@ class Bottleneck {
       });
     }
     if (far != nullptr && !far->written.empty()) {
-      send(pair, Way::back, 1,
-           [&, bytes = std::exchange(far->written, {})] { pair.from.tell(near, bytes); });
+      send(pair, Way::back, 1, [&, bytes = std::exchange(far->written, {})] {
+        pair.from.tell(near, bytes);
+        if (!near.is_closed()) pair.turn->handle_read(*near.channel, [&] { return pair.card; });
+      });
     }
     if (near.is_closed() && std::exchange(connection.is_open, false)) {
       send(pair, Way::out, 1, [&] {
@@ -167,15 +225,18 @@ class Bottleneck {
     }
   }
 
-  const Duration packet_time_;
+  Duration packet_time_{};
   Instant now_ = Instant{} + 1h;
+  Duration gap_ = kBetweenEndpoints;
   Instant healed_at_{};
+  Duration longest_queue_ = Duration::max();
   std::array<Instant, 2> free_at_{};  // By Way.
   bool is_split_ = false;
   bool resets_ = false;
   std::array<QueueGauge, 16> gauges_;
-  std::deque<Pair> pairs_;
+  std::vector<Admission> admissions_ = std::vector<Admission>(gauges_.size());
   std::multimap<Instant, std::pair<Pair*, Action>> events_;
+  std::deque<Pair> pairs_;  // Last, since a turn that ends may wake another.
 };
 
 void expect_to_recover(int percent_busy, Duration split) {
@@ -217,6 +278,25 @@ TEST(ASplitThatHeals, NorIfAllBeginWithAReset) {
   expect_to_drain(std::move(link));
 }
 
+void expect_to_catch_up(int percent_busy, Duration split, Duration within) {
+  Bottleneck link(percent_busy);
+  link.run(1s);
+  link.split(split);
+  link.run(within);
+  EXPECT_LT(link.longest_wait(), 250ms) << "after a split of " << split / 1ms << " ms";
+  link.advance(3s);
+  EXPECT_EQ(link.failed_with(2s), 0);
+  EXPECT_TRUE(link.each_success_was_applied_once());
+}
+
+TEST(ASplitThatHeals, IsCaughtUpWithInFiveSecondsAtHalfLoad) {
+  for (const Duration split : {1200ms, 3000ms, 10'000ms}) expect_to_catch_up(50, split, 5s);
+}
+
+TEST(ASplitThatHeals, IsCaughtUpWithInTwentyFiveSecondsAtFourFifths) {
+  for (const Duration split : {1200ms, 3000ms, 10'000ms}) expect_to_catch_up(80, split, 25s);
+}
+
 // See journal/bugs/healed-split-overloads-a-link.md.
 TEST(ASplitThatHeals, KnownIssueOnABusyLinkSomeWhoMetItsEndFailInItsBacklog) {
   Bottleneck link(40);
@@ -233,6 +313,38 @@ TEST(ASplitThatHeals, KnownIssueOnANearlyFullLinkItsBacklogKeepsTheQueueFull) {
   link.run(1s);
   EXPECT_GT(link.queue_time(), 500ms);
   EXPECT_GT(link.failed_with(100ms), 0);
+}
+
+void expect_to_bear(int percent_busy) {
+  Bottleneck link(100);
+  link.limit_queue(200ms);
+  link.scale_arrivals(30);
+  link.run(5s);
+  link.scale_arrivals(percent_busy);
+  link.run(10s);
+  EXPECT_GE(link.goodput(5s), 85);
+  link.advance(60s);
+  EXPECT_EQ(link.failed(), 0);
+  EXPECT_TRUE(link.each_success_was_applied_once());
+}
+
+TEST(AnOverloadedLink, StaysFullOfUsefulWorkAtTwiceItsCapacity) {
+  expect_to_bear(200);
+}
+
+TEST(AnOverloadedLink, AndAtFiveTimes) {
+  expect_to_bear(500);
+}
+
+// See journal/bugs/smallest-windows-overflow-a-queue.md.
+TEST(AnOverloadedLink, KnownIssueIfOneContactFromEachNodeOverflowsItsQueueLivePeersFail) {
+  Bottleneck link(30);
+  link.limit_queue(200ms);
+  link.run(3s);
+  link.set_load(500);
+  link.run(10s);
+  link.advance(60s);
+  EXPECT_GT(link.failed(), 0);
 }
 
 }  // namespace

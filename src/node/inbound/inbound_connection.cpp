@@ -99,6 +99,12 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     got = read(turn);
+    // After a pause the first bytes earn a heartbeat. If the rest is here too, one packet will do.
+    if (round == 0 && got == Step::all && turn.bulk_bytes == 0 &&
+        began - channel_->acknowledged_at >= protocol::kHeartbeat) {
+      turn.moved_bytes = true;
+      continue;
+    }
     if ((owes_ && !write(turn)) || link_->failure()) return {.over = true};
     turn.moved_bytes |= got == Step::some || got == Step::all;
     turn.again = got == Step::all || woken_;

@@ -118,7 +118,21 @@ Instant Outbound::put_off_timer(Instant at) noexcept {
   return timer_ = std::min(origin_.deadline(), trim_at_);
 }
 
+void Outbound::start_work(Instant now) {
+  if (!origin_.is_waiting() && !origin_.is_set_aside()) {
+    // One that is connected has measured its own peer.
+    origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
+    heed_queue(now);
+    seeker().begin_to_wait(now);
+  }
+  origin_.handle_issued(now);
+}
+
 void Outbound::keep_time(Instant now) {
+  if (turn_ && turn_->follow(now)) {
+    start_work(now);
+    trim_at_ = std::min(trim_at_, trim_time(now));
+  }
   if (now >= origin_.deadline()) {
     const Duration worked = IoThread::worked_since(origin_.deadline());
     origin_.set_denied(has_been_denied());
@@ -131,10 +145,11 @@ void Outbound::keep_time(Instant now) {
     judge_pace(now);
   }
   if (now >= trim_at_) {
-    trim_at_ = origin_.idle() ? kNever : trim_time(now);
+    trim_at_ = origin_.idle() || origin_.is_set_aside() ? kNever : trim_time(now);
     origin_.trim();
     submissions_.trim();
     if (origin_.idle()) issue_times_.clear();
+    if (origin_.idle()) turn_.reset();
     commands_.shrink_to_fit();
     if (flooded_ && origin_.idle()) context_->queues->handle_freed();
     flooded_ &= !origin_.idle();
@@ -143,9 +158,11 @@ void Outbound::keep_time(Instant now) {
 }
 
 void Outbound::judge_pace(Instant now) {
-  if (!origin_.is_waiting() || origin_.failure()) return submissions_.set_pace(Pace::prompt);
+  const Instant unmoved_since =
+      origin_.is_waiting() ? origin_.unmoved_since() : awaits_admission_since();
+  if (unmoved_since == kNever || origin_.failure()) return submissions_.set_pace(Pace::prompt);
   const Instant issued_at = issue_times_.oldest(origin_.retired());
-  submissions_.set_pace(QueueBudget::pace_of(origin_.unmoved_since(), issued_at, now));
+  submissions_.set_pace(QueueBudget::pace_of(unmoved_since, issued_at, now));
 }
 
 protocol::Seeker Outbound::seeker() {
@@ -234,13 +251,10 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
-    if (!origin_.is_waiting()) {
-      // One that is connected has measured its own peer.
-      origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
-      heed_queue(now);
-      seeker().begin_to_wait(now);
-    }
-    origin_.handle_issued(now);
+    if (!turn_ && origin_.has_work())
+      turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name());
+    if (turn_) turn_->follow(now);
+    start_work(now);
     recall_lanes();
     health_.note_work(now);
     // Light use must not keep a flood's buffers for ever.
@@ -248,6 +262,7 @@ bool Outbound::ingest(Instant now) {
     if (floods || !flooded_) trim_at_ = trim_time(now);
     flooded_ |= floods;
     if (!origin_.failure()) issue_times_.note(first, issued_at, origin_.retired());
+    if (origin_.is_set_aside()) judge_pace(now);
   }
   // With a backlog, new requests would only join it. The lanes collect them as
   // they work it off, and if they are stuck, the origin's timer does.
@@ -336,6 +351,7 @@ Outbound::Access::~Access() {
   protocol::Origin& origin = outbound_.origin_;
   if (unwinding_) origin.abandon();
   if (outbound_.stager_) outbound_.stager_->advance();
+  if (outbound_.turn_ && outbound_.turn_->is_unsettled()) outbound_.turn_->settle(clock_now());
   Signals signals;
   while (protocol::OriginChannel* channel = origin.poll_wakeup()) {
     try {

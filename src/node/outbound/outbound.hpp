@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "node/admission/endpoint_turn.hpp"
 #include "node/completions.hpp"
 #include "node/context.hpp"
 #include "node/outbound/failure_report.hpp"
@@ -77,7 +78,15 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
       if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
+      if (outbound_.turn_)
+        outbound_.turn_->handle_read(
+            channel, [&] { return EndpointTurn::card_of(peer_lanes().socket(channel.lane)); });
       if (outbound_.lanes_.has_restored_for_silence()) outbound_.drop_restored_lanes(channel);
+    }
+    void note_connected(const SocketAddress& to, Duration took, Duration round_trip,
+                        Instant now) const {
+      if (outbound_.turn_ && !to.is_loopback())
+        outbound_.turn_->handle_connected(EndpointTurn::card_of(to), took, round_trip, now);
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
       if (outbound_.origin_.may_be_overtaken(channel)) return;  // The later dial will tell.
@@ -175,6 +184,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void issue(protocol::Request& request);
   [[nodiscard]] bool has_bare_key(const protocol::Request& request) const;
   void refuse(const Command& command);
+  [[nodiscard]] Instant awaits_admission_since() const {
+    return turn_ ? turn_->held_since() : kNever;
+  }
+  void start_work(Instant now);
   void keep_time(Instant now);
   void judge_pace(Instant now);
   [[nodiscard]] protocol::Seeker seeker();
@@ -233,7 +246,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   protocol::Seeker::Part part_;
   std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;
-  std::unique_ptr<Stager> stager_;  // From the first request that has a device.
+  std::unique_ptr<EndpointTurn> turn_;  // Apart, since most endpoints are idle.
+  std::unique_ptr<Stager> stager_;      // From the first request that has a device.
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;

@@ -145,6 +145,7 @@ void OutboundConnection::note_connected() {
   const Duration took = now - channel_.dial.began_at();
   const lanes::Socket& socket = link_->stream().socket();
   const Duration round_trip = took < protocol::kFabricGrace ? took : socket.round_trip();
+  origin.note_connected(dialled_, took, round_trip, now);
   // The kernel may have no measure of a dial that it had to repeat.
   if (round_trip > Duration() && leaves_the_machine()) {
     const Address& peer = origin.peer_lanes().address();

@@ -59,7 +59,7 @@ FailureReport Outbound::failure_report() const {
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
           .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),
-          .is_held = origin_.held_since() != kNever,
+          .is_held = origin_.held_since() != kNever || origin_.is_set_aside(),
           .writes_expire_at = origin_.writes_expire_at()};
 }
 

@@ -139,7 +139,7 @@ EndpointSnapshot Outbound::describe() const {
   snapshot.peer = lanes_.address();
   origin_.describe(snapshot);
   const Instant now = clock_now();
-  snapshot.held_for = now - std::min(now, origin_.held_since());
+  snapshot.held_for = now - std::min({now, origin_.held_since(), awaits_admission_since()});
   snapshot.queued_operations += submissions_.size() + commands_.size() - taken_;
   health_.describe(snapshot, now);
   std::vector<ports::Partner> expected;

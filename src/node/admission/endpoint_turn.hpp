@@ -1,0 +1,38 @@
+// An endpoint's turn at the node's admission, joined to its task and to its peer's addresses.
+#pragma once
+
+#include <span>
+
+#include "lanes/record.hpp"
+#include "node/threads/task.hpp"
+#include "protocol/admission/turn.hpp"
+#include "stile/address.hpp"
+
+namespace stile::node {
+
+class EndpointTurn final : public protocol::Turn {
+ public:
+  /// `peer` is any socket that tells the peer from others.
+  EndpointTurn(Task& task, protocol::Origin& origin, protocol::Admission& admission,
+               const SocketAddress& peer)
+      : Turn(origin, admission, key_of(peer, true)), task_(task) {}
+
+  /// A machine's ranks are equally far away. But on loopback each port may be a relay to anywhere.
+  [[nodiscard]] static protocol::PeerKey card_of(const SocketAddress& lane) {
+    return key_of(lane, lane.is_loopback());
+  }
+
+ private:
+  [[nodiscard]] static protocol::PeerKey key_of(const SocketAddress& socket, bool with_port) {
+    constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
+    const std::uint64_t sum = lanes::checksum(std::as_bytes(std::span(socket.ip)));
+    const std::uint64_t mixed = (sum + (with_port ? socket.port : 0)) * kOdd;
+    return protocol::PeerKey{mixed ^ mixed >> 29U};
+  }
+
+  void handle_placed() noexcept override { task_.wake(); }
+
+  Task& task_;
+};
+
+}  // namespace stile::node

@@ -1,0 +1,134 @@
+// Which of a node's endpoints may be at work, while the node is overloaded.
+//
+// Work that starts regardless makes answers late, late answers make retries, and retries make more
+// work. So each kind of work has a window of places, and a line for them. While a window has no
+// limit, nothing is counted and nobody comes here for a place.
+//
+// Any thread may call, with an endpoint's lock held. Nothing here takes memory.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "protocol/admission/base_delays.hpp"
+#include "protocol/admission/line.hpp"
+#include "protocol/admission/window.hpp"
+
+namespace stile::protocol {
+
+/// Apart, so that short work never waits for a train's place, nor connected peers for strangers.
+enum class Work : std::uint8_t {
+  contact,  ///< Short work that needs a connection first: a first contact, a lookup or a reset.
+  message,  ///< Short work that has one.
+  train,
+};
+
+/// An endpoint's claim to a place.
+class Ticket : public Waiter {
+ public:
+  enum class State : std::uint8_t { none, waiting, placed };
+
+  Ticket() = default;
+  Ticket(const Ticket&) = delete;
+  Ticket& operator=(const Ticket&) = delete;
+
+  /// Only its turning from `waiting` to `placed` is another thread's doing.
+  [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
+  /// What it was last asked for.
+  [[nodiscard]] Work work() const { return work_; }
+
+ protected:
+  ~Ticket() = default;
+  /// It has been placed. This is called under the admission's lock, and must only wake its driver.
+  virtual void handle_placed() noexcept = 0;
+
+ private:
+  friend class Admission;
+
+  std::atomic<State> state_{State::none};
+  Work work_{};
+};
+
+class Admission {
+ public:
+  struct Sample {
+    enum class Of : std::uint8_t {
+      connect,  ///< As the kernel has measured it. It may be prompt though the peer is far behind.
+      answer,   ///< To a hello, a probe or work.
+      /// What a bundle takes at a train's pace. A link with a short queue shows that it is
+      /// overloaded by loss, and so by this, while its round trips stay short.
+      bundle,
+    };
+    Of of{};
+    Work work{};
+    PeerKey peer{};
+    PeerKey card{};  ///< That the answer came from.
+    Duration took{};
+  };
+
+  // These take no lock.
+  [[nodiscard]] bool is_limited(Work work) const { return gate(work).is_limited; }
+  /// If not, a prompt answer is of little interest.
+  [[nodiscard]] bool is_wary(Work work) const { return gate(work).is_wary; }
+  [[nodiscard]] Duration timeout(Work work) const { return gate(work).timeout; }
+  /// As in Window, or zero if answers meet no queue.
+  [[nodiscard]] Duration grace(Work work, Instant now) const {
+    return now < gate(work).is_queued_until.load() ? gate(work).grace.load() : 0ns;
+  }
+  /// As in Window.
+  [[nodiscard]] bool is_jammed(Work work, Instant now) const {
+    return now < gate(work).is_jammed_until.load();
+  }
+
+  /// The ticket must be `none`. It stays so if the limit has been lifted meanwhile.
+  void ask(Ticket& ticket, Work work, PeerKey peer, Instant now);
+  /// From the line, or its place.
+  void leave(Ticket& ticket, Instant now);
+  /// The same, since its peer says nothing.
+  void time_out(Ticket& ticket, Instant now);
+  /// Somebody waits for a place.
+  [[nodiscard]] bool is_full(Work work) const { return gate(work).is_full; }
+
+  /// Returns the answer's delay, or the whole round trip if that is not known.
+  Duration observe(const Sample& sample, Instant now);
+  /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
+  void observe_dial(PeerKey card, Duration took, Instant now);
+
+ private:
+  struct Gate {
+    explicit Gate(Duration onset) : window(onset) {}
+
+    // What the window and the line last came to.
+    std::atomic<bool> is_limited{false};
+    std::atomic<bool> is_wary{false};
+    std::atomic<bool> is_full{false};
+    std::atomic<Duration> timeout{};
+    std::atomic<Duration> grace{};
+    std::atomic<Instant> is_queued_until{};
+    std::atomic<Instant> is_jammed_until{};
+
+    Window window;
+    Line line;
+    std::size_t placed = 0;
+  };
+
+  [[nodiscard]] Gate& gate(Work work) { return gates_[static_cast<std::size_t>(work)]; }
+  [[nodiscard]] const Gate& gate(Work work) const { return gates_[static_cast<std::size_t>(work)]; }
+  [[nodiscard]] std::optional<Duration> delay_in(const Sample& sample, Instant now);
+  void remove(Ticket& ticket);
+  static void serve(Gate& gate, const Ticket* asker, Instant now);
+
+  /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
+  /// long for a bundle has so little of its link that timeouts rule it.
+  static constexpr Duration kOnset = kLapse;
+
+  std::mutex mutex_;
+  std::array<Gate, 3> gates_{Gate(kOnset), Gate(kOnset), Gate(kOnset)};  // By Work.
+  BaseDelays bases_;
+  PeerKey queued_card_{};    // The last that was found behind a queue,
+  Instant queue_seen_at_{};  // and when.
+};
+
+}  // namespace stile::protocol

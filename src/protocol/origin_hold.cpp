@@ -1,0 +1,59 @@
+// Work that its own node holds back, until that has room for it (admission/turn.hpp).
+#include <algorithm>
+#include <utility>
+
+#include "protocol/markers.hpp"
+#include "protocol/origin.hpp"
+
+namespace stile::protocol {
+
+// Half a block is of no use to anybody, so one that has begun to leave is let go, with its add.
+void Origin::hold() {
+  if (held_from_ != Sequence::none) return;
+  held_from_ = std::max(unsent_, queue_.floor());
+  if (held_from_ > queue_.floor()) {
+    const Sequence end =
+        std::min(queue_.cut_end(), held_from_ + tuning_.opening_bytes / tuning_.piece_bytes);
+    const auto opens_a_block = [&](Sequence at) {
+      return queue_[at].barrier == at && queue_[at].payload_bytes() > 0;
+    };
+    const auto follows_an_add = [&](Sequence at) {
+      return queue_[Sequence{raw(at) - 1}].payload_bytes() == 0;
+    };
+    while (held_from_ < end && !opens_a_block(held_from_) && !follows_an_add(held_from_))
+      ++held_from_;
+  }
+  if (is_set_aside()) stand_still();
+}
+
+bool Origin::release() {
+  return std::exchange(held_from_, Sequence::none) != Sequence::none;
+}
+
+// All that has left is settled. Its next dial is the first of a new search.
+void Origin::stand_still() {
+  deadline_ = kNever;
+  dialer_.trim();
+  streams_.set_backlog(false, {});
+  if (!paths_.any_up() && !dialer_.needs_every_lane()) dialer_.narrow();
+}
+
+// The search that may have to follow is left time for every lane.
+bool Origin::is_in_grace(Instant now) const {
+  if (grace_ == 0ns || clock_.due_at() - now <= kLastChance) return false;
+  const auto is_asking = [](const auto& each) {
+    return !each->is_closed() && (!each->is_up() || !each->is_silent());
+  };
+  return now - std::max(progress_at_, heard_at()) < grace_ &&
+         std::ranges::any_of(paths_.channels(), is_asking);
+}
+
+Instant Origin::heard_at() const {
+  Instant at{};
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_closed()) at = std::max(at, channel->heard.at());
+  }
+  return at;
+}
+
+}  // namespace stile::protocol

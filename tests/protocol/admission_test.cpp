@@ -1,0 +1,221 @@
+// When a node limits its work, who goes next, and what a held endpoint does meanwhile.
+#include "protocol/admission/turn.hpp"
+#include "rigs.hpp"
+
+namespace stile::protocol {
+namespace {
+
+using Of = Admission::Sample::Of;
+using State = Ticket::State;
+
+constexpr PeerKey kCard{1};
+
+class ANode : public testing::Test {
+ protected:
+  struct Claim final : Ticket {
+    void handle_placed() noexcept override { ++woken; }
+    int woken = 0;
+  };
+
+  /// The answers of so many peers in turn, each to a question that followed the last.
+  void hear(int count, Duration took, int peers = 3, Work work = Work::contact) {
+    const Of of = work == Work::train ? Of::bundle : Of::answer;
+    for (int at = 0; at < count; ++at)
+      admission.observe({of, work, PeerKey(10 + at % peers), kCard, took}, now += took);
+  }
+  void overload(Work work = Work::contact) {
+    hear(1, 1ms);
+    hear(4, 150ms, 3, work);
+    ASSERT_TRUE(admission.is_limited(work));
+  }
+  Claim& ask(std::uint64_t peer) {
+    admission.ask(claims.emplace_back(), Work::contact, PeerKey{peer}, now);
+    return claims.back();
+  }
+  [[nodiscard]] std::ptrdiff_t placed() const {
+    return std::ranges::count(claims, State::placed, &Claim::state);
+  }
+  void TearDown() override {
+    for (Claim& claim : claims) admission.leave(claim, now);
+  }
+
+  Admission admission;
+  Instant now = Instant{} + 1h;
+  std::deque<Claim> claims;
+};
+
+TEST_F(ANode, HasNoLimitWhileAnswersArePrompt) {
+  hear(100, 1ms);
+  EXPECT_EQ(ask(1).state(), State::none);
+  EXPECT_EQ(admission.grace(Work::contact, now), 0ns);
+}
+
+TEST_F(ANode, IsNotOverloadedByTwoSlowPeers) {
+  hear(1, 1ms);
+  hear(100, 900ms, 2);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, NorByPeersThatHaveAlwaysBeenFarAway) {
+  hear(100, 900ms);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, NorByOnePauseHoweverManyAnswersItMadeLate) {
+  hear(1, 1ms);
+  now += 1s;
+  for (std::uint64_t peer = 0; peer < 100; ++peer)
+    admission.observe({Of::answer, Work::contact, PeerKey{peer}, kCard, 1s}, now += 1ms);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, TakesAFarCardForANearOneBehindAQueueIfManyDialsAreLost) {
+  hear(1, 400ms);
+  for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1400ms, now);
+  hear(4, 400ms);
+  EXPECT_TRUE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, LimitsOnlyTheKindOfWorkThatIsLate) {
+  overload(Work::train);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+  EXPECT_FALSE(admission.is_limited(Work::message));
+}
+
+TEST_F(ANode, GivesMorePlacesForPromptAnswersAndFewerForLateOnes) {
+  overload();
+  for (int count = 0; count < 20; ++count) ask(1);
+  EXPECT_EQ(placed(), 1);
+  hear(4, 1ms);
+  EXPECT_EQ(placed(), 5);
+  hear(16, 250ms);
+  for (int at = 0; at < 5; ++at) admission.leave(claims[at], now);
+  EXPECT_EQ(placed(), 1);
+}
+
+TEST_F(ANode, LetsPeersTakeTurns) {
+  overload();
+  for (int count = 0; count < 100; ++count) ask(1);
+  const Claim& other = ask(2);
+  admission.leave(claims[0], now);
+  admission.leave(claims[1], now);
+  EXPECT_EQ(other.state(), State::placed);
+  EXPECT_EQ(other.woken, 1);
+}
+
+TEST_F(ANode, GetsPastAThousandDeadPeersInAFewSeconds) {
+  overload();
+  const Instant began = now;
+  for (std::uint64_t peer = 0; peer < 1000; ++peer) ask(peer);
+  for (const Claim& live = ask(1000); live.state() != State::placed;) {
+    now += admission.timeout(Work::contact);
+    std::vector<Claim*> silent;
+    for (Claim& each : claims) {
+      if (each.state() == State::placed) silent.push_back(&each);
+    }
+    for (Claim* each : silent) admission.time_out(*each, now);
+  }
+  EXPECT_LT(now - began, 3s);
+}
+
+TEST_F(ANode, LiftsItsLimitOnceNothingWaitsAndNothingIsLate) {
+  overload();
+  hear(1, 1ms);
+  now += 1s;
+  EXPECT_EQ(ask(1).state(), State::none);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+}
+
+class AnEndpointOfAnOverloadedNode : public ANode {
+ protected:
+  struct OwnTurn final : Turn {
+    using Turn::Turn;
+    void handle_placed() noexcept override {}
+  };
+
+  /// As a driver does.
+  void drive(Duration time) {
+    for (const Instant until = now + time; now < until; now += kStep) {
+      rig.from.now = rig.to.now = now;
+      if (turn.follow(now)) rig.from.send();
+      rig.from.origin.handle_timeout(now);
+      rig.from.run();
+      if (peer_lives) rig.carry();
+      if (turn.is_unsettled()) turn.settle(now);
+    }
+  }
+  void send() {
+    rig.from.now = rig.to.now = now;
+    turn.follow(now);
+    rig.from.send();
+  }
+  /// With no connection, and the only place taken.
+  void begin_to_wait() {
+    overload();
+    ask(1);
+    rig.from.origin.disconnect();
+    rig.from.run();
+    rig.from.add(1);
+    send();
+  }
+
+  PairRig rig;
+  OwnTurn turn{rig.from.origin, admission, PeerKey{2}};
+  bool peer_lives = true;
+};
+
+TEST_F(AnEndpointOfAnOverloadedNode, NeitherDialsNorFailsWhileItIsHeld) {
+  const std::size_t dials = rig.from.ends.size();
+  begin_to_wait();
+  drive(5s);
+  EXPECT_EQ(rig.from.ends.size(), dials);
+  EXPECT_EQ(rig.from.origin.deadline(), kNever);
+  EXPECT_EQ(rig.from.state().held, Held::by_own_node);
+  admission.leave(claims[0], now);
+  drive(10ms);
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1));
+  EXPECT_EQ(rig.to.counter(), 1U);
+  EXPECT_EQ(turn.state(), State::none);
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInTwoSeconds) {
+  peer_lives = false;
+  begin_to_wait();
+  admission.leave(claims[0], now);
+  const Claim& next = ask(3);
+  drive(admission.timeout(Work::contact) + 1ms);
+  EXPECT_EQ(next.state(), State::placed);
+  drive(1500ms);
+  EXPECT_FALSE(rig.from.origin.failure());
+  drive(100ms);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, LeavesTheLineWhenItIsCancelled) {
+  begin_to_wait();
+  rig.from.origin.cancel();
+  drive(kStep);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::cancelled));
+  EXPECT_FALSE(admission.is_full(Work::contact));
+}
+
+TEST(AnOriginThatIsHeld, SendsNoFurtherBlockUntilItIsReleased) {
+  PairRig rig;
+  rig.from.put_block(0, 'a');
+  rig.from.release_add(1);
+  rig.from.send();
+  rig.from.origin.hold();
+  rig.from.put_block(3, 'b');
+  rig.from.release_add(2);
+  rig.send();
+  rig.advance(3s);
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1));
+  EXPECT_TRUE(rig.to.untouched(3));
+  EXPECT_TRUE(rig.from.origin.release());
+  rig.send();
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1, 2));
+  EXPECT_TRUE(rig.to.holds(5, 'b'));
+}
+
+}  // namespace
+}  // namespace stile::protocol
