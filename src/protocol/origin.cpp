@@ -375,7 +375,7 @@ void Origin::retire() {
   STILE_RARE_IF(in_use < queue_.floor(), "origin: completion waits for a write");
   const std::size_t before = completions_.size();
   queue_.retire(in_use, completions_);
-  completions_owed_ -= completions_.size() - before;
+  completions_owed_ -= static_cast<std::uint32_t>(completions_.size() - before);
 }
 
 void Origin::disconnect() {

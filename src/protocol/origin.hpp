@@ -395,9 +395,9 @@ class Origin {
     Range range;
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
+    PathSet::Mask takers{};
     bool lend = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
-    PathSet::Mask takers{};
   };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
   void invite_lanes(OriginChannel* running);
@@ -462,7 +462,6 @@ class Origin {
   std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
-  std::size_t completions_owed_ = 0;
   FenceTimer fence_timer_;
   [[no_unique_address]] Credit credit_;
   bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
@@ -497,14 +496,15 @@ class Origin {
   Sequence held_from_ = Sequence::none;
   std::uint64_t unsent_bytes_ = 0;
   std::uint64_t fallback_bytes_ = 0;
-  std::size_t unflushed_bytes_ = 0;  // Sent since we last asked for an acknowledgement.
-  wire::Room room_;                  // As the target last had it.
-  Sequence cautious_until_{};        // Nothing is sent ahead while the floor is below this.
-  Stripe stripe_;                    // The block that the lanes are sharing out.
-  Rate pace_{0};                     // At which work has been settling since it began to wait.
-  std::uint32_t advances_ = 0;
-  std::uint32_t settled_bytes_ = 0;
+  std::uint32_t completions_owed_ = 0;
+  std::uint32_t unflushed_bytes_ = 0;    // Sent since we last asked for an acknowledgement.
+  wire::Room room_;                      // As the target last had it.
+  Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
+  [[no_unique_address]] Stripe stripe_;  // The block that the lanes are sharing out.
   std::chrono::duration<std::uint16_t, std::milli> grace_{};
+  std::uint32_t settled_bytes_ = 0;
+  Rate pace_{0};  // At which work has been settling since it began to wait.
+  std::uint32_t advances_ = 0;
   std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
   Instant progress_at_{};  // Or when work began to wait.

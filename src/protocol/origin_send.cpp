@@ -143,7 +143,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
                                              : end_bytes - channel.progress.arrived_bytes(),
                       .end_bytes = end_bytes};
   if (!retransmit) {
-    unflushed_bytes_ += flight.bytes;
+    unflushed_bytes_ += static_cast<std::uint32_t>(flight.bytes);
     known_at_ = now;
   }
   // The lane's next bundle waits for news of this one.

@@ -38,7 +38,7 @@ std::size_t Origin::window_bytes() const {
 // The window may shrink while all that is in flight is bytes that the target has not been asked
 // to acknowledge.
 bool Origin::owes_flush() const {
-  return 2 * unflushed_bytes_ >= std::min(tuning_.window_bytes, window_bytes());
+  return 2 * std::size_t{unflushed_bytes_} >= std::min(tuning_.window_bytes, window_bytes());
 }
 
 std::size_t Origin::window_room() const {
