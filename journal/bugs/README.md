@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 90 fixed in part and 676 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 90 fixed in part and 677 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
@@ -124,6 +125,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [One reset connection made a first write give up on a paused peer](mooncake-reset-ends-the-wait-for-a-paused-peer.md)
 - [Every stage of a vLLM pipeline would read the first stage's layers](vllm-pipeline-stages-read-the-first-stage.md)
 - [With a sliding window, vLLM's decode cached blocks that prefill had dropped](vllm-caches-blocks-that-a-window-dropped.md)
 - [A block was confirmed that the agent's file then called damaged](unreadable-sender-is-confirmed.md)

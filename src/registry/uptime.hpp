@@ -25,8 +25,8 @@ struct Uptime {
   [[nodiscard]] static Result<Uptime> begin(Etcd& etcd, std::chrono::seconds length,
                                             const Deadline& deadline) {
     const auto asked_at = os::boot_time();
-    return etcd.grant(length, deadline).map([&](LeaseId lease) {
-      return Uptime{asked_at, os::boot_time(), {}, lease, length};
+    return etcd.grant(length, deadline).map([&](LeaseId granted) {
+      return Uptime{asked_at, os::boot_time(), {}, granted, length};
     });
   }
 
