@@ -117,8 +117,12 @@ Figures run_partition(const Traffic& traffic, double split_s) {
 
   const Time healed = outcome.split.until;
   Time last_failure = healed;
+  Time slowest_failure{};
   for (const Fate& fate : outcome.fates) {
-    if (fate.failed) last_failure = std::max(last_failure, fate.ended);
+    if (!fate.failed) continue;
+    last_failure = std::max(last_failure, fate.ended);
+    slowest_failure =
+        std::max(slowest_failure, fate.ended - std::max(fate.issued, outcome.split.from));
   }
   const Quantiles before = times_ms(outcome, 0s, kCutAt - 1s);
   const Time longest = from_seconds(std::clamp(2 * before.p99 / 1000, 0.25, 1.0));
@@ -126,6 +130,7 @@ Figures run_partition(const Traffic& traffic, double split_s) {
       {"capacity_per_s", capacity},
       {"p99_before_ms", before.p99},
       {"drained_after_s", drained_after_s(outcome, longest, length)},
+      {"slowest_failure_s", to_seconds(slowest_failure)},
       {"last_failure_after_s", to_seconds(last_failure - healed)},
       {"failed_5_s_after",
        outcome.count([&](const Fate& each) { return each.failed && each.ended > healed + 5s; })},

@@ -16,7 +16,7 @@ using protocol::Work;
 
 class ANodeWithAFullWindow : public testing::Test {
  protected:
-  struct Claim final : protocol::Ticket {
+  struct Claim final : protocol::Applicant {
     void handle_placed() noexcept override {}
   };
 
@@ -28,7 +28,7 @@ class ANodeWithAFullWindow : public testing::Test {
     for (std::uint64_t late = 1; late <= 3; ++late)
       admission().observe({Of::connect, Work::contact, PeerKey{late}, PeerKey{1}, 120ms}, at);
     admission().ask(only_place, Work::contact, {}, at);
-    ASSERT_EQ(only_place.state(), protocol::Ticket::State::placed);
+    ASSERT_EQ(only_place.state(), protocol::Applicant::State::placed);
   }
   void TearDown() override {
     for (const auto& endpoint : endpoints) endpoint->close();

@@ -6,13 +6,13 @@ namespace stile::protocol {
 namespace {
 
 using Of = Admission::Sample::Of;
-using State = Ticket::State;
+using State = Applicant::State;
 
 constexpr PeerKey kCard{1};
 
 class ANode : public testing::Test {
  protected:
-  struct Claim final : Ticket {
+  struct Claim final : Applicant {
     void handle_placed() noexcept override { ++woken; }
     int woken = 0;
   };
@@ -188,6 +188,21 @@ TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInT
   drive(1500ms);
   EXPECT_FALSE(rig.from.origin.failure());
   drive(100ms);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceToFailInTwoSecondsOnceItsPeerHasHungUp) {
+  overload(Work::message);
+  admission.ask(claims.emplace_back(), Work::message, PeerKey{1}, now);
+  rig.from.add(1);
+  send();
+  drive(1s);
+  ASSERT_EQ(rig.from.state().held, Held::by_own_node);
+  peer_lives = false;
+  for (unsigned lane = 0; lane < 3; ++lane) rig.from.kill(rig.from.lane(lane));
+  drive(1990ms);
+  EXPECT_FALSE(rig.from.origin.failure());
+  drive(20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 

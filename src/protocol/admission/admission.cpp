@@ -3,7 +3,7 @@
 namespace stile::protocol {
 namespace {
 
-using State = Ticket::State;
+using State = Applicant::State;
 
 // Other threads read these all the time, and their cache line should be left alone.
 template <typename T>
@@ -13,35 +13,35 @@ void publish(std::atomic<T>& to, T value) {
 
 }  // namespace
 
-void Admission::ask(Ticket& ticket, Work work, PeerKey peer, Instant now) {
+void Admission::ask(Applicant& applicant, Work work, PeerKey peer, Instant now) {
   const std::lock_guard lock(mutex_);
-  Gate& own = gate(work);
+  Intake& own = intake(work);
   serve(own, nullptr, now);
   if (!own.window.is_limited()) return;
-  ticket.work_ = work;
-  ticket.state_ = State::waiting;
-  own.line.join(ticket, peer);
-  serve(own, &ticket, now);
+  applicant.work_ = work;
+  applicant.state_ = State::waiting;
+  own.line.join(applicant, peer);
+  serve(own, &applicant, now);
 }
 
-void Admission::remove(Ticket& ticket) {
-  Gate& own = gate(ticket.work_);
-  if (ticket.state() == State::waiting) own.line.leave(ticket);
-  if (ticket.state() == State::placed) --own.placed;
-  ticket.state_ = State::none;
+void Admission::remove(Applicant& applicant) {
+  Intake& own = intake(applicant.work_);
+  if (applicant.state() == State::waiting) own.line.leave(applicant);
+  if (applicant.state() == State::placed) --own.placed;
+  applicant.state_ = State::none;
 }
 
-void Admission::leave(Ticket& ticket, Instant now) {
-  if (ticket.state() == State::none) return;
+void Admission::leave(Applicant& applicant, Instant now) {
+  if (applicant.state() == State::none) return;
   const std::lock_guard lock(mutex_);
-  remove(ticket);
-  serve(gate(ticket.work_), nullptr, now);
+  remove(applicant);
+  serve(intake(applicant.work_), nullptr, now);
 }
 
-void Admission::time_out(Ticket& ticket, Instant now) {
+void Admission::time_out(Applicant& applicant, Instant now) {
   const std::lock_guard lock(mutex_);
-  Gate& own = gate(ticket.work_);
-  remove(ticket);
+  Intake& own = intake(applicant.work_);
+  remove(applicant);
   own.window.handle_timeout(!own.line.empty(), now);
   serve(own, nullptr, now);
 }
@@ -67,7 +67,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
   if (!delay) return sample.took;
-  Gate& own = gate(sample.work);
+  Intake& own = intake(sample.work);
   const bool is_connect = sample.of == Of::connect;
   if ((sample.work == Work::train) != (sample.of == Of::bundle)) return *delay;
   if (is_connect && !own.window.is_late(*delay)) return *delay;
@@ -81,23 +81,23 @@ void Admission::observe_dial(PeerKey card, Duration took, Instant now) {
   bases_.weigh_loss(card, took, now);
 }
 
-void Admission::serve(Gate& gate, const Ticket* asker, Instant now) {
-  while (!gate.line.empty() && gate.placed < gate.window.size()) {
-    auto& ticket = static_cast<Ticket&>(gate.line.take_first());
-    ++gate.placed;
+void Admission::serve(Intake& intake, const Applicant* asker, Instant now) {
+  while (!intake.line.empty() && intake.placed < intake.window.size()) {
+    auto& applicant = static_cast<Applicant&>(intake.line.take_first());
+    ++intake.placed;
     // Its owner may destroy it once it has left, for which it needs the lock.
-    ticket.state_ = State::placed;
-    if (&ticket != asker) ticket.handle_placed();
+    applicant.state_ = State::placed;
+    if (&applicant != asker) applicant.handle_placed();
   }
-  if (gate.line.empty() && asker == nullptr) gate.window.relax(now);
-  const bool is_limited = gate.window.is_limited();
-  publish(gate.is_limited, is_limited);
-  publish(gate.is_wary, gate.window.is_wary());
-  publish(gate.is_full, !gate.line.empty());
-  publish(gate.timeout, gate.window.timeout());
-  publish(gate.is_jammed_until, gate.window.is_jammed_until());
-  publish(gate.grace, gate.window.grace());
-  publish(gate.is_queued_until, gate.window.is_queued_until());
+  if (intake.line.empty() && asker == nullptr) intake.window.relax(now);
+  const bool is_limited = intake.window.is_limited();
+  publish(intake.is_limited, is_limited);
+  publish(intake.is_wary, intake.window.is_wary());
+  publish(intake.is_full, !intake.line.empty());
+  publish(intake.timeout, intake.window.timeout());
+  publish(intake.is_jammed_until, intake.window.is_jammed_until());
+  publish(intake.grace, intake.window.grace());
+  publish(intake.is_queued_until, intake.window.is_queued_until());
 }
 
 }  // namespace stile::protocol

@@ -26,13 +26,13 @@ enum class Work : std::uint8_t {
 };
 
 /// An endpoint's claim to a place.
-class Ticket : public Waiter {
+class Applicant : public Waiter {
  public:
   enum class State : std::uint8_t { none, waiting, placed };
 
-  Ticket() = default;
-  Ticket(const Ticket&) = delete;
-  Ticket& operator=(const Ticket&) = delete;
+  Applicant() = default;
+  Applicant(const Applicant&) = delete;
+  Applicant& operator=(const Applicant&) = delete;
 
   /// Only its turning from `waiting` to `placed` is another thread's doing.
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
@@ -40,7 +40,7 @@ class Ticket : public Waiter {
   [[nodiscard]] Work work() const { return work_; }
 
  protected:
-  ~Ticket() = default;
+  ~Applicant() = default;
   /// It has been placed. This is called under the admission's lock, and must only wake its driver.
   virtual void handle_placed() noexcept = 0;
 
@@ -69,27 +69,27 @@ class Admission {
   };
 
   // These take no lock.
-  [[nodiscard]] bool is_limited(Work work) const { return gate(work).is_limited; }
+  [[nodiscard]] bool is_limited(Work work) const { return intake(work).is_limited; }
   /// If not, a prompt answer is of little interest.
-  [[nodiscard]] bool is_wary(Work work) const { return gate(work).is_wary; }
-  [[nodiscard]] Duration timeout(Work work) const { return gate(work).timeout; }
+  [[nodiscard]] bool is_wary(Work work) const { return intake(work).is_wary; }
+  [[nodiscard]] Duration timeout(Work work) const { return intake(work).timeout; }
   /// As in Window, or zero if answers meet no queue.
   [[nodiscard]] Duration grace(Work work, Instant now) const {
-    return now < gate(work).is_queued_until.load() ? gate(work).grace.load() : 0ns;
+    return now < intake(work).is_queued_until.load() ? intake(work).grace.load() : 0ns;
   }
   /// As in Window.
   [[nodiscard]] bool is_jammed(Work work, Instant now) const {
-    return now < gate(work).is_jammed_until.load();
+    return now < intake(work).is_jammed_until.load();
   }
 
-  /// The ticket must be `none`. It stays so if the limit has been lifted meanwhile.
-  void ask(Ticket& ticket, Work work, PeerKey peer, Instant now);
+  /// The applicant must be `none`. It stays so if the limit has been lifted meanwhile.
+  void ask(Applicant& applicant, Work work, PeerKey peer, Instant now);
   /// From the line, or its place.
-  void leave(Ticket& ticket, Instant now);
+  void leave(Applicant& applicant, Instant now);
   /// The same, since its peer says nothing.
-  void time_out(Ticket& ticket, Instant now);
+  void time_out(Applicant& applicant, Instant now);
   /// Somebody waits for a place.
-  [[nodiscard]] bool is_full(Work work) const { return gate(work).is_full; }
+  [[nodiscard]] bool is_full(Work work) const { return intake(work).is_full; }
 
   /// Returns the answer's delay, or the whole round trip if that is not known.
   Duration observe(const Sample& sample, Instant now);
@@ -97,8 +97,8 @@ class Admission {
   void observe_dial(PeerKey card, Duration took, Instant now);
 
  private:
-  struct Gate {
-    explicit Gate(Duration onset) : window(onset) {}
+  struct Intake {
+    explicit Intake(Duration onset) : window(onset) {}
 
     // What the window and the line last came to.
     std::atomic<bool> is_limited{false};
@@ -114,18 +114,20 @@ class Admission {
     std::size_t placed = 0;
   };
 
-  [[nodiscard]] Gate& gate(Work work) { return gates_[static_cast<std::size_t>(work)]; }
-  [[nodiscard]] const Gate& gate(Work work) const { return gates_[static_cast<std::size_t>(work)]; }
+  [[nodiscard]] Intake& intake(Work work) { return intakes_[static_cast<std::size_t>(work)]; }
+  [[nodiscard]] const Intake& intake(Work work) const {
+    return intakes_[static_cast<std::size_t>(work)];
+  }
   [[nodiscard]] std::optional<Duration> delay_in(const Sample& sample, Instant now);
-  void remove(Ticket& ticket);
-  static void serve(Gate& gate, const Ticket* asker, Instant now);
+  void remove(Applicant& applicant);
+  static void serve(Intake& intake, const Applicant* asker, Instant now);
 
   /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
   /// long for a bundle has so little of its link that timeouts rule it.
   static constexpr Duration kOnset = kLapse;
 
   std::mutex mutex_;
-  std::array<Gate, 3> gates_{Gate(kOnset), Gate(kOnset), Gate(kOnset)};  // By Work.
+  std::array<Intake, 3> intakes_{Intake(kOnset), Intake(kOnset), Intake(kOnset)};  // By Work.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.

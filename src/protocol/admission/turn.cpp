@@ -43,6 +43,7 @@ bool Turn::follow(Instant now) {
       watch_place(now);
       return false;
     case Phase::searching:
+      if (origin_.release()) return true;
       return origin_.moved_at() > since_ && origin_.held_since() == kNever && ask(now);
   }
   return false;
@@ -109,6 +110,10 @@ void Turn::watch_place(Instant now) {
 
 void Turn::settle(Instant now) noexcept {
   admission_.leave(*this, now);
+  if (origin_.has_work() && has_lost_its_peer()) {
+    enter(Phase::searching, now);
+    return handle_placed();
+  }
   if (!origin_.has_work()) {
     enter(Phase::idle, now);
     retries_ = 0;
@@ -124,6 +129,7 @@ void Turn::settle(Instant now) noexcept {
 // A train's silences are for its loss detector to judge.
 void Turn::enter(Phase phase, Instant now) {
   phase_ = phase;
+  was_connected_ = phase == Phase::held && origin_.is_connected();
   since_ = now;
   Duration grace{};
   if (phase == Phase::placed || phase == Phase::held) grace = admission_.timeout(kind_);

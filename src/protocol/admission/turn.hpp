@@ -13,7 +13,7 @@
 namespace stile::protocol {
 
 /// A driver derives from it to be woken, and calls it under the lock that the origin needs.
-class Turn : public Ticket {
+class Turn : public Applicant {
  public:
   Turn(Origin& origin, Admission& admission, PeerKey peer)
       : origin_(origin), admission_(admission), peer_(peer) {}
@@ -23,8 +23,8 @@ class Turn : public Ticket {
   bool follow(Instant now);
   /// After every call of the origin's: true if settle() has something to do.
   [[nodiscard]] bool is_unsettled() const {
-    return phase_ != Phase::idle &&
-           (!origin_.has_work() || (phase_ == Phase::finishing && origin_.is_set_aside()));
+    return phase_ != Phase::idle && (!origin_.has_work() || has_lost_its_peer() ||
+                                     (phase_ == Phase::finishing && origin_.is_set_aside()));
   }
   void settle(Instant now) noexcept;
 
@@ -56,6 +56,10 @@ class Turn : public Ticket {
     searching,  ///< It has given up its place, and asks again once its work moves.
   };
 
+  /// A process that dies hangs up. Its two seconds must then run, whether or not there is a place.
+  [[nodiscard]] bool has_lost_its_peer() const {
+    return phase_ == Phase::held && was_connected_ && !origin_.is_connected();
+  }
   [[nodiscard]] bool ask(Instant now);
   [[nodiscard]] bool take_place(Instant now);
   [[nodiscard]] bool go_free(Instant now);
@@ -69,6 +73,7 @@ class Turn : public Ticket {
   void observe(PeerKey card, Duration took, const OriginChannel& channel);
 
   Phase phase_ = Phase::idle;
+  bool was_connected_ = false;  // When it was last held.
   std::uint8_t retries_ = 0;
   Work kind_{};                  // Of its present work.
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
