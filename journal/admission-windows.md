@@ -57,10 +57,30 @@ It passes 100% of the bytes because blocks that were begun earlier end in that h
 
 - **Round trips as a train's answer.** With a queue of 20 ms they stay at 50 ms while hundreds of trains starve. Such a link shows overload by loss.
 - **A node that first meets a card behind a full queue** takes the queue for distance, and never limits itself. Two such nodes in 64 kept the link lossy. Waiting for a SYN that the kernel has retransmitted was too slow a sign, since most such dials are cancelled first.
-- **Growing on silence too soon.** In the model of tests/protocol/bottleneck_test.cpp the queue has no bound, passes two seconds, and is then as silent as an outage. Windows doubled into it. A silence is now put down to the queue for eight of the last late round trips.
+- **Growing on silence too soon.** In the model of tests/protocol/bottleneck_test.cpp the queue has no bound, passes two seconds, and is then as silent as an outage. Windows doubled into it. A silence is now put down to the queue for eight of the last late round trips, up to 2 s.
 - **Asking for three witnesses in a jam.** Answers are too few there, and late ones grew the window.
 - **Ending the grace at the first prompt answer.** Resets then dialled every lane again, and the queue swung between 0 and 40 ms.
 - **The turn as a member of the endpoint** cost an idle peer over 100 bytes. It is now made with the first work, and freed when the endpoint is trimmed.
+
+## How late held work fails
+
+A node at twice its link's capacity is cut off from every peer for 10 s (`partition --load 2 --split 10`, on six cores). The promise is 2.25 s.
+
+| | Slowest failure | Goodput at 5x with no lead-in, four runs |
+|---|---|---|
+| A silence is put down to the queue for up to 8 s, and windows then double | 11.1 s | 105% in each; 5 to 18 failed |
+| Up to 2 s, and they quadruple (chosen) | 5.3 s | 71 to 104%; 9 to 28 failed |
+
+On two cores the searches fill those, and it is 12 s. A split at 50% and 80% load gives 2.4 s and 3.2 s. A held endpoint whose peer hangs up starts its two seconds at once.
+
+Two ways to do better were worked out and not built:
+
+- **Failing all held work once the node has heard nobody for 2 s.** A window of one asks two to five peers in that time. If a quarter of the peers are dead, those are now and then all dead, and work for live ones would fail unasked.
+- **Probing each connected peer that has held work.** To fail neither early nor after 2.25 s takes a probe every 250 ms. For 16 ranks a machine that is 2,048 packets a second, on a link of 1,500.
+
+## The cost when nothing is overloaded
+
+`pair --op handoff --depth 8`, three runs each in turn on busy cores: 2.9 to 4.5 GB/s, against 3.1 to 4.2 before. For `small` the median was 18 to 34 µs in seven runs, against 19 to 27. The noise is too great to show 5%.
 
 ## What is left
 

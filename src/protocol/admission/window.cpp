@@ -14,13 +14,15 @@ constexpr double kShrink = 0.5;
 constexpr double kGrowth = 0.25;
 /// While the delay is far below its target.
 constexpr double kFastGrowth = 1;
+/// For each timeout, once no queue explains it. Work for dead peers fails only after its turn.
+constexpr double kGrowthInSilence = 3;
 constexpr int kScoreForOnset = 3;
 constexpr int kHighestScore = 16;
 constexpr int kRoundTripsPerTimeout = 3;
 /// A queue that has grown beyond the two seconds is as silent as an outage. So the later the last
 /// answer was, the longer a silence is put down to that.
 constexpr int kRoundTripsToDrain = 8;
-constexpr Duration kLongestDrain = 8s;
+constexpr Duration kLongestDrain = kPeerDeadline;
 
 }  // namespace
 
@@ -90,12 +92,12 @@ void Window::weigh_onset(const Answer& answer, Instant now) {
   round_trip_ = answer.round_trip;
 }
 
-// Silence says nothing of a queue. If no answer does either, the window doubles in each timeout, so
-// that any number of dead peers are soon out of the way.
+// Silence says nothing of a queue. If no answer does either, the window quadruples in each timeout,
+// so that any number of dead peers are soon out of the way.
 void Window::handle_timeout(bool is_full, Instant now) {
   if (!is_limited() || !is_full || now < drained_at_) return;
-  size_ += 1;
-  round_trip_ -= std::chrono::duration_cast<Duration>(round_trip_ / size_);
+  size_ += kGrowthInSilence;
+  round_trip_ -= std::chrono::duration_cast<Duration>(round_trip_ * (kGrowthInSilence / size_));
 }
 
 void Window::relax(Instant now) {
