@@ -27,11 +27,11 @@ std::vector<Train> draw_trains(const Traffic& traffic, double per_s, double seco
   std::exponential_distribution gap(per_s);
   std::uniform_int_distribution<NodeId> rank(0, traffic.ranks - 1);
   std::vector<Train> trains;
-  for (double at = 0; at < seconds; at += gap(random)) {
+  for (Time at{}; at < from_seconds(seconds); at += from_seconds(gap(random))) {
     const NodeId side = random() % 2;
     const NodeId src = side * traffic.ranks + rank(random);
     const NodeId dst = (1 - side) * traffic.ranks + rank(random);
-    trains.push_back({from_seconds(at), src, dst, 1, traffic.block_bytes, kPieceBytes});
+    trains.push_back({at, src, dst, 1, traffic.block_bytes, kPieceBytes});
   }
   return trains;
 }
