@@ -21,3 +21,5 @@ These were seen on older code, or inferred from the design. None has a test.
 - With about 190 flooded I/O threads on four cores, [the script of a delayed revocation](k10-member-delays-revocation.md) reported 0.7 to 1.25 s in three runs. Its `snapshot()` takes 80 ms a thread there, as with 0.3.0, so time ran out, and the script then counts its own delays too. In eleven runs of changed copies, no revocation took over 0.13 s.
 - Under `ulimit -v`, Mooncake's freed buffers once filled the limit after 16,384 holes.
 - While libfabric waited for relays, 16 peers once took two cores.
+- In the simulator, with `--weather calls --holds`, seed 20905 has work wait with nothing but the timer to move it, before any hold. That is one seed in 180,000.
+- `Takeover.APutInDoubtNeverLands...` timed out once in its setup, on crowded cores. It seems to wait for a probe that can leave before the put does.
