@@ -1,4 +1,4 @@
-// Endpoints of a node whose window of contacts is full. The test makes up the late answers.
+// Endpoints of a node whose window of contacts is full. The test makes up the evidence.
 #include <gtest/gtest.h>
 
 #include "node/node_core.hpp"
@@ -25,8 +25,10 @@ class ANodeWithAFullWindow : public testing::Test {
     using Of = protocol::Admission::Sample::Of;
     const Instant at = clock_now() + kPatience;
     admission().observe({Of::connect, Work::contact, {}, PeerKey{1}, 1ms}, at);
+    admission().observe_dial(PeerKey{1}, 1s, 1ms, at);
     for (std::uint64_t late = 1; late <= 3; ++late)
-      admission().observe({Of::connect, Work::contact, PeerKey{late}, PeerKey{1}, 120ms}, at);
+      admission().observe(
+          {Of::connect, Work::contact, {PeerKey{late}, PeerKey{late}}, PeerKey{1}, 120ms}, at);
     admission().ask(only_place, Work::contact, {}, at);
     ASSERT_EQ(only_place.state(), protocol::Applicant::State::placed);
   }

@@ -21,20 +21,27 @@ class ANode : public testing::Test {
   void hear(int count, Duration took, int peers = 3, Work work = Work::contact) {
     const Of of = work == Work::train ? Of::bundle : Of::answer;
     for (int at = 0; at < count; ++at)
-      admission.observe({of, work, PeerKey(10 + at % peers), kCard, took}, now += took);
+      admission.observe({of, work, {PeerKey(10 + at % peers), kCard}, kCard, took}, now += took);
   }
   void overload(Work work = Work::contact) {
     hear(1, 1ms);
+    admission.observe_dial(kCard, 1s, 1ms, now);
     hear(4, 150ms, 3, work);
     ASSERT_TRUE(admission.is_limited(work));
   }
-  Claim& ask(std::uint64_t peer) {
-    admission.ask(claims.emplace_back(), Work::contact, PeerKey{peer}, now);
+  Claim& ask(std::uint64_t peer, PeerKey machine = kCard) {
+    admission.ask(claims.emplace_back(), Work::contact, {PeerKey{peer}, machine}, now);
     return claims.back();
   }
   [[nodiscard]] std::ptrdiff_t placed() const {
     return std::ranges::count(claims, State::placed, &Claim::state);
   }
+  void set_demand(int each) {
+    for (const Work work : {Work::contact, Work::message, Work::train})
+      admission.add_demand(work, each - demand);
+    demand = each;
+  }
+  void SetUp() override { set_demand(100); }
   void TearDown() override {
     for (Claim& claim : claims) admission.leave(claim, now);
   }
@@ -42,12 +49,13 @@ class ANode : public testing::Test {
   Admission admission;
   Instant now = Instant{} + 1h;
   std::deque<Claim> claims;
+  int demand = 0;
 };
 
 TEST_F(ANode, HasNoLimitWhileAnswersArePrompt) {
   hear(100, 1ms);
   EXPECT_EQ(ask(1).state(), State::none);
-  EXPECT_EQ(admission.grace(Work::contact, now), 0ns);
+  EXPECT_EQ(admission.grace(Work::contact, kCard, now), 0ns);
 }
 
 TEST_F(ANode, IsNotOverloadedByTwoSlowPeers) {
@@ -65,15 +73,84 @@ TEST_F(ANode, NorByOnePauseHoweverManyAnswersItMadeLate) {
   hear(1, 1ms);
   now += 1s;
   for (std::uint64_t peer = 0; peer < 100; ++peer)
-    admission.observe({Of::answer, Work::contact, PeerKey{peer}, kCard, 1s}, now += 1ms);
+    admission.observe({Of::answer, Work::contact, {PeerKey{peer}, kCard}, kCard, 1s}, now += 1ms);
   EXPECT_FALSE(admission.is_limited(Work::contact));
 }
 
 TEST_F(ANode, TakesAFarCardForANearOneBehindAQueueIfManyDialsAreLost) {
   hear(1, 400ms);
-  for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1400ms, now);
+  for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1400ms, 0ms, now);
   hear(4, 400ms);
   EXPECT_TRUE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, ThatHasLittleToDoIsNotOverloadedByAQueueThatLosesNothing) {
+  set_demand(10);
+  hear(1, 1ms);
+  hear(100, 400ms, 8);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+  admission.observe_dial(kCard, 800ms, 400ms, now);
+  hear(1, 400ms);
+  EXPECT_TRUE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, NorIsABusyOneUnlessHandshakesCouldRunOutOfTime) {
+  hear(1, 1ms);
+  hear(100, 300ms, 8);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+  hear(1, 450ms);
+  EXPECT_TRUE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, TakesASilenceForALostDialOnlyIfThatMachineAnswersLaterQuestions) {
+  hear(1, 1ms);
+  const Instant since = now;
+  hear(1, 300ms);
+  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, since, now));
+  hear(1, 300ms);
+  EXPECT_FALSE(admission.observe_silence(Work::contact, PeerKey{7}, since, now));
+  EXPECT_TRUE(admission.observe_silence(Work::contact, kCard, since, now));
+}
+
+TEST_F(ANode, LiftsItsLimitBehindSuchAQueueOnceItHasLittleToDoAgain) {
+  overload();
+  set_demand(10);
+  hear(20, 400ms);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+}
+
+TEST_F(ANode, HoldsNothingForOtherMachinesWhileOneIsSlow) {
+  overload();
+  ask(1);
+  EXPECT_EQ(ask(2).state(), State::waiting);
+  EXPECT_EQ(ask(3, PeerKey{7}).state(), State::none);
+  EXPECT_EQ(admission.grace(Work::contact, PeerKey{7}, now), 0ns);
+}
+
+TEST_F(ANode, ButDoesWhileSeveralAreAndNoneIsPrompt) {
+  overload();
+  ask(1);
+  for (const PeerKey machine : {PeerKey{2}, PeerKey{3}})
+    admission.observe({Of::answer, Work::contact, {machine, machine}, kCard, 300ms}, now);
+  EXPECT_EQ(ask(3, PeerKey{7}).state(), State::waiting);
+  admission.observe({Of::answer, Work::contact, {PeerKey{4}, PeerKey{4}}, kCard, 1ms}, now);
+  EXPECT_EQ(ask(5, PeerKey{7}).state(), State::none);
+}
+
+TEST_F(ANode, GetsPastDeadPeersWhileLateAnswersKeepComing) {
+  overload();
+  hear(30, 210ms);
+  hear(10, 150ms);
+  for (std::uint64_t peer = 0; peer < 40; ++peer) ask(peer);
+  for (int timeouts = 0; timeouts < 4; ++timeouts) {
+    admission.observe({Of::answer, Work::contact, {PeerKey{10}, kCard}, kCard, 210ms}, now);
+    std::vector<Claim*> silent;
+    for (Claim& each : claims) {
+      if (each.state() == State::placed) silent.push_back(&each);
+    }
+    for (Claim* each : silent) admission.time_out(*each, now);
+  }
+  EXPECT_FALSE(admission.is_full(Work::contact));
 }
 
 TEST_F(ANode, LimitsOnlyTheKindOfWorkThatIsLate) {
@@ -160,7 +237,7 @@ class AnEndpointOfAnOverloadedNode : public ANode {
   }
 
   PairRig rig;
-  OwnTurn turn{rig.from.origin, admission, PeerKey{2}};
+  OwnTurn turn{rig.from.origin, admission, {PeerKey{2}, kCard}};
   bool peer_lives = true;
 };
 
@@ -193,7 +270,7 @@ TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInT
 
 TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceToFailInTwoSecondsOnceItsPeerHasHungUp) {
   overload(Work::message);
-  admission.ask(claims.emplace_back(), Work::message, PeerKey{1}, now);
+  admission.ask(claims.emplace_back(), Work::message, {PeerKey{1}, kCard}, now);
   rig.from.add(1);
   send();
   drive(1s);

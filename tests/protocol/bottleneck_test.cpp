@@ -23,6 +23,12 @@ class Bottleneck {
 
   /// From now on endpoints begin so much more often, or less, than the link was made for.
   void scale_arrivals(int percent) { gap_ = kBetweenEndpoints * 100 / percent; }
+  /// From now on others keep a queue on the way to so many of the machines, and peers that a split
+  /// cuts off are on a machine of their own.
+  void queue_toward(std::size_t machines, Duration delay) {
+    queued_machines_ = machines;
+    others_queue_ = delay;
+  }
   /// From now on a SYN is lost if it would have to wait for longer.
   void limit_queue(Duration longest) { longest_queue_ = longest; }
   /// From now on each endpoint begins with a reset.
@@ -40,6 +46,12 @@ class Bottleneck {
     run(time);
     is_split_ = false;
     healed_at_ = now_;
+  }
+  /// With no new endpoints.
+  void keep_split_for(Duration time) {
+    is_split_ = true;
+    advance(time);
+    is_split_ = false;
   }
   void advance(Duration time) {
     const Instant until = now_ + time;
@@ -62,6 +74,21 @@ class Bottleneck {
   [[nodiscard]] std::ptrdiff_t failed() const {
     return std::ranges::count_if(
         pairs_, [](const Pair& pair) { return pair.from.origin.failure().has_value(); });
+  }
+  /// Of those that have succeeded with no such queue in their way, with one, and of the failed.
+  struct Slowest {
+    Duration clear{};
+    Duration queued{};
+    Duration failed{};
+  };
+  [[nodiscard]] Slowest slowest() const {
+    Slowest found;
+    for (const Pair& pair : pairs_) {
+      Duration& live = is_queued(pair) ? found.queued : found.clear;
+      Duration& own = pair.from.origin.failure() ? found.failed : live;
+      own = std::max(own, std::min(pair.ended_at, now_) - pair.began_at);
+    }
+    return found;
   }
   /// Of those that have yet to end.
   [[nodiscard]] Duration longest_wait() const {
@@ -95,7 +122,7 @@ class Bottleneck {
   class PairsTurn final : public Turn {
    public:
     PairsTurn(Bottleneck& link, Pair& pair, Admission& admission)
-        : Turn(pair.from.origin, admission, PeerKey{link.pairs_.size()}),
+        : Turn(pair.from.origin, admission, {PeerKey{link.pairs_.size()}, pair.card}),
           link_(link),
           pair_(pair) {}
 
@@ -122,6 +149,7 @@ class Bottleneck {
   };
   using Action = std::function<void()>;
 
+  [[nodiscard]] bool is_queued(const Pair& pair) const { return raw(pair.card) < queued_machines_; }
   void at(Instant time, Pair& pair, Action action) {
     events_.emplace(time, std::pair(&pair, std::move(action)));
   }
@@ -129,7 +157,9 @@ class Bottleneck {
     if (is_split_ && pair.is_across) return;
     Instant& free_at = free_at_.at(raw(way));
     free_at = std::max(free_at, now_ - kUsualPackets * packet_time_) + count * packet_time_;
-    at(std::max(free_at, now_) + kDelay, pair, std::move(on_arrival));
+    at(std::max(free_at, now_) + kDelay +
+           (way == Way::out && is_queued(pair) ? others_queue_ : 0ns),
+       pair, std::move(on_arrival));
   }
 
   void heed_queues(Pair& pair) const {
@@ -143,7 +173,7 @@ class Bottleneck {
     pair.is_across = pairs_.size() % 2 == 0;
     pair.from.dials_every_lane = pair.from.challenged = false;
     pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
-    pair.card = PeerKey{pairs_.size() % kCards};
+    pair.card = PeerKey{pair.is_across && queued_machines_ > 0 ? kCards : pairs_.size() % kCards};
     pair.turn.emplace(*this, pair, admissions_.at(pairs_.size() / 2 % admissions_.size()));
     at(now_, pair, [&pair, this] {
       heed_queues(pair);
@@ -228,6 +258,8 @@ class Bottleneck {
   Duration packet_time_{};
   Instant now_ = Instant{} + 1h;
   Duration gap_ = kBetweenEndpoints;
+  std::size_t queued_machines_ = 0;
+  Duration others_queue_{};
   Instant healed_at_{};
   Duration longest_queue_ = Duration::max();
   std::array<Instant, 2> free_at_{};  // By Way.
@@ -334,6 +366,23 @@ TEST(AnOverloadedLink, StaysFullOfUsefulWorkAtTwiceItsCapacity) {
 
 TEST(AnOverloadedLink, AndAtFiveTimes) {
   expect_to_bear(500);
+}
+
+// Half of the peers are dead meanwhile. See journal/bugs/foreign-queue-holds-work.md.
+TEST(AQueueThatOthersKeep, HoldsNothingBackOnANodeThatHasLittleToDo) {
+  for (const std::size_t machines : {1U, 4U, 5U}) {
+    SCOPED_TRACE(machines);
+    Bottleneck link(1);
+    link.run(3s);
+    link.queue_toward(machines, 300ms);
+    link.split(10s);
+    link.keep_split_for(30s);
+    EXPECT_LT(link.slowest().clear, 20ms);
+    EXPECT_LT(link.slowest().queued, 1700ms);
+    EXPECT_LE(link.slowest().failed, 2250ms);
+    EXPECT_EQ(link.failed(), 500);
+    EXPECT_TRUE(link.each_success_was_applied_once());
+  }
 }
 
 // See journal/bugs/smallest-windows-overflow-a-queue.md.

@@ -12,10 +12,10 @@ namespace stile::node {
 
 class EndpointTurn final : public protocol::Turn {
  public:
-  /// `peer` is any socket that tells the peer from others.
+  /// `peer` is its first lane, which tells it from other peers, and its machine from others.
   EndpointTurn(Task& task, protocol::Origin& origin, protocol::Admission& admission,
                const SocketAddress& peer)
-      : Turn(origin, admission, key_of(peer, true)), task_(task) {}
+      : Turn(origin, admission, {key_of(peer, true), card_of(peer)}), task_(task) {}
 
   /// A machine's ranks are equally far away. But on loopback each port may be a relay to anywhere.
   [[nodiscard]] static protocol::PeerKey card_of(const SocketAddress& lane) {

@@ -89,6 +89,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
         outbound_.turn_->handle_connected(EndpointTurn::card_of(to), took, round_trip, now);
     }
     void note_closing(const protocol::OriginChannel& channel, Instant now) const {
+      if (outbound_.turn_ && !channel.is_closed()) outbound_.turn_->handle_hang_up();
       if (outbound_.origin_.may_be_overtaken(channel)) return;  // The later dial will tell.
       outbound_.health_.note_closing(channel, outbound_.lane_error(raw(channel.lane)), now);
     }

@@ -14,6 +14,7 @@
 
 #include "protocol/admission/base_delays.hpp"
 #include "protocol/admission/line.hpp"
+#include "protocol/admission/queued_machines.hpp"
 #include "protocol/admission/window.hpp"
 
 namespace stile::protocol {
@@ -23,6 +24,12 @@ enum class Work : std::uint8_t {
   contact,  ///< Short work that needs a connection first: a first contact, a lookup or a reset.
   message,  ///< Short work that has one.
   train,
+};
+
+/// Whom an endpoint's work is for.
+struct Addressee {
+  PeerKey peer{};
+  PeerKey machine{};
 };
 
 /// An endpoint's claim to a place.
@@ -63,7 +70,7 @@ class Admission {
     };
     Of of{};
     Work work{};
-    PeerKey peer{};
+    Addressee from{};
     PeerKey card{};  ///< That the answer came from.
     Duration took{};
   };
@@ -73,17 +80,20 @@ class Admission {
   /// If not, a prompt answer is of little interest.
   [[nodiscard]] bool is_wary(Work work) const { return intake(work).is_wary; }
   [[nodiscard]] Duration timeout(Work work) const { return intake(work).timeout; }
-  /// As in Window, or zero if answers meet no queue.
-  [[nodiscard]] Duration grace(Work work, Instant now) const {
-    return now < intake(work).is_queued_until.load() ? intake(work).grace.load() : 0ns;
-  }
   /// As in Window.
   [[nodiscard]] bool is_jammed(Work work, Instant now) const {
     return now < intake(work).is_jammed_until.load();
   }
+  /// So much more or less waits, or is on its way to peers that answer: in endpoints, or in blocks.
+  void add_demand(Work work, int change) {
+    intake(work).demand.fetch_add(change, std::memory_order_relaxed);
+  }
 
-  /// The applicant must be `none`. It stays so if the limit has been lifted meanwhile.
-  void ask(Applicant& applicant, Work work, PeerKey peer, Instant now);
+  /// As in Window, or zero if that machine's answers meet no queue. While none do, it takes no
+  /// lock.
+  [[nodiscard]] Duration grace(Work work, PeerKey machine, Instant now);
+  /// The applicant must be `none`. It stays so if it needs no place.
+  void ask(Applicant& applicant, Work work, Addressee to, Instant now);
   /// From the line, or its place.
   void leave(Applicant& applicant, Instant now);
   /// The same, since its peer says nothing.
@@ -94,24 +104,31 @@ class Admission {
   /// Returns the answer's delay, or the whole round trip if that is not known.
   Duration observe(const Sample& sample, Instant now);
   /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
-  void observe_dial(PeerKey card, Duration took, Instant now);
+  /// The kernel's `round_trip` is zero if it has none.
+  void observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now);
+  /// Nothing has come of a contact that began `since` then, not even a refusal. True if that shows
+  /// a lost dial, since its machine has answered later questions from behind a queue.
+  [[nodiscard]] bool observe_silence(Work work, PeerKey machine, Instant since, Instant now);
 
  private:
   struct Intake {
-    explicit Intake(Duration onset) : window(onset) {}
+    explicit Intake(Duration harmful) : window(kOnset, harmful) {}
 
     // What the window and the line last came to.
     std::atomic<bool> is_limited{false};
     std::atomic<bool> is_wary{false};
     std::atomic<bool> is_full{false};
     std::atomic<Duration> timeout{};
-    std::atomic<Duration> grace{};
     std::atomic<Instant> is_queued_until{};
     std::atomic<Instant> is_jammed_until{};
 
+    std::atomic<int> demand{0};
+
     Window window;
+    QueuedMachines machines;
     Line line;
     std::size_t placed = 0;
+    std::size_t spare_turns = 0;  // So many more may start, beyond the window.
   };
 
   [[nodiscard]] Intake& intake(Work work) { return intakes_[static_cast<std::size_t>(work)]; }
@@ -119,18 +136,24 @@ class Admission {
     return intakes_[static_cast<std::size_t>(work)];
   }
   [[nodiscard]] std::optional<Duration> delay_in(const Sample& sample, Instant now);
+  [[nodiscard]] bool loses_dials(Instant now) const { return now < lossy_until_; }
+  void note_loss(Instant now);
   void remove(Applicant& applicant);
   static void serve(Intake& intake, const Applicant* asker, Instant now);
 
   /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
   /// long for a bundle has so little of its link that timeouts rule it.
   static constexpr Duration kOnset = kLapse;
+  /// Four such round trips nearly use up the two seconds.
+  static constexpr Duration kHarmful = 4 * kLapse;
 
   std::mutex mutex_;
-  std::array<Intake, 3> intakes_{Intake(kOnset), Intake(kOnset), Intake(kOnset)};  // By Work.
+  std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kHarmful), Intake(kOnset)};  // By Work.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.
+  int dials_since_loss_ = 0;
+  Instant lossy_until_{};
 };
 
 }  // namespace stile::protocol

@@ -1,5 +1,8 @@
 #include "protocol/admission/turn.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace stile::protocol {
 namespace {
 
@@ -14,6 +17,9 @@ constexpr int kTimeoutsWithoutProgress = 4;
 /// An answer that has met no queue is believed for so long.
 constexpr Duration kClearFor = kStableAfter;
 constexpr int kMostRetries = 2;
+/// A train counts for its blocks, but no single one makes a node busy.
+constexpr std::uint64_t kBlockBytes = 2 << 20;
+constexpr std::uint64_t kMostBlocksCounted = 4;
 /// A train is timed over so much, or so long.
 constexpr std::uint32_t kLapBytes = 256 << 10;
 constexpr Duration kLongestLap = 500ms;
@@ -21,6 +27,29 @@ constexpr Duration kLongestLap = 500ms;
 }  // namespace
 
 bool Turn::follow(Instant now) {
+  const bool was_released = advance(now);
+  weigh();
+  if (phase_ == Phase::free && suspects_loss_ && admission_.is_wary(kind_) &&
+      origin_.is_waiting() && now - origin_.moved_at() >= kAskAgain &&
+      origin_.heard_at() == Instant{})
+    suspects_loss_ = !admission_.observe_silence(kind_, to_.machine, origin_.moved_at(), now);
+  return was_released;
+}
+
+// Nothing is counted while all is well. A search for a silent peer is no demand on any queue.
+void Turn::weigh() {
+  std::uint8_t demand = 0;
+  if (phase_ != Phase::idle && admission_.is_wary(kind_) &&
+      (phase_ == Phase::held || origin_.heard_at() != Instant{})) {
+    demand = static_cast<std::uint8_t>(
+        std::clamp<std::uint64_t>(origin_.open_bytes() / kBlockBytes, 1, kMostBlocksCounted));
+  }
+  if (demand == demand_ && (demand == 0 || kind_ == demand_kind_)) return;
+  admission_.add_demand(std::exchange(demand_kind_, kind_), -std::exchange(demand_, demand));
+  admission_.add_demand(kind_, demand);
+}
+
+bool Turn::advance(Instant now) {
   if (!origin_.has_work()) {
     settle(now);
     return false;
@@ -53,7 +82,7 @@ bool Turn::follow(Instant now) {
 bool Turn::ask(Instant now) {
   if (!admission_.is_limited(kind_) || now < clear_until_) return go_free(now);
   if (kind_ != Work::train) kind_ = origin_.is_connected() ? Work::message : Work::contact;
-  admission_.ask(*this, kind_, peer_, now);
+  admission_.ask(*this, kind_, to_, now);
   if (state() == State::none) return go_free(now);
   if (state() == State::placed) return take_place(now);
   enter(Phase::held, now);
@@ -117,11 +146,13 @@ void Turn::settle(Instant now) noexcept {
   if (!origin_.has_work()) {
     enter(Phase::idle, now);
     retries_ = 0;
+    suspects_loss_ = true;
+    weigh();
     std::ignore = origin_.release();
     return;
   }
   // Only follow() may set the origin going again.
-  admission_.ask(*this, kind_, peer_, now);
+  admission_.ask(*this, kind_, to_, now);
   enter(state() == State::none ? Phase::free : Phase::held, now);
   if (state() != State::waiting) handle_placed();
 }
@@ -133,16 +164,18 @@ void Turn::enter(Phase phase, Instant now) {
   since_ = now;
   Duration grace{};
   if (phase == Phase::placed || phase == Phase::held) grace = admission_.timeout(kind_);
-  if (phase == Phase::free && now >= clear_until_) grace = admission_.grace(kind_, now);
+  if (phase == Phase::free && now >= clear_until_)
+    grace = admission_.grace(kind_, to_.machine, now);
   origin_.set_grace(kind_ != Work::train ? grace : 0ns);
   if (phase == Phase::idle || phase == Phase::held) lap_at_ = kNever;
 }
 
 void Turn::handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now) {
-  if (round_trip > 0ns) admission_.observe({Of::connect, kind_, peer_, card, round_trip}, now);
+  if (round_trip > 0ns) admission_.observe({Of::connect, kind_, to_, card, round_trip}, now);
   // The first to get through may have followed others that were lost.
   const bool is_first = origin_.is_waiting() && origin_.heard_at() == Instant{};
-  admission_.observe_dial(card, is_first ? std::max(took, now - origin_.moved_at()) : took, now);
+  admission_.observe_dial(card, is_first ? std::max(took, now - origin_.moved_at()) : took,
+                          round_trip, now);
 }
 
 // Few are reported while all is well, since that takes the node's lock.
@@ -178,7 +211,7 @@ std::optional<Duration> Turn::time_bundle(Instant now) {
 void Turn::observe(PeerKey card, Duration took, const OriginChannel& channel) {
   const Instant now = sampled_at_ = channel.heard.at();
   const Of of = kind_ == Work::train && channel.heard.an_answer() ? Of::bundle : Of::answer;
-  const Duration delay = admission_.observe({of, kind_, peer_, card, took}, now);
+  const Duration delay = admission_.observe({of, kind_, to_, card, took}, now);
   // A train's welcome says nothing of its pace.
   if (kind_ != Work::train || of == Of::bundle)
     clear_until_ = delay < Window::kNoQueue ? now + kClearFor : Instant{};

@@ -15,8 +15,8 @@ namespace stile::protocol {
 /// A driver derives from it to be woken, and calls it under the lock that the origin needs.
 class Turn : public Applicant {
  public:
-  Turn(Origin& origin, Admission& admission, PeerKey peer)
-      : origin_(origin), admission_(admission), peer_(peer) {}
+  Turn(Origin& origin, Admission& admission, Addressee to)
+      : origin_(origin), admission_(admission), to_(to) {}
 
   /// Before Origin::handle_issued(), before each Origin::handle_timeout(), and when woken. If it
   /// returns true, Origin::handle_issued() must follow, though nothing has been issued.
@@ -31,6 +31,8 @@ class Turn : public Applicant {
   /// TCP has connected, so long after the dial, to a card that is known to be the peer's own. The
   /// kernel's `round_trip` is zero if it has none.
   void handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now);
+  /// The other end has ended a dial or a connection, and so has had it.
+  void handle_hang_up() { suspects_loss_ = false; }
   /// After the origin has read from that channel. `card()` is seldom asked.
   template <typename GetCard>
   void handle_read(const OriginChannel& channel, const GetCard& card) {
@@ -44,7 +46,10 @@ class Turn : public Applicant {
   [[nodiscard]] Instant held_since() const { return origin_.is_set_aside() ? since_ : kNever; }
 
  protected:
-  ~Turn() { admission_.leave(*this, {}); }
+  ~Turn() {
+    admission_.leave(*this, {});
+    admission_.add_demand(demand_kind_, -demand_);
+  }
 
  private:
   enum class Phase : std::uint8_t {
@@ -60,6 +65,8 @@ class Turn : public Applicant {
   [[nodiscard]] bool has_lost_its_peer() const {
     return phase_ == Phase::held && was_connected_ && !origin_.is_connected();
   }
+  [[nodiscard]] bool advance(Instant now);
+  void weigh();
   [[nodiscard]] bool ask(Instant now);
   [[nodiscard]] bool take_place(Instant now);
   [[nodiscard]] bool go_free(Instant now);
@@ -74,13 +81,16 @@ class Turn : public Applicant {
 
   Phase phase_ = Phase::idle;
   bool was_connected_ = false;  // When it was last held.
+  std::uint8_t demand_ = 0;     // What it has added to the admission's,
+  Work demand_kind_{};          // and of which kind.
+  bool suspects_loss_ = true;   // Until a silence of this work has been explained.
   std::uint8_t retries_ = 0;
   Work kind_{};                  // Of its present work.
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
   Instant lap_at_ = kNever;      // when it last had a whole bundle to go, or never.
   Origin& origin_;
   Admission& admission_;
-  const PeerKey peer_;
+  const Addressee to_;
   Instant since_{};        // When it was last held or placed.
   Instant sampled_at_{};   // The last answer that was reported,
   Instant clear_until_{};  // and for how long that shows that no queue is in its way.

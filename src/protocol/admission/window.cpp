@@ -56,7 +56,8 @@ void Window::observe(const Answer& answer, bool is_full, Instant now) {
   if (!is_limited()) return weigh_onset(answer, now);
   round_trip_ += (answer.round_trip - round_trip_) / 4;
   // In a jam, answers may be too few to make witnesses.
-  const bool counts = is_late(answer.delay) && (note_late(answer, now) || last_counted_);
+  const bool counts = is_late(answer.delay) && (note_late(answer, now) || last_counted_) &&
+                      (answer.is_busy || answer.is_lossy);
   last_counted_ = counts;
   if (counts) {
     size_ = std::max(kLeastSize, size_ - kShrink);
@@ -85,6 +86,8 @@ void Window::weigh_onset(const Answer& answer, Instant now) {
   // A pause or an outage makes late only what had been asked before its end.
   const bool persists = answer.is_kernels || now - answer.round_trip >= late_since_;
   if (!note_late(answer, now) || !persists || score_ < kScoreForOnset) return;
+  if (!answer.is_lossy && (!answer.is_busy || answer.delay < harmful_)) return;
+  limited_since_ = now;
   score_ = 0;
   size_ = kLeastSize;
   last_counted_ = true;

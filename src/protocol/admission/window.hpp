@@ -17,16 +17,22 @@ class Window {
  public:
   /// An answer with less delay has met no queue to speak of.
   static constexpr Duration kNoQueue = kFabricGrace / 2;
+  /// So little is not what keeps a queue long, unless dials are lost: then many such nodes may be,
+  /// together. Otherwise the queue is others', and holding work back would not shorten it.
+  static constexpr int kLittleWork = 12;
 
   struct Answer {
     PeerKey peer{};
     Duration round_trip{};
     Duration delay{};         ///< The part of it that the path does not always take.
     bool is_kernels = false;  ///< No pause of a process, and no outage, can be in it.
+    bool is_busy = false;     ///< The node has more than kLittleWork to do.
+    bool is_lossy = false;    ///< It has been losing dials.
   };
 
   /// The delay that makes an answer late while there is no limit.
-  explicit Window(Duration onset) : onset_(onset) {}
+  /// With no dial lost, it takes a delay of `harmful` to set a limit, however busy the node is.
+  Window(Duration onset, Duration harmful) : onset_(onset), harmful_(harmful) {}
 
   /// `is_full` if work waits for a place.
   void observe(const Answer& answer, bool is_full, Instant now);
@@ -41,6 +47,7 @@ class Window {
     return is_limited() || score_ > 0 || is_queued_until() != Instant{};
   }
   [[nodiscard]] bool is_late(Duration delay) const { return delay > target(); }
+  [[nodiscard]] Instant limited_since() const { return limited_since_; }
   /// Zero if there is no limit.
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(size_); }
   /// For so long an endpoint keeps its place without a word from its peer.
@@ -61,8 +68,10 @@ class Window {
   void weigh_onset(const Answer& answer, Instant now);
 
   Duration onset_;
+  Duration harmful_;
   double size_ = 0;
   Duration round_trip_{};
+  Instant limited_since_{};
   Instant late_at_{};
   Instant drained_at_{};       // The queue that made it so may last until then.
   bool last_counted_ = false;  // The last answer was late, and shrank the window.

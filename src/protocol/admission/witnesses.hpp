@@ -15,6 +15,9 @@ enum class PeerKey : std::uint64_t {};
 
 class Witnesses {
  public:
+  /// Even the smallest window reaches several peers in this time.
+  static constexpr Duration kBelievedFor = std::chrono::seconds(4);
+
   void note(PeerKey peer, Duration round_trip, Instant now) {
     auto* place = std::ranges::find(all_, peer, &Witness::peer);
     if (place == all_.end()) place = std::ranges::min_element(all_, {}, &Witness::at);
@@ -39,9 +42,6 @@ class Witnesses {
     Instant at{};
     Duration round_trip{};
   };
-
-  /// Even the smallest window reaches several peers in this time.
-  static constexpr Duration kBelievedFor = std::chrono::seconds(4);
 
   std::array<Witness, 3> all_{};
 };
