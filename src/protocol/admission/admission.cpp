@@ -57,11 +57,12 @@ void Admission::leave(Applicant& applicant, Instant now) {
   serve(intake(applicant.work_), nullptr, now);
 }
 
-void Admission::time_out(Applicant& applicant, Instant now) {
+void Admission::time_out(Applicant& applicant, Instant now, bool has_connected) {
   const std::lock_guard lock(mutex_);
   Intake& own = intake(applicant.work_);
   remove(applicant);
-  if (!loses_dials(now) && now >= own.window.is_jammed_until()) own.spare_turns += kSpareTurns;
+  if (!has_connected && !loses_dials(now) && now >= own.window.is_jammed_until())
+    own.spare_turns += kSpareTurns;
   own.window.handle_timeout(!own.line.empty(), now);
   serve(own, nullptr, now);
 }

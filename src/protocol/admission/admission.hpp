@@ -97,7 +97,7 @@ class Admission {
   /// From the line, or its place.
   void leave(Applicant& applicant, Instant now);
   /// The same, since its peer says nothing.
-  void time_out(Applicant& applicant, Instant now);
+  void time_out(Applicant& applicant, Instant now, bool has_connected = false);
   /// Somebody waits for a place.
   [[nodiscard]] bool is_full(Work work) const { return intake(work).is_full; }
 

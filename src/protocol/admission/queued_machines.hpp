@@ -19,7 +19,8 @@ class QueuedMachines {
       entry = {machine, now, now - delay, was_slow || delay >= kSlow};
       if (delay >= kSlow) slow_.note(machine, delay, now);
     } else {
-      if (entry.machine == machine) entry.is_slow = false;
+      // One prompt answer may only show that the limit works.
+      if (entry.machine == machine && now - entry.queued_at >= kStableAfter) entry.is_slow = false;
       slow_ = {};
     }
   }

@@ -117,7 +117,8 @@ void Turn::watch_place(Instant now) {
   const bool is_over = now - since_ >= kTurn && moved_at > since_;
   if (!is_stuck && now - since_ < kLongestTurn && phase_ == Phase::finishing) return;
   if (is_stuck || (is_over && phase_ == Phase::finishing)) {
-    is_stuck ? admission_.time_out(*this, now) : admission_.leave(*this, now);
+    is_stuck ? admission_.time_out(*this, now, origin_.heard_at() > since_)
+             : admission_.leave(*this, now);
     if (is_stuck && may_try_later(now)) {
       ++retries_;
       origin_.hold();
