@@ -17,7 +17,6 @@ These were seen on older code, or inferred from the design. None has a test.
 - With a denied key, one lane that drops SYNs and 30 endpoints, resets once failed only after 3.4 s.
 - A crowd on a busy thread might get `peer_failed` from a peer that restarted after more than 2 s. Four runs with 2,000 endpoints did not show it.
 - vLLM's `MultiConnector` does not pass on the calls that copy to a host buffer, so on a TPU or XPU prefill might copy nothing. An abort might hit a retry that has the same id.
-- NIXL's exit might give up on a long notification after 2 s, though it is making progress.
 - With about 190 flooded I/O threads on four cores, [the script of a delayed revocation](k10-member-delays-revocation.md) reported 0.7 to 1.25 s in three runs. Its `snapshot()` takes 80 ms a thread there, as with 0.3.0, so time ran out, and the script then counts its own delays too. In eleven runs of changed copies, no revocation took over 0.13 s.
 - Under `ulimit -v`, Mooncake's freed buffers once filled the limit after 16,384 holes.
 - While libfabric waited for relays, 16 peers once took two cores.
