@@ -66,7 +66,7 @@ if(STILE_BUILD_TESTS)
     string(REGEX REPLACE _test$ "" name python.${name})
     # The longest files mostly wait for leases and deadlines, so each runs as shards side by side.
     set(shards 1/1)
-    if(name MATCHES "(_timed|\\.mooncake)$")
+    if(name MATCHES "\\.(mooncake|mooncake.*_timed|stopped_receiver_timed)$")
       set(shards 1/4 2/4 3/4 4/4)
     endif()
     foreach(shard IN LISTS shards)

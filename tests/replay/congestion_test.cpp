@@ -1,6 +1,8 @@
 // Real processes behind links that are too small (journal/admission-windows.md).
 #include <unistd.h>
 
+#include <cstdlib>
+
 #include "replay/replay_fixture.hpp"
 
 namespace stile::bench::replay {
@@ -10,6 +12,10 @@ class CongestionRateTimed : public Replay {
  protected:
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "network namespaces need root";
+    ::setenv("STILE_ADMISSION", "1", 1);  // NOLINT(concurrency-mt-unsafe): it has no other thread.
+  }
+  void TearDown() override {
+    ::unsetenv("STILE_ADMISSION");  // NOLINT(concurrency-mt-unsafe)
   }
 
   json play(std::string_view scene) {

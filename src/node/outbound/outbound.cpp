@@ -251,7 +251,7 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
-    if (!turn_ && origin_.has_work())
+    if (!turn_ && context_->holds_work && origin_.has_work())
       turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name());
     if (turn_) turn_->follow(now);
     start_work(now);
