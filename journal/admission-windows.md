@@ -78,6 +78,43 @@ Two ways to do better were worked out and not built:
 - **Failing all held work once the node has heard nobody for 2 s.** A window of one asks two to five peers in that time. If a quarter of the peers are dead, those are now and then all dead, and work for live ones would fail unasked.
 - **Probing each connected peer that has held work.** To fail neither early nor after 2.25 s takes a probe every 250 ms. For 16 ranks a machine that is 2,048 packets a second, on a link of 1,500.
 
+## Queues that others keep
+
+From one node, such a queue looks just like one that 32 nodes keep together: the delay is steady, and its own window does not change it. Only loss, or a backlog of its own, tells them apart.
+So [a limit now needs one of those](bugs/foreign-queue-holds-work.md). The first table is from before that. It makes the onset later:
+
+| Scene | Delay alone | With loss or a backlog |
+|---|---|---|
+| Packets, 2x and 5x: goodput; live handoffs failed | 105%; none | 103 to 106%; 1 to 13, at the onset |
+| Bytes, 2x and 5x, in the second half | 94% and 120% | 104% and 114%, but only 61 to 64% from the start |
+| Cores, 2x and 5x | 69 to 99%, and 76 to 94% | 96 to 112%, and 61 to 76% |
+| 3 s split, cold, 50% and 80%: drained after | 4.7 to 5.3 s, and 12 to 13 s | 4.8 s and 12.2 s |
+| The same: slowest failure | 2.4 s and 3.2 s | 2.25 s and 2.26 s; warm, 3.9 s |
+WARM
+
+What failed on the way:
+
+- **Loss only as shown by a later dial that connects.** It came after 1.7 s, and 98 to 265 handoffs failed at 2x. A contact that hears nothing while its machine answers later questions shows it sooner.
+- **A floor of twelve places while nothing is lost.** Bytes at 2x fell to 32%.
+- **A machine that is clear after one prompt answer,** and spare turns for peers that had connected. Cores at 5x fell to 48%.
+- **Waiting for 400 ms with messages too.** They seldom dial, so they showed no loss, and 680 failed at 2x.
+
+## Why it is off by default
+
+Promise 6 gives a peer with no working lane 2.25 s, and a hold stops that clock. With the windows on, and before the change above:
+
+- In the saturated history (3 peers, 48 endpoints each), held work waited 2,959 ms with no lane.
+- The congested history stood still for 3.8 s under ASan.
+- [A foreign queue](bugs/foreign-queue-holds-work.md) held dead peers' work for up to 28 s.
+
+The last is fixed. The two histories have not been run since, and nothing in that change addresses the first.
+
+To keep the promise, **the clock has to be the peer's, and run through the hold:**
+
+1. Each peer with held work always has one endpoint at work, outside the window, or else a probe every 250 ms. That is cheap where peers are few and endpoints many, as in those histories.
+2. The peer's silence is dated from its last answer to any endpoint. Held work fails two seconds after the later of that and its issue, by a timer of the peer's, and a released endpoint inherits that date.
+3. Only a first contact with a peer that has no endpoint at work waits unasked. With thousands of peers on a full link that cannot be avoided, since asking is the load.
+
 ## The cost when nothing is overloaded
 
 `pair --op handoff --depth 8`, three runs each in turn on busy cores: 2.9 to 4.5 GB/s, against 3.1 to 4.2 before. For `small` the median was 18 to 34 µs in seven runs, against 19 to 27. The noise is too great to show 5%.
@@ -86,6 +123,6 @@ Two ways to do better were worked out and not built:
 
 - [The smallest windows can overflow a queue.](bugs/smallest-windows-overflow-a-queue.md)
 - Work that met a split can still fail up to 2 s after the heal, and work on a warm endpoint fails with it. Searches for silent peers are not limited, and at the heal they all connect at once.
-- A queue of over 200 ms that others keep on the way to three peers holds a node to one contact at a time. So, for 20 s after an outage, does a path of over 260 ms.
+- A node that is busy behind a queue that others keep [is still limited](bugs/foreign-queue-holds-work.md). So, for 20 s after an outage, can one be on a path of over 260 ms.
 - Each cold handoff sends one datagram to keep its fallback's neighbour known. Once for each machine would save a tenth of the packets.
 - `mix` is unchanged, since each sender has one peer. It needs grants from the receiver.

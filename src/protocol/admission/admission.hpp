@@ -144,11 +144,12 @@ class Admission {
   /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
   /// long for a bundle has so little of its link that timeouts rule it.
   static constexpr Duration kOnset = kLapse;
-  /// Four such round trips nearly use up the two seconds.
+  /// Four such round trips nearly use up the two seconds. Only contacts can wait for that, since
+  /// the other kinds seldom dial, and so show no loss.
   static constexpr Duration kHarmful = 4 * kLapse;
 
   std::mutex mutex_;
-  std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kHarmful), Intake(kOnset)};  // By Work.
+  std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kOnset), Intake(kOnset)};  // By Work.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.
