@@ -90,7 +90,7 @@ So [a limit now needs one of those](bugs/foreign-queue-holds-work.md). The first
 | Cores, 2x and 5x | 69 to 99%, and 76 to 94% | 96 to 112%, and 61 to 76% |
 | 3 s split, cold, 50% and 80%: drained after | 4.7 to 5.3 s, and 12 to 13 s | 4.8 s and 12.2 s |
 | The same: slowest failure | 2.4 s and 3.2 s | 2.25 s and 2.26 s; warm, 3.9 s |
-WARM
+| Packets, 24 ranks warm, 2x and 5x: failed | None, and 246 | 351 and 753, of 9,488 and 22,951 |
 
 What failed on the way:
 
