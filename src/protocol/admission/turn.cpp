@@ -147,6 +147,7 @@ void Turn::settle(Instant now) noexcept {
   if (!origin_.has_work()) {
     enter(Phase::idle, now);
     retries_ = 0;
+    was_welcomed_ = false;
     suspects_loss_ = true;
     weigh();
     std::ignore = origin_.release();
@@ -213,6 +214,10 @@ void Turn::observe(PeerKey card, Duration took, const OriginChannel& channel) {
   const Instant now = sampled_at_ = channel.heard.at();
   const Of of = kind_ == Work::train && channel.heard.an_answer() ? Of::bundle : Of::answer;
   const Duration delay = admission_.observe({of, kind_, to_, card, took}, now);
+  // A queue that has used up most of the two seconds leaves no time for a lost packet. Only the
+  // first welcome counts, since a path can pass handshakes and nothing else.
+  if (!channel.heard.an_answer() && !std::exchange(was_welcomed_, true) && delay >= kLapse)
+    origin_.handle_siblings_proof(now);
   // A train's welcome says nothing of its pace.
   if (kind_ != Work::train || of == Of::bundle)
     clear_until_ = delay < Window::kNoQueue ? now + kClearFor : Instant{};

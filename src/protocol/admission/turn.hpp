@@ -84,6 +84,7 @@ class Turn : public Applicant {
   std::uint8_t demand_ = 0;     // What it has added to the admission's,
   Work demand_kind_{};          // and of which kind.
   bool suspects_loss_ = true;   // Until a silence of this work has been explained.
+  bool was_welcomed_ = false;
   std::uint8_t retries_ = 0;
   Work kind_{};                  // Of its present work.
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
