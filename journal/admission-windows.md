@@ -92,6 +92,13 @@ So [a limit now needs one of those](bugs/foreign-queue-holds-work.md). The first
 | The same: slowest failure | 2.4 s and 3.2 s | 2.25 s and 2.26 s; warm, 3.9 s |
 | Packets, 24 ranks warm, 2x and 5x: failed | None, and 246 | 351 and 753, of 9,488 and 22,951 |
 
+The required scene of six ranks then failed one live handoff. Two rules followed, each of which lets a dead peer's work last up to two seconds longer in an overload:
+
+| The two seconds begin again | Failed: six ranks | 32 ranks | Warm, 2x |
+|---|---|---|---|
+| At a first welcome that is late | 2, in one run of nine | 0 to 1 | Not run |
+| Also when an endpoint is held with work on its way | None in twelve runs | 0 to 3 | 135 |
+
 What failed on the way:
 
 - **Loss only as shown by a later dial that connects.** It came after 1.7 s, and 98 to 265 handoffs failed at 2x. A contact that hears nothing while its machine answers later questions shows it sooner.

@@ -87,6 +87,8 @@ bool Turn::ask(Instant now) {
   if (state() == State::placed) return take_place(now);
   enter(Phase::held, now);
   origin_.hold();
+  // What has left cannot be held. It is in the overload that the limit is about to end.
+  if (!origin_.is_set_aside()) origin_.handle_siblings_proof(now);
   return false;
 }
 
