@@ -35,7 +35,7 @@ The checker of reused pages also caught pages that were left out on purpose. Tha
 
 - **A Mooncake write succeeded into a buffer that was registered anew 127 ms after the call,** once, on links that were full throughout. The manual allows that within the shortest one-way delay seen. That delay was not recorded, but no transfer of that pair had taken under 190 ms.
   In a scene of its own, both releases take such a write on a path of 200 ms, and both refuse it if the path was once short.
-- While its target exits, a NIXL `WRITE` can raise `nixlNotAllowedError`, "it gives no tickets". The manual says `nixlBackendError`.
+- While its target exits, a NIXL `WRITE` could raise `nixlNotAllowedError`, "it gives no tickets". It now raises `nixlBackendError`, as in the release.
 - A Mooncake write to a peer of the release was refused eight times in 90 s as perhaps older than its buffer, mostly after a stall. That is the allowance for [slewed clocks](slewed-clocks.md).
 - Three NIXL senders into the same bytes get about a third of the release's rate.
 - On full links, with admission still on, 315 operations were slow, against the release's 157, and four outcomes were late, against none. That is one run each, and was not repeated with admission off.

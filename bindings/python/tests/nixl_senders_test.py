@@ -9,6 +9,7 @@ import pytest
 from agents import PAGE, Rank
 from engines import Far, Near
 from mooncake_senders_test import ONES, DeliveringRelay
+from stile.nixl import nixlBackendError
 from support import eventually, private_host
 
 
@@ -58,6 +59,14 @@ def test_by_nixl(behind_a_relay, rank, spawn, later, is_a_first_contact):
     (other if later == "WRITE" else receiver).move(later, [0], [0])
     relay.deliver()
     assert (receiver.pool[0] == other.pool[0]).all()
+
+
+def test_a_write_to_an_agent_that_is_closing_is_a_backend_error(rank):
+    sender, receiver = rank("sender"), rank("receiver", seed=1)
+    sender.meet(receiver)
+    receiver.agent._session.close(raises=True)  # As close() does, before it closes the node.
+    with pytest.raises(nixlBackendError, match="no tickets"):
+        sender.move("WRITE", [0], [0])
 
 
 def test_by_nixl_through_another_mapping_of_the_same_file(behind_a_relay, rank, spawn):

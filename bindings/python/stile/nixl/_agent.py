@@ -20,6 +20,7 @@ from ._errors import (
     nixlNoTelemetryError,
     nixlNotPostedError,
     translated,
+    translated_as_an_outcome,
     translated_from_a_peer,
 )
 from ._handles import nixl_prepped_dlist_handle, nixl_xfer_handle, nixlXferTelemetry
@@ -253,7 +254,7 @@ class nixl_agent(Backends, Closing):
     def check_xfer_state(self, handle: nixl_xfer_handle) -> str:
         """Says "PROC" or "DONE". As in NIXL, a transfer that has failed raises its error."""
         request = handle._for(self)
-        with translated:
+        with translated_as_an_outcome:
             if not request.was_posted():
                 raise nixlNotPostedError("the transfer has not been started")
             return "DONE" if request.check() else "PROC"

@@ -76,4 +76,6 @@ class _Translation:
 
 
 translated = _Translation()
+# A peer that is closing gives no tickets, which is no fault of the caller's.
+translated_as_an_outcome = _Translation(access_denied=nixlBackendError)
 translated_from_a_peer = _Translation(invalid_argument=nixlMismatchError)
