@@ -56,8 +56,14 @@ TEST_F(AwaitedEvent, MoreMayWaitThanThereAreStreamsAndNoHandleIsLeft) {
 
 TEST_F(AwaitedEvent, ManyDoNotFloodTheDriver) {
   constexpr std::size_t kEvents = 400;
+  constexpr std::size_t kSliceBytes = kPieceBytes / kEvents;
   std::vector<Transfer> all;
-  while (all.size() < kEvents) all.push_back(must(push_after(compute())));
+  while (all.size() < kEvents) {
+    // Transfers are not ordered, so two into one place would race.
+    const Pages own{start_of(destination) + all.size() * kSliceBytes, kSliceBytes};
+    all.push_back(must(transfers.push(target.address(), Pages(source.first(kSliceBytes)), own,
+                                      {.after = compute()})));
+  }
   std::this_thread::sleep_for(200ms);  // Young ones are asked about more often.
   const std::size_t before = usage().event_queries;
   const auto start = Clock::now();
