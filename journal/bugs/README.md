@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 90 fixed in part and 677 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 91 fixed in part and 677 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -30,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A queue that others keep holds work for healthy and dead peers](foreign-queue-holds-work.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
