@@ -75,6 +75,18 @@ Word update_word(std::atomic_ref<Word> word, const Update& change) {
   return found;
 }
 
+// A stop inside a system call may abort no sequence, and try_access() can make some. So the clock
+// is read last of all. False if the deadline has come, or the memory is missing.
+template <typename Write>
+bool write_before(Duration deadline, Bytes memory, const Write& write) {
+  bool is_in_time = false;
+  const auto write_if_in_time = [&] {
+    is_in_time = !has_come(deadline);
+    if (is_in_time) write();
+  };
+  return try_access(memory, write_if_in_time) && is_in_time;
+}
+
 #ifdef STILE_HAS_SEQUENCES
 
 std::size_t copy_by(const Sequence<CopyCode>& sequence, Duration deadline, Bytes from,
@@ -82,12 +94,11 @@ std::size_t copy_by(const Sequence<CopyCode>& sequence, Duration deadline, Bytes
   std::size_t done = 0;
   while (done < from.size()) {
     const Armed armed(sequence.section, deadline);
-    if (has_come(deadline)) break;
     const std::size_t step = std::min(from.size() - done, kStepBytes);
     const auto copy = [&] {
       done += step - sequence.run(to + done, from.data() + done, armed.slot(), step);
     };
-    if (!try_access({to + done, step}, copy)) break;
+    if (!write_before(deadline, {to + done, step}, copy)) break;
   }
   return done;
 }
@@ -125,7 +136,7 @@ std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
     const auto write = [&] {
       done = sequence.run(word.data(), &old, armed.slot(), change.operand);
     };
-    if (has_come(deadline) || !try_access(word, write)) return std::nullopt;
+    if (!write_before(deadline, word, write)) return std::nullopt;
   }
   return old;
 }
@@ -138,9 +149,10 @@ bool has_restartable_writes() noexcept {
 
 std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) noexcept {
   std::size_t done = 0;
-  while (done < from.size() && !has_come(deadline)) {
+  while (done < from.size()) {
     const std::size_t step = std::min(from.size() - done, kStepBytes);
-    if (!try_access({to + done, step}, [&] { std::copy_n(&from[done], step, to + done); })) break;
+    const auto copy = [&] { std::copy_n(&from[done], step, to + done); };
+    if (!write_before(deadline, {to + done, step}, copy)) break;
     done += step;
   }
   return done;
@@ -153,8 +165,7 @@ std::size_t stream_before(Duration deadline, Bytes from, std::byte* to) noexcept
 std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
                                            const Update& change) noexcept {
   std::uint64_t old = 0;
-  if (has_come(deadline) || !try_access(word, [&] { old = update(word, change); }))
-    return std::nullopt;
+  if (!write_before(deadline, word, [&] { old = update(word, change); })) return std::nullopt;
   return old;
 }
 
