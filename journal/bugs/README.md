@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 91 fixed in part and 677 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 91 fixed in part and 678 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A stopped peer's late handshake can make its standby pass for a neighbour](late-handshake-makes-a-standby-a-neighbour.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
@@ -126,6 +127,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [The check of the fault handler let a stopped receiver write late](handler-check-opens-a-late-write.md)
 - [One reset connection made a first write give up on a paused peer](mooncake-reset-ends-the-wait-for-a-paused-peer.md)
 - [Every stage of a vLLM pipeline would read the first stage's layers](vllm-pipeline-stages-read-the-first-stage.md)
 - [With a sliding window, vLLM's decode cached blocks that prefill had dropped](vllm-caches-blocks-that-a-window-dropped.md)
