@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 23 are open, 91 fixed in part and 678 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 91 fixed in part and 678 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Four simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
 - [A stopped peer's late handshake can make its standby pass for a neighbour](late-handshake-makes-a-standby-a-neighbour.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
