@@ -49,6 +49,8 @@ class Ledger {
   /// The target has no room for its notifications until then.
   void withheld(Instant until);
   [[nodiscard]] Instant withheld_until() const { return withheld_until_; }
+  /// The origin has learned what became of it. A refused piece moves without touching memory.
+  void settled(protocol::Sequence piece);
 
   // ledger_outcomes.cpp: what the origin says.
   void failed(const protocol::Origin::Failure& failure);
@@ -57,6 +59,8 @@ class Ledger {
   void sending(Bytes bytes);
   /// Part of a get's reply is being copied to the caller's buffer.
   void landing(protocol::Sequence get);
+  /// The same, from a connection's stream. That cannot fail, so no other may do it too.
+  void copying(protocol::Sequence get, const void* connection);
   void check_returned_buffers();
 
   /// The target has crashed, or has forgotten this endpoint.
@@ -101,6 +105,7 @@ class Ledger {
     bool in_mid_copy = false;  // It still is, and began before a reset had ended the put.
     std::size_t resets = 0;    // Its machine's, when it was issued.
     bool landed = false;       // Some of a get's reply is in the caller's buffer.
+    const void* copied_by = nullptr;
 
     // Its reply counts as a part of its batch, and leaves no trace.
     [[nodiscard]] bool is_empty_and_read() const { return applied && request.length == 0; }
@@ -140,6 +145,7 @@ class Ledger {
   void check_result(std::size_t number, const Completion* completion);
   [[nodiscard]] std::size_t first_of_batch(std::size_t index) const;
   [[nodiscard]] bool has_cause(std::size_t number, Errc rejection) const;
+  [[nodiscard]] bool may_be_refused(std::size_t number) const;
   void write_off(Stretch& stretch, std::size_t end, Checker checker);
   void check_soft_refusal(std::size_t index, const Completion& completion);
   void note_doubt(std::size_t index);

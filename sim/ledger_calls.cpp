@@ -90,15 +90,24 @@ bool Ledger::has_cause(std::size_t number, Errc rejection) const {
   return rejection == refusal(world_.scenario, request);
 }
 
-// Whatever below `end` is not applied must have been refused, and so never may be.
-void Ledger::write_off(Stretch& stretch, std::size_t end, Checker checker) {
+bool Ledger::may_be_refused(std::size_t number) const {
   constexpr std::array kRejections = {Errc::bad_key, Errc::out_of_bounds, Errc::misaligned,
                                       Errc::access_denied};
+  return std::ranges::any_of(kRejections, [&](Errc code) { return has_cause(number, code); });
+}
+
+void Ledger::settled(protocol::Sequence piece) {
+  const std::size_t number = protocol::raw(piece);
+  if (number < pieces_.size() && !pieces_[number].applied && may_be_refused(number))
+    moved_at_ = world_.now();
+}
+
+// Whatever below `end` is not applied must have been refused, and so never may be.
+void Ledger::write_off(Stretch& stretch, std::size_t end, Checker checker) {
   for (std::size_t& number = stretch.applied_below; number < end; ++number) {
     if (pieces_[number].applied) continue;
-    world_.require(
-        std::ranges::any_of(kRejections, [&](Errc code) { return has_cause(number, code); }),
-        checker, "#{} was passed over, with no cause to refuse it", number);
+    world_.require(may_be_refused(number), checker,
+                   "#{} was passed over, with no cause to refuse it", number);
     pieces_[number].refused = true;
   }
   note_applied(stretch, {});

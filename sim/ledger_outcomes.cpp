@@ -193,6 +193,13 @@ void Ledger::landing(protocol::Sequence get) {
   if (world_.scenario.links) world_.progress_at = moved_at_ = world_.now();
 }
 
+void Ledger::copying(protocol::Sequence get, const void* connection) {
+  const void* const before = std::exchange(pieces_.at(protocol::raw(get)).copied_by, connection);
+  world_.require(before == nullptr || before == connection, Checker::order,
+                 "two replies to get #{} were copied to its buffer", protocol::raw(get));
+  landing(get);
+}
+
 void Ledger::check_returned_buffers() {
   const Bytes returned(buffers_.get(), returned_bytes_);
   // All alike, if they are the same as themselves shifted by one.

@@ -332,7 +332,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void land(SystemCall<Bytes>& landing, const protocol::Copy& copy) {
-    node_.ledger.landing(copy.get);
+    node_.ledger.copying(copy.get, this);
     landing.advance(world_.random, SIZE_MAX, [&](Bytes part, std::size_t /*slice*/) {
       std::copy(part.begin(), part.end(), copy.to + (part.data() - copy.from.data()));
     });
@@ -351,6 +351,7 @@ class OriginNode::Outbound final : public Task {
     ran_out_ = !node_.attempt(call);
     const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
     const bool progress = origin_.floor() > floor || was_reset;
+    if (origin_.floor() > floor && !origin_.failure()) node_.ledger.settled(floor);
     if (any && node_.in_throng_) {
       node_.seeker().handle_heard(channel_, was_up, silent_since, at, [] { return 0ns; });
       node_.seeker().share_proof(port(socket_->lane()));

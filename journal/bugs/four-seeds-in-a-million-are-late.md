@@ -1,14 +1,16 @@
-# Four simulated runs in a million break a limit on time
+# A few simulated runs in a million break a limit on time
 
 **Status:** open. None of them gives a wrong answer.
 
 **Found by** `./dev sim`, after the changes to leases, dialling and references. On d1fd20d7 the million had no failure, but any change to the protocol moves every seed, so it is not known whether these are new.
 
-| Seed | Weather | Verdict | What the trace shows |
+| Seed | Weather | Verdict | Cause |
 |---|---|---|---|
-| 504593 | `slow` | Work stands still for 1,021 ms | All that was sent has been applied. Nothing more leaves, though probes are answered every 100 ms |
-| 731457 | `stormy` | The same, for 1,084 ms | Small operations are answered one at a time, about 35 ms apart |
-| 712549 | `stormy` | `peer_failed` is 12 ms overdue | |
-| 534890 | `slow` | Work waits for nothing but the timer | The target's lane waits for memory after a landing has ended |
+| 731457 | `stormy` | Work stands still for 1,084 ms | **The checker was wrong.** A put of 41 pieces had a bad key. With a window of 39 bytes and a round trip of 30 ms, one piece was refused at a time, and only memory and completions counted as movement |
+| 712549 | `stormy` | `peer_failed` is 12 ms overdue | The origin was paused for 1 s, and then read a report that was 700 ms old. The checker dates the two seconds from 300 ms after that was written, and the origin dated it a little later. The failure was still within two seconds of the reading. Not changed |
+| 504593 | `slow` | Work stands still for 1,021 ms | Not found. All that was sent had been applied, and probes were answered. The seed moved with a change to leases |
+| 534890 | `slow` | Work waits for nothing but the timer | Not found. The target's lane waited for memory after a landing had ended. It moved likewise |
 
-`stile-sim --seeds 1 --first SEED --trace` replays each. No cause has been found, and no checker was changed.
+The ledger now counts it as movement when the origin's floor passes a piece that had cause to be refused. For every other piece the rule is as it was.
+
+The planted bug `duplicate-replies-land-at-once` had gone uncaught by its checker in over 100,000 seeds, since two replies seldom leave a mixture that shows. The ledger now refuses the second copy itself, and catches it by seed 7,178.
