@@ -265,6 +265,10 @@ std::chrono::microseconds Socket::round_trip() const {
   return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
 }
 
+std::chrono::microseconds Socket::round_trip_deviation() const {
+  return std::chrono::microseconds(info_of(fd()).tcpi_rttvar);
+}
+
 std::optional<std::chrono::milliseconds> Socket::unacknowledged_for() const {
   const tcp_info info = info_of(fd());
   int unsent_bytes = 0;

@@ -77,9 +77,11 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
           .behind_a_fence = barrier > queue_.floor()};
 }
 
+// A suspect is judged at its next turn. With new work it would be acquitted, and waited for again.
 PathSet::Mask Origin::able_to_take(Sequence next) const {
-  const PathSet::Mask able =
-      paths_.carriers_that([&](const Path& each) { return may_leave(next, *each.current); });
+  const PathSet::Mask able = paths_.carriers_that([&](const Path& each) {
+    return !each.current->is_suspect() && may_leave(next, *each.current);
+  });
   if (next < unsent_) return paths_.least_lately_tried(able, progress_at_);
   const PathSet::Mask needed = able & ~striper().redundant(paths_[last_lane_]);
   return needed.any() ? needed : able;

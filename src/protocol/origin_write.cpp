@@ -23,9 +23,11 @@ std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) 
 void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
   channel.in_use.end();
   if (channel.output.is_blocked() && count > 0) {
-    // If the target has heard nothing, that is because we were slow to write more.
+    // If the target has heard nothing, that is because we were slow to write more. But a socket
+    // whose bytes do not arrive still takes a packet or so more, now and then.
     channel.delivery.note_drained(now);
-    channel.suspicion.clear();
+    const bool has_stopped = channel.progress.is_behind() && channel.owed_since() <= now - kLapse;
+    if (!has_stopped || count > wire::kMaxInlineBytes) channel.suspicion.clear();
   }
   if (channel.is_up()) clock_.handle_asked();
   if (channel.is_up() && count > 0) channel.progress.note_write(count, now);

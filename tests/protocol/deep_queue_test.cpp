@@ -14,12 +14,12 @@ class ADeepQueue : public testing::Test, public OriginRig {
   }
 
   /// How long the work waits, if TCP has that round trip and delivers for so long.
-  Duration time_to_fail(Duration round_trip, Duration delivers_for) {
+  Duration time_to_fail(Duration round_trip, Duration delivers_for, Duration deviation = {}) {
     static TcpState tcp;
     const Instant began = now;
     for (; !origin.failure(); run()) {
       now += 1ms;
-      tcp = {round_trip, std::max(now - began - delivers_for, Duration::zero())};
+      tcp = {round_trip, std::max(now - began - delivers_for, Duration::zero()), deviation};
       origin.heed_deep_queues([](const OriginChannel&) { return tcp; }, now);
       origin.handle_timeout(now);
     }
@@ -33,6 +33,12 @@ TEST_F(ADeepQueue, FailsNoPeerUntilTcpHasDeliveredNothingForTwoSeconds) {
 
 TEST_F(ADeepQueue, PutsNothingOffIfTheHostIsDead) {
   EXPECT_EQ(time_to_fail(2s, 0s), kPeerDeadline);
+}
+
+TEST_F(ADeepQueue, IsNotShownByOneLateAcknowledgement) {
+  const Duration late =
+      4s;  // TCP adds an eighth of it to the mean, and a quarter to the deviation.
+  EXPECT_EQ(time_to_fail(late / 8, 800ms, late / 4), kPeerDeadline);
 }
 
 TEST_F(ADeepQueue, IsNoExcuseForEver) {

@@ -102,6 +102,26 @@ TEST_F(OnASaturatedThread, WhichIsTheFallbackIfNoOtherDoes) {
   EXPECT_THAT(succeeded(), ElementsAre(1));
 }
 
+TEST_F(OnASaturatedThread, AnOverdueEndpointFollowsTheOthersToTheFallbackAtOnce) {
+  send();
+  ends.front().challenged = true;
+  run(&ends.front());
+  tell(ends.front(), forge::welcome());
+  now += kLapse;
+  tick(answering(0b1000));
+  EXPECT_EQ(dials(3), 1U);
+}
+
+TEST_F(OnASaturatedThread, ADialOfTheFallbackIsNotDroppedForAnswersThatAreOlder) {
+  const Saturation earlier = answering(0b0111);
+  send();
+  while (dials(3) == 0) advance(kStep);
+  origin.set_saturation(earlier);
+  origin.handle_dialling(*lane(3).channel, now);
+  run();
+  EXPECT_THAT(open_lanes(), testing::Contains(3));
+}
+
 TEST_F(OnASaturatedThread, ALaneThatTurnsItAwayDoesNotKeepItFromTheRest) {
   origin.set_saturation(answering(0b0100));
   send();
@@ -130,6 +150,21 @@ TEST_F(OnASaturatedThread, ASilentPeerIsLeftToThoseWhoAreAskingUntilAPortComesBa
   origin.handle_news(LaneId{2}, {.back_at = now, .spoke_at = now}, now);
   tick(silent);
   EXPECT_THAT(open_lanes(), testing::Contains(2));
+}
+
+TEST_F(OnASaturatedThread, AnothersSlowHandshakeAsAnOutageBeginsDoesNotPutTheFailureOff) {
+  send();
+  const Instant began = now;
+  const PortNews news{.back_at = now + 1ms,
+                      .round_trip = 1s,
+                      .spoke_at = now + 2ms,
+                      .time_to_speak = 1700ms,
+                      .least_round_trip = 100us};
+  while (!origin.failure()) {
+    advance(kStep);
+    origin.handle_news(LaneId{2}, news, now);
+  }
+  EXPECT_EQ(now - began, kPeerDeadline);
 }
 
 TEST_F(OnASaturatedThread, AnOpeningThatWaitsUnreadIsNeitherReplacedNorTooLate) {

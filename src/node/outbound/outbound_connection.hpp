@@ -25,7 +25,8 @@ class OutboundConnection final : public Connection {
     const lanes::Socket& socket =
         static_cast<const OutboundConnection*>(channel.driver)->link_->stream().socket();
     const auto age = socket.unacknowledged_for();
-    return age ? protocol::TcpState{socket.round_trip(), *age} : protocol::TcpState{};
+    if (!age) return {};
+    return {socket.round_trip(), *age, socket.round_trip_deviation()};
   }
   /// Likewise, for one that is not.
   [[nodiscard]] static bool has_unread_handshake(const protocol::OriginChannel& channel) {

@@ -241,7 +241,8 @@ void IoThread::promote_those_kept_waiting() {
     ready_.promote(line, [&](Queued& item) {
       auto& task = static_cast<Task&>(item);
       const Urgency urgency = task.urgency_.load(std::memory_order_relaxed);
-      if (!urgency.timed || task.waited(now) < longest) return false;
+      const bool is_known_overdue = urgency.overdue && line != Line::bulk;
+      if (!is_known_overdue && (!urgency.timed || task.waited(now) < longest)) return false;
       task.join(Line::overdue);
       task.set_follower(urgency.follower);
       return true;

@@ -21,6 +21,8 @@ class StreamProgress {
   [[nodiscard]] std::uint64_t reported_bytes() const { return reported_bytes_; }
   /// That report fell short of what was due.
   [[nodiscard]] bool is_behind() const { return overdue_bytes_ > 0; }
+  /// How far it should have been, or zero if it was.
+  [[nodiscard]] std::uint64_t overdue_bytes() const { return overdue_bytes_; }
 
   void note_composed(std::uint64_t end_bytes) { composed_bytes_ = end_bytes; }
   void note_write(std::size_t count, Instant now) {
@@ -35,10 +37,7 @@ class StreamProgress {
     end_bytes = std::clamp(end_bytes, reported_bytes_, composed_bytes_);
     return end_bytes - std::exchange(reported_bytes_, end_bytes);
   }
-  /// How far that report should have been, or zero if it was. Gives the same of the one before.
-  [[nodiscard]] std::uint64_t note_overdue(std::uint64_t end_bytes) {
-    return std::exchange(overdue_bytes_, end_bytes);
-  }
+  void note_overdue(std::uint64_t end_bytes) { overdue_bytes_ = end_bytes; }
 
  private:
   std::uint64_t composed_bytes_ = 0;

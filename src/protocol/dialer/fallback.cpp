@@ -44,14 +44,16 @@ void Dialer::judge_fabric(Instant now, Instant waiting_since) {
 void Dialer::choose_carriers(Instant now) {
   Duration grace = kFabricGrace;
   for (const Path& lane : paths_.lanes()) {
-    if (lane.fallback && lane.works()) grace += 2 * lane.current->dial.took_;
+    if (!lane.fallback || !lane.works()) continue;
+    // Its handshake may have had a pause in it, or a SYN that TCP had to repeat.
+    const Duration longest = std::max(kLapse / 2, kRoundTripsPerDial * lane.rtt.least_ever());
+    grace += 2 * std::min(lane.current->dial.took_, longest);
   }
   // The fabric was dialled a whole handshake later, and the work does not wait for it.
   if (led_by_fallback_) grace = {};
   const bool fabric_will_do = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
     if (lane.is_up()) return lane.works();
-    // The fallback's handshake may have had a pause in it, which makes the grace seconds long.
     // A dial that has been given a replacement is not worth waiting for.
     return lane.redials.failures_ == 0 && lane.replacement == nullptr &&
            now - lane.current->dial.began_at_ < grace;

@@ -166,6 +166,9 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
   // wait: a relay may have taken our dial, and lost it.
   const bool backlog_moves =
       now - news.spoke_at < std::min(2 * news.time_to_speak, kLongestTimeout);
+  // The dial that brought the news may have had to wait for TCP to repeat its SYN.
+  Duration trip = round_trip(lane, news.round_trip);
+  if (news.least_round_trip > 0ns) trip = std::min(trip, news.least_round_trip);
   for (const auto& channel : paths_.channels()) {
     if (channel->lane != id || channel->state != State::dialling || channel->is_extra()) continue;
     const bool has_left = !channel->dial.held_back_ && !channel->dial.queued_;
@@ -179,9 +182,10 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
     channel->dial.in_backlog_ =
         channel->has_connected() && backlog_moves && news.spoke_at > channel->heard.at() &&
         news.spoke_at - news.time_to_speak < channel->dial.began_at_ + kSlowestTick;
-    if (news.spoke_at <= clock_.since()) continue;
+    // A dial that has not connected is in no backlog, and only news that is fresh speaks for it.
+    if (news.spoke_at <= clock_.since() || (!fresh && !channel->has_connected())) continue;
     const Instant from = news.spoke_at + (channel->dial.returning_ ? kUsualOvertime : 0ns);
-    wait_for(*channel, from + 3 * news.time_to_speak / 2, round_trip(lane, news.round_trip), now);
+    wait_for(*channel, from + 3 * news.time_to_speak / 2, trip, now);
   }
   // A connection that has no replacement yet may be about to answer.
   const bool doubted = lane.current == nullptr || lane.replacement != nullptr;

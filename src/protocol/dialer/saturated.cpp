@@ -93,6 +93,12 @@ bool Dialer::may_yet_answer(const OriginChannel& channel, const Times& times) co
   const Instant asked_at = channel.is_up() ? channel.mute_since() : channel.last_step();
   if (is_worth_a_dial(paths_[channel], times))
     return asked_at > times.now - kAskAgain - kLagsPerStep * history_->saturation.lag;
+  const auto brings_answers = [&](const Path& each) {
+    return !each.fallback && is_worth_a_dial(each, times);
+  };
+  if (times.now - times.waiting_since >= kLapse &&
+      std::ranges::none_of(paths_.lanes(), brings_answers))
+    return false;
   // Nobody else may be using its lane.
   return channel.is_up() && !channel.is_silent() && asked_at > times.now - kLongestDoubt &&
          times.now >= fabric_distrusted_until_;
@@ -115,6 +121,8 @@ bool Dialer::dial_one(const Times& times) {
 // An outage has ended since it was made, along with one for each other lane.
 void Dialer::drop_if_needless(OriginChannel& channel, const Times& times) {
   if (!history_ || history_->saturation.answering.none() || !channel.dial.urgent_) return;
+  if (paths_[channel].fallback && history_->saturation.answered_at <= channel.dial.began_at_)
+    return;
   const auto will_do = [&](const auto& other) {
     return other.get() != &channel && !other->dial.awaits_thread_ && !other->dial.held_back_ &&
            may_yet_answer(*other, times);

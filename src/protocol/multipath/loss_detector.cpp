@@ -34,14 +34,18 @@ void make_up(OriginChannel& channel, Duration time, Instant now) {
 
 }  // namespace
 
+// Round trips have both ends' waits for a thread in them, and so on a busy node timeouts are long.
+// A path that has brought nothing at all is not given so long while a fallback stands idle.
 bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) const {
   const Instant since = lagging_since(*path.current, entry);
   if (since >= reported_at_) return false;
+  const bool has_stopped = 1us * entry.quiet_us >= kLapse;
   return std::ranges::any_of(paths_.all(), [&](const Path& sibling) {
     const bool would_take = paths_.carries(sibling) || (sibling.fallback && sibling.works());
-    return &sibling != &path && would_take &&
-           std::min(sibling.current->delivery.latest_sent_at(), reported_at_) >=
-               since + timeout(path, sibling);
+    if (&sibling == &path || !would_take) return false;
+    const bool is_spare = has_stopped && sibling.fallback && sibling.current->is_idle();
+    const Duration wait = std::min(timeout(path, sibling), is_spare ? kLapse : kLongestTimeout);
+    return std::min(sibling.current->delivery.latest_sent_at(), reported_at_) >= since + wait;
   });
 }
 
@@ -183,20 +187,24 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
 }
 
 // A lane's streams stall together, but their timeouts differ a little. Were they hedged one by one,
-// each hedge would double the wait for the next. So it is for all the streams of a fabric that
-// has stalled as a whole.
+// each hedge would double the wait for the next. So it is for all the lanes of a fabric that has
+// stalled as a whole, or the work would try each of them before the fallback.
 bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
                                     const wire::Report& report) const {
   if (!path.works()) return false;
+  const Duration doubt = std::min(kTimeoutsPerDoubt * probe_timeout(), kLapse);
   const auto stands_still = [&](const Path& each) {
-    const wire::LaneReport& entry = entry_for(*each.current, report);
-    return lagging_since(*each.current, entry) < reported_at_ &&
-           1us * entry.quiet_us >= kTimeoutsPerDoubt * probe_timeout();
+    const OriginChannel& channel = *each.current;
+    const wire::LaneReport& entry = entry_for(channel, report);
+    if (lagging_since(channel, entry) >= reported_at_) return false;
+    // One that owes only a probe's answer has no work to lose, and that answer acquits it.
+    return 1us * entry.quiet_us >= doubt ||
+           (channel.flights.empty() && channel.heard.at() <= reported_at_ - doubt);
   };
   if (path.current->lane != late.lane) {
-    return is_wide() && !path.fallback && std::ranges::all_of(paths_.all(), [&](const Path& each) {
-             return each.fallback || !each.works() || stands_still(each);
-           });
+    return !path.fallback && std::ranges::all_of(paths_.all(), [&](const Path& each) {
+      return each.fallback || !each.works() || stands_still(each);
+    });
   }
   return lagging_since(*path.current, entry_for(*path.current, report)) <=
          lagging_since(late, entry_for(late, report));
@@ -316,9 +324,12 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   if (held_back) make_up(channel, elapsed, reported_at_);
 
   RateEstimator& estimator = path[Direction::out];
-  const std::uint64_t due = queued_by(channel, reported_at_ - path.rtt.minimum());
+  // A later write hides how much had been written before, but what was due stays due.
+  const std::uint64_t was_due = channel.progress.overdue_bytes();
+  const std::uint64_t due =
+      std::max(was_due, queued_by(channel, reported_at_ - path.rtt.minimum()));
   const bool behind = due > arrived && !held_back;
-  const std::uint64_t was_due = channel.progress.note_overdue(behind ? due : 0);
+  channel.progress.note_overdue(behind ? due : 0);
   // Its socket has run dry, so we may have been slow to fill it.
   if (was_due <= arrived) channel.delivery.excuse_until_drained();
   if (due <= arrived && delivered >= tuning_.piece_bytes) {

@@ -17,7 +17,8 @@ Instant last_deep_delivery(const PathSet& paths, TcpStateOf state_of, Instant no
     if (!path.is_up()) continue;
     const TcpState tcp = state_of(*path.current);
     // The connections may share the queue, and one that has sent little has not measured it.
-    is_deep |= tcp.round_trip - paths.min_rtt() >= kDeepQueue &&
+    // After an outage a few late acknowledgements lengthen the mean, and the deviation even more.
+    is_deep |= tcp.round_trip - paths.min_rtt() >= kDeepQueue && tcp.deviation < tcp.round_trip &&
                tcp.unacknowledged_for < 2 * kPeerDeadline;
     least_age = std::min(least_age, tcp.unacknowledged_for);
   }

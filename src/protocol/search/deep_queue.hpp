@@ -16,6 +16,7 @@ struct TcpState {
   Duration round_trip{};
   /// Since the peer's kernel last acknowledged anything. The longest there is if it takes no more.
   Duration unacknowledged_for = Duration::max();
+  Duration deviation{};  ///< Of the round trip.
 };
 using TcpStateOf = TcpState (*)(const OriginChannel&);
 
