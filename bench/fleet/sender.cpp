@@ -41,9 +41,13 @@ void Sender::warm_up() {
 
 Time Sender::step() {
   // Receivers are about to take stock, so no later success could be held against their counters.
-  if (rank_.ledger.now() >= rank_.job.until.value_or(replay::kNever)) return replay::kNever;
+  const auto is_over = [&] {
+    return rank_.ledger.now() >= rank_.job.until.value_or(replay::kNever);
+  };
+  if (is_over()) return replay::kNever;
   std::array<Completion, 64> completions;
   while (const std::size_t count = completions_.poll(completions)) {
+    if (is_over()) return replay::kNever;
     for (const Completion& each : std::span(completions).first(count)) handle(each);
   }
   if (next_ == trains_.size()) return replay::kNever;
