@@ -28,6 +28,9 @@ constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
 
+/// An endpoint that has had no answer for so long is asking for its held siblings too.
+constexpr Duration kTimeToNotice = 150ms;
+
 /// What a timer's precision adds to the two round trips that a lane needs when it comes back.
 constexpr Duration kMoment = 10ms;
 
@@ -108,8 +111,8 @@ void DeadlineChecker::starts_afresh() {
 }
 
 void DeadlineChecker::work_began_to_wait() {
-  answered_at_ = heard_us_at_ = clock_.now();
-  not_before_ = clock_.now() + kDeadline;
+  answered_at_ = heard_us_at_ = began_at_ = clock_.now();
+  if (held_at_ == kNever) not_before_ = clock_.now() + kDeadline;
   perhaps_answered();
 }
 
@@ -238,6 +241,46 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);
   }
+}
+
+void DeadlineChecker::follow_hold(bool is_set_aside, bool has_work, std::uint64_t floor) {
+  if (held_at_ != kNever && (!has_work || floor != held_floor_)) {
+    std::erase(shared_->held, this);
+    held_at_ = asked_for_at_ = kNever;
+    if (has_work) not_before_ = clock_.now() + kDeadline;
+  }
+  if (held_at_ != kNever || !is_set_aside) return;
+  shared_->held.push_back(this);
+  held_at_ = clock_.now();
+  held_floor_ = floor;
+  not_before_ = held_at_ + kDeadline;
+}
+
+Instant DeadlineChecker::anybody_heard_at() const {
+  return std::max(shared_->read_at, shared_->greeted_at);
+}
+
+void DeadlineChecker::asks_for_siblings() {
+  const Instant now = clock_.now();
+  if (now - std::max(began_at_, anybody_heard_at()) < kTimeToNotice) return;
+  for (DeadlineChecker* each : shared_->held) {
+    if (each->asked_for_at_ == kNever || each->asked_for_at_ < anybody_heard_at())
+      each->asked_for_at_ = now;
+  }
+}
+
+void DeadlineChecker::stops_asking() {
+  for (DeadlineChecker* each : shared_->held) each->asked_for_at_ = kNever;
+}
+
+// A thread that is far behind has excuses of its own, which still_waiting() judges.
+void DeadlineChecker::still_held() {
+  if (asked_for_at_ == kNever || asked_for_at_ < anybody_heard_at() ||
+      world_.scenario.step_cost > 0ns)
+    return;
+  const Duration late = clock_.now() - asked_for_at_ - kDeadline;
+  world_.require(late <= kLongestOvertime - kTimeToNotice, Checker::deadline,
+                 "peer_failed of held work is {} ms overdue", late / 1ms);
 }
 
 // The clocks may have drifted for as long as they have not been compared.

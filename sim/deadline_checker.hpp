@@ -16,6 +16,7 @@ class DeadlineChecker {
     Instant written_at{};  ///< The latest bytes.
     Instant read_at{};
     Instant greeted_at{};
+    std::vector<DeadlineChecker*> held;
   };
 
   /// The two seconds are by the origin's `clock`. `shared` is null but in a throng.
@@ -55,6 +56,13 @@ class DeadlineChecker {
   /// The origin's timer has run, `late` after it was due, and work still waits.
   void still_waiting(Duration late);
   void peer_failed(Instant last_progress);
+  /// After every call. Work stays on its peer's clock from a hold until its `floor` moves.
+  void follow_hold(bool is_set_aside, bool has_work, std::uint64_t floor);
+  /// Its timer has run, so it is asking for those that are held too.
+  void asks_for_siblings();
+  /// Its node has put its silence down to overload.
+  void stops_asking();
+  void still_held();
   /// A reset has been answered, and is to complete then.
   void reset_is_held(Instant until);
   /// The origin has found its work slow to arrive, and may have granted a longer lease.
@@ -67,6 +75,7 @@ class DeadlineChecker {
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
   [[nodiscard]] Instant findable_since(std::size_t lane) const;
+  [[nodiscard]] Instant anybody_heard_at() const;
   void compare_clocks(const Arrival& arrival);
   [[nodiscard]] Duration uncertainty() const;
   [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
@@ -85,6 +94,10 @@ class DeadlineChecker {
   Instant greeted_at_{};
   Instant compared_at_ = kNever;  // When an answer last let the two clocks be compared,
   Duration uncertainty_{};        // and how far out that may be.
+  Instant began_at_{};
+  Instant held_at_ = kNever;
+  Instant asked_for_at_ = kNever;  // Since then a sibling has asked in vain.
+  std::uint64_t held_floor_ = 0;
   bool datable_ = false;
   bool asked_ = false;
   bool renewed_ = false;

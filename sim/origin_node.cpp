@@ -584,8 +584,13 @@ void OriginNode::handle_timeout() {
   } else {
     attempt([&] { origin_.handle_timeout(now()); });
   }
+  confer();
   if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
+}
+
+bool OriginNode::has_unread_bytes(const protocol::OriginChannel& channel) {
+  return Outbound::has_unread_bytes(channel);
 }
 
 Duration OriginNode::longest_held_question() const {
@@ -613,6 +618,7 @@ void OriginNode::follow_up() {
     }
     static_cast<Outbound*>(channel->driver)->call();
   }
+  follow_hold();
   if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.calls() - origin_.retired();

@@ -70,6 +70,9 @@ class OriginNode {
   [[nodiscard]] std::size_t network_lane(std::size_t lane) const;
   void learn_lanes();
   void tempt_holder();
+  [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel);
+  void confer();
+  void follow_hold();
   /// False if memory ran out in the call, and the origin has been abandoned.
   template <typename Call>
   bool attempt(Call call);
@@ -98,6 +101,7 @@ class OriginNode {
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Task> holder_;
+  protocol::SharedDeadline::Member* share_ = nullptr;  // The holder's, in a throng.
   std::vector<std::unique_ptr<Outbound>> connections_;
   std::size_t open_connections_ = 0;
   std::array<protocol::JoinBackoff, kMaxLanes> join_backoffs_;

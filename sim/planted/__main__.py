@@ -53,9 +53,10 @@ def build(bug, build_dir, commands):
     return program
 
 
-def simulate(program, weather, first, count):
+def simulate(program, bug, first, count):
     command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
-    command += [f"--weather={weather}"] if weather else []
+    command += [f"--weather={bug['weather']}"] if "weather" in bug else []
+    command += ["--holds"] if bug.get("holds") else []
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
@@ -64,7 +65,7 @@ def hunt(bug, program, sound_program):
     first, count = 1, FIRST_BATCH_SEEDS
     weather = bug.get("weather")
     while first <= (MOST_SLOW_SEEDS if weather in SLOW_WEATHERS else MOST_SEEDS):
-        output = simulate(program, weather, first, count).stdout
+        output = simulate(program, bug, first, count).stdout
         failure = rf"^FAILED {bug['checker']} in .*? seeds: (.*)(?:\n.*--first|, as in seed) (\d+)"
         of_all = rf"^FAILED {bug['checker']} in \d+ {weather} seeds: (.*)"
         if found := re.search(failure, output, re.MULTILINE):
@@ -74,7 +75,7 @@ def hunt(bug, program, sound_program):
         if found:
             # A failure that the protocol has without the bug proves nothing.
             seeds = (found[2], 1) if "--first" in found[0] else (first, count)
-            if simulate(sound_program, weather, *seeds).returncode == 0:
+            if simulate(sound_program, bug, *seeds).returncode == 0:
                 return caught
         first, count = first + count, 2 * count
     return None

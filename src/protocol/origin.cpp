@@ -85,7 +85,7 @@ void Origin::abandon() noexcept {
 
 void Origin::give_up(bool (*has_unread_bytes)(const OriginChannel&)) {
   const auto has_answer = [&](const auto& each) {
-    return each->is_up() && has_unread_bytes(*each);
+    return each->is_up() && has_unread_bytes != nullptr && has_unread_bytes(*each);
   };
   if (failure_ || !queue_.waiting() || std::ranges::any_of(paths_.channels(), has_answer)) return;
   fail_unanswered();

@@ -1,5 +1,6 @@
 // When a node limits its work, who goes next, and what a held endpoint does meanwhile.
 #include "protocol/admission/turn.hpp"
+#include "protocol/search/peer_search.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -23,8 +24,14 @@ class ANode : public testing::Test {
     for (int at = 0; at < count; ++at)
       admission.observe({of, work, {PeerKey(10 + at % peers), kCard}, kCard, took}, now += took);
   }
+  /// The kernels of three peers take so long to connect.
+  void meet_a_queue(Duration took = 20ms) {
+    for (const PeerKey peer : {PeerKey{10}, PeerKey{11}, PeerKey{12}})
+      admission.observe({Of::connect, Work::contact, {peer, kCard}, kCard, took}, now);
+  }
   void overload(Work work = Work::contact) {
     hear(1, 1ms);
+    meet_a_queue();
     admission.observe_dial(kCard, 1s, 1ms, now);
     hear(4, 150ms, 3, work);
     ASSERT_TRUE(admission.is_limited(work));
@@ -36,9 +43,9 @@ class ANode : public testing::Test {
   [[nodiscard]] std::ptrdiff_t placed() const {
     return std::ranges::count(claims, State::placed, &Claim::state);
   }
-  void set_demand(int each) {
-    for (const Work work : {Work::contact, Work::message, Work::train})
-      admission.add_demand(work, each - demand);
+  void set_demand(std::uint8_t each) {
+    for (const Work work : {Work::contact, Work::train})
+      admission.change_demand({work, demand}, {work, each});
     demand = each;
   }
   void SetUp() override { set_demand(100); }
@@ -49,13 +56,13 @@ class ANode : public testing::Test {
   Admission admission;
   Instant now = Instant{} + 1h;
   std::deque<Claim> claims;
-  int demand = 0;
+  std::uint8_t demand = 0;
 };
 
 TEST_F(ANode, HasNoLimitWhileAnswersArePrompt) {
   hear(100, 1ms);
   EXPECT_EQ(ask(1).state(), State::none);
-  EXPECT_EQ(admission.grace(Work::contact, kCard, now), 0ns);
+  EXPECT_EQ(admission.grace(kCard, now), 0ns);
 }
 
 TEST_F(ANode, IsNotOverloadedByTwoSlowPeers) {
@@ -80,6 +87,7 @@ TEST_F(ANode, NorByOnePauseHoweverManyAnswersItMadeLate) {
 TEST_F(ANode, TakesAFarCardForANearOneBehindAQueueIfManyDialsAreLost) {
   hear(1, 400ms);
   for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1400ms, 0ms, now);
+  meet_a_queue(400ms);
   hear(4, 400ms);
   EXPECT_TRUE(admission.is_limited(Work::contact));
 }
@@ -89,6 +97,7 @@ TEST_F(ANode, ThatHasLittleToDoIsNotOverloadedByAQueueThatLosesNothing) {
   hear(1, 1ms);
   hear(100, 400ms, 8);
   EXPECT_FALSE(admission.is_limited(Work::contact));
+  meet_a_queue();
   admission.observe_dial(kCard, 800ms, 400ms, now);
   hear(1, 400ms);
   EXPECT_TRUE(admission.is_limited(Work::contact));
@@ -102,8 +111,34 @@ TEST_F(ANode, NorIsABusyOneUnlessHandshakesCouldRunOutOfTime) {
   EXPECT_TRUE(admission.is_limited(Work::contact));
 }
 
+TEST_F(ANode, TakesNeitherItsOwnLatenessNorALaneFaultForAFullQueue) {
+  set_demand(10);
+  hear(1, 1ms);
+  const Instant since = now;
+  for (int lost = 0; lost < 3; ++lost) admission.observe_dial(kCard, 1s, 1ms, now);
+  hear(10, 300ms);
+  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, since, now));
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+  EXPECT_EQ(admission.grace(kCard, now), 0ns);
+}
+
+TEST_F(ANode, ThatIsShortOfCoresStillMakesSeveralContactsAtOnce) {
+  hear(1, 1ms);
+  hear(100, 450ms);
+  for (int count = 0; count < 100; ++count) ask(1);
+  EXPECT_EQ(placed(), 12);
+}
+
+TEST_F(ANode, HasAsManyPlacesAsEndpointsThatNeedNone) {
+  overload();
+  for (int count = 0; count < 30; ++count) admission.change_demand({}, {.is_established = true});
+  for (int count = 0; count < 100; ++count) ask(1);
+  EXPECT_EQ(placed(), 30);
+}
+
 TEST_F(ANode, TakesASilenceForALostDialOnlyIfThatMachineAnswersLaterQuestions) {
   hear(1, 1ms);
+  meet_a_queue();
   const Instant since = now;
   hear(1, 300ms);
   EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, since, now));
@@ -124,7 +159,7 @@ TEST_F(ANode, HoldsNothingForOtherMachinesWhileOneIsSlow) {
   ask(1);
   EXPECT_EQ(ask(2).state(), State::waiting);
   EXPECT_EQ(ask(3, PeerKey{7}).state(), State::none);
-  EXPECT_EQ(admission.grace(Work::contact, PeerKey{7}, now), 0ns);
+  EXPECT_EQ(admission.grace(PeerKey{7}, now), 0ns);
 }
 
 TEST_F(ANode, ButDoesWhileSeveralAreAndNoneIsPrompt) {
@@ -156,7 +191,6 @@ TEST_F(ANode, GetsPastDeadPeersWhileLateAnswersKeepComing) {
 TEST_F(ANode, LimitsOnlyTheKindOfWorkThatIsLate) {
   overload(Work::train);
   EXPECT_FALSE(admission.is_limited(Work::contact));
-  EXPECT_FALSE(admission.is_limited(Work::message));
 }
 
 TEST_F(ANode, GivesMorePlacesForPromptAnswersAndFewerForLateOnes) {
@@ -237,7 +271,8 @@ class AnEndpointOfAnOverloadedNode : public ANode {
   }
 
   PairRig rig;
-  OwnTurn turn{rig.from.origin, admission, {PeerKey{2}, kCard}};
+  PeerSearch search;
+  OwnTurn turn{rig.from.origin, admission, {PeerKey{2}, kCard}, search.deadline};
   bool peer_lives = true;
 };
 
@@ -268,16 +303,14 @@ TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInT
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 
-TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceToFailInTwoSecondsOnceItsPeerHasHungUp) {
-  overload(Work::message);
-  admission.ask(claims.emplace_back(), Work::message, {PeerKey{1}, kCard}, now);
+TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceIfItIsConnectedAndSoFailsInTwoSeconds) {
+  overload();
+  ask(1);
+  peer_lives = false;
   rig.from.add(1);
   send();
-  drive(1s);
-  ASSERT_EQ(rig.from.state().held, Held::by_own_node);
-  peer_lives = false;
-  for (unsigned lane = 0; lane < 3; ++lane) rig.from.kill(rig.from.lane(lane));
   drive(1990ms);
+  EXPECT_EQ(rig.from.state().held, Held::no);
   EXPECT_FALSE(rig.from.origin.failure());
   drive(20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
@@ -289,6 +322,99 @@ TEST_F(AnEndpointOfAnOverloadedNode, LeavesTheLineWhenItIsCancelled) {
   drive(kStep);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::cancelled));
   EXPECT_FALSE(admission.is_full(Work::contact));
+}
+
+/// Its only place is taken for good, and one of them began before that.
+class EndpointsOfOneSilentPeer : public ANode {
+ protected:
+  struct Endpoint final : Turn {
+    Endpoint(OriginRig& its_rig, Admission& admission, SharedDeadline& peer)
+        : Turn(its_rig.origin, admission, {PeerKey{2}, kCard}, peer), rig(its_rig) {}
+    void handle_placed() noexcept override {}
+
+    OriginRig& rig;
+    Instant issued_at{};
+    Instant failed_at = kNever;
+  };
+
+  Endpoint& issue() {
+    Endpoint& each = endpoints.emplace_back(rigs.emplace_back(), admission, search.deadline);
+    each.issued_at = each.rig.now = now;
+    each.rig.add(1);
+    each.follow(now);
+    each.rig.send();
+    return each;
+  }
+  void drive(Duration time) {
+    for (const Instant until = now + time; now < until; now += 1ms) {
+      for (Endpoint& each : endpoints) {
+        Origin& origin = each.rig.origin;
+        each.rig.now = now;
+        if (each.follow(now)) each.rig.send();
+        const bool is_due = now >= origin.deadline();
+        origin.handle_timeout(now);
+        if (is_due) each.confer(now);
+        each.rig.run();
+        if (each.is_unsettled()) each.settle(now);
+        if (origin.failure()) each.failed_at = std::min(each.failed_at, now);
+      }
+    }
+  }
+  void SetUp() override {
+    ANode::SetUp();
+    overload();
+    issue();
+    drive(admission.timeout(Work::contact) + kSlowestTick);
+    ASSERT_EQ(ask(1).state(), State::placed);
+  }
+
+  PeerSearch search;
+  std::deque<OriginRig> rigs;
+  std::deque<Endpoint> endpoints;
+};
+
+TEST_F(EndpointsOfOneSilentPeer, EachFailTwoSecondsAfterTheirIssueThoughFewOfThemAsk) {
+  for (int count = 0; count < 60; ++count) {
+    issue();
+    drive(100ms);
+  }
+  drive(2100ms);
+  for (const Endpoint& each : endpoints) {
+    EXPECT_GE(each.failed_at - each.issued_at, 2s);
+    EXPECT_LE(each.failed_at - each.issued_at, 2050ms);
+  }
+  EXPECT_LE(std::ranges::count_if(rigs, [](const OriginRig& rig) { return !rig.ends.empty(); }), 5);
+}
+
+TEST_F(EndpointsOfOneSilentPeer, KeepTheirClockIfTheOneThatAsksIsCancelled) {
+  const Endpoint& held = issue();
+  drive(500ms);
+  issue();
+  drive(500ms);
+  rigs.front().origin.cancel();
+  drive(1050ms);
+  EXPECT_GE(held.failed_at - held.issued_at, 2s);
+  EXPECT_LE(held.failed_at - held.issued_at, 2050ms);
+}
+
+TEST_F(EndpointsOfOneSilentPeer, CountFromItsLastAnswerToAnyOfThem) {
+  const Endpoint& held = issue();
+  drive(1s);
+  const Instant answered_at = now;
+  search.liveness.heard(now, [] { return 0ns; });
+  drive(2050ms);
+  EXPECT_GE(held.failed_at - answered_at, 2s);
+  EXPECT_LE(held.failed_at - answered_at, 2050ms);
+}
+
+TEST_F(EndpointsOfOneSilentPeer, DoNotCountAStopOfTheirOwnProcess) {
+  const Endpoint& held = issue();
+  drive(500ms);
+  now += 3s;
+  drive(500ms);
+  EXPECT_EQ(held.failed_at, kNever);
+  drive(1100ms);
+  EXPECT_NE(held.failed_at, kNever);
 }
 
 TEST(AnOriginThatIsHeld, SendsNoFurtherBlockUntilItIsReleased) {

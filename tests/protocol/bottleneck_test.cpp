@@ -1,6 +1,7 @@
 // Many cold endpoints behind one link that passes only so many packets a second. Their dials must
 // not feed the queue that makes them late (journal/one-dial-schedule.md).
 #include "protocol/admission/turn.hpp"
+#include "protocol/search/peer_search.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -122,7 +123,8 @@ class Bottleneck {
   class PairsTurn final : public Turn {
    public:
     PairsTurn(Bottleneck& link, Pair& pair, Admission& admission)
-        : Turn(pair.from.origin, admission, {PeerKey{link.pairs_.size()}, pair.card}),
+        : Turn(pair.from.origin, admission, {PeerKey{link.pairs_.size()}, pair.card},
+               pair.search.deadline),
           link_(link),
           pair_(pair) {}
 
@@ -141,6 +143,7 @@ class Bottleneck {
     QueueGauge* gauge = nullptr;         // Its node's.
     QueueGauge::Machine machine{};       // Its peer's.
     PeerKey card{};                      // Which several peers share.
+    PeerSearch search;
     std::optional<PairsTurn> turn;
     Instant began_at{};
     Instant ended_at = kNever;

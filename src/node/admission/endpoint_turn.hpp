@@ -14,8 +14,11 @@ class EndpointTurn final : public protocol::Turn {
  public:
   /// `peer` is its first lane, which tells it from other peers, and its machine from others.
   EndpointTurn(Task& task, protocol::Origin& origin, protocol::Admission& admission,
-               const SocketAddress& peer)
-      : Turn(origin, admission, {key_of(peer, true), card_of(peer)}), task_(task) {}
+               const SocketAddress& peer, protocol::SharedDeadline& deadline)
+      : Turn(origin, admission, {key_of(peer, true), card_of(peer)}, deadline), task_(task) {}
+  EndpointTurn(const EndpointTurn&) = delete;
+  EndpointTurn& operator=(const EndpointTurn&) = delete;
+  ~EndpointTurn() { withdraw(); }
 
   /// A machine's ranks are equally far away. But on loopback each port may be a relay to anywhere.
   [[nodiscard]] static protocol::PeerKey card_of(const SocketAddress& lane) {

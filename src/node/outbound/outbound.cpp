@@ -77,7 +77,10 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
   set_urgency({.timed = true});
 }
 
-Outbound::~Outbound() = default;
+// The turn may be in a list of the peer's.
+Outbound::~Outbound() {
+  turn_.reset();
+}
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
   Instant until = kNever;
@@ -129,7 +132,7 @@ void Outbound::start_work(Instant now) {
 }
 
 void Outbound::keep_time(Instant now) {
-  if (turn_ && turn_->follow(now)) {
+  if (turn_ && turn_->follow(now, OutboundConnection::has_unread_bytes)) {
     start_work(now);
     trim_at_ = std::min(trim_at_, trim_time(now));
   }
@@ -195,6 +198,7 @@ void Outbound::heed_peer(Instant now) {
 
 // With the peer's other endpoints, after each timeout.
 void Outbound::confer(Instant now) {
+  if (turn_) turn_->confer(now);
   // On a ration it may have had no turn to ask.
   if (context_->cap->ration() == protocol::Ration{} && seeker().report_failure(now))
     context_->herald->handle_failure(now);
@@ -251,9 +255,11 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
-    if (!turn_ && context_->holds_work && origin_.has_work())
-      turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name());
-    if (turn_) turn_->follow(now);
+    if (!turn_ && context_->holds_work && origin_.has_work()) {
+      turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name(),
+                                             peer_->search().deadline);
+    }
+    if (turn_) turn_->follow(now, OutboundConnection::has_unread_bytes);
     start_work(now);
     recall_lanes();
     health_.note_work(now);

@@ -204,6 +204,7 @@ void Outbound::adopt(Lanes lanes) {
   origin_.reserve_lanes(fallbacks.size());
   auto peer = context_->peers.at(address_of(lanes));
   lanes_.adopt(std::move(lanes));
+  if (turn_) turn_->move_to(peer->search().deadline, clock_now());
   peer_ = std::move(peer);
   origin_.handle_lanes(fallbacks, clock_now());
   partners_.update(pairing(*context_->ports.states()), origin_);

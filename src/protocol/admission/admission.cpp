@@ -14,6 +14,9 @@ constexpr int kDialsBetweenLosses = 16;
 /// ever faster, and live ones that start in their place add little.
 constexpr std::size_t kSpareTurns = 3;
 
+/// Enough contacts to keep a thread busy while each waits for its peer.
+constexpr int kLeastForCores = 12;
+
 // Other threads read these all the time, and their cache line should be left alone.
 template <typename T>
 void publish(std::atomic<T>& to, T value) {
@@ -22,25 +25,38 @@ void publish(std::atomic<T>& to, T value) {
 
 }  // namespace
 
-Duration Admission::grace(Work work, PeerKey machine, Instant now) {
-  const Intake& own = intake(work);
-  if (now >= own.is_queued_until.load()) return 0ns;
+void Admission::change_demand(Demand from, Demand to) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  if (from.amount > 0) intake(from.work).demand.fetch_sub(from.amount, kRelaxed);
+  if (to.amount > 0) intake(to.work).demand.fetch_add(to.amount, kRelaxed);
+  if (from.is_established != to.is_established)
+    established_.fetch_add(to.is_established ? 1 : -1, kRelaxed);
+}
+
+Duration Admission::grace(PeerKey machine, Instant now) {
+  if (!sees_a_queue(now)) return 0ns;
   const std::lock_guard lock(mutex_);
-  return own.machines.has_met_a_queue(machine, now - Witnesses::kBelievedFor) ? own.window.grace()
-                                                                              : 0ns;
+  if (!queued_machines_.has_met_a_queue(machine, now - Witnesses::kBelievedFor)) return 0ns;
+  return std::min(Window::kRoundTripsPerTimeout * queued_.median_round_trip(), kLongestDial);
+}
+
+bool Admission::is_behind_a_queue(Work work, PeerKey machine, Instant since, Instant now) {
+  if (!sees_a_queue(now)) return false;
+  const std::lock_guard lock(mutex_);
+  return intake(work).machines.is_slow(machine, since);
 }
 
 void Admission::ask(Applicant& applicant, Work work, Addressee to, Instant now) {
   const std::lock_guard lock(mutex_);
   Intake& own = intake(work);
-  serve(own, nullptr, now);
+  serve(work, nullptr, now);
   if (!own.window.is_limited()) return;
   if (!own.machines.is_slow(to.machine, own.window.limited_since() - Witnesses::kBelievedFor))
     return;
   applicant.work_ = work;
   applicant.state_ = State::waiting;
   own.line.join(applicant, to.peer);
-  serve(own, &applicant, now);
+  serve(work, &applicant, now);
 }
 
 void Admission::remove(Applicant& applicant) {
@@ -54,7 +70,7 @@ void Admission::leave(Applicant& applicant, Instant now) {
   if (applicant.state() == State::none) return;
   const std::lock_guard lock(mutex_);
   remove(applicant);
-  serve(intake(applicant.work_), nullptr, now);
+  serve(applicant.work_, nullptr, now);
 }
 
 void Admission::time_out(Applicant& applicant, Instant now, bool has_connected) {
@@ -64,7 +80,7 @@ void Admission::time_out(Applicant& applicant, Instant now, bool has_connected) 
   if (!has_connected && !loses_dials(now) && now >= own.window.is_jammed_until())
     own.spare_turns += kSpareTurns;
   own.window.handle_timeout(!own.line.empty(), now);
-  serve(own, nullptr, now);
+  serve(applicant.work_, nullptr, now);
 }
 
 // A card that is first met while another is behind a queue cannot be measured yet. It is presumed
@@ -88,6 +104,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
   if (!delay) return sample.took;
+  note_network(sample, *delay, now);
   Intake& own = intake(sample.work);
   const bool is_connect = sample.of == Of::connect;
   if ((sample.work == Work::train) != (sample.of == Of::bundle)) return *delay;
@@ -98,8 +115,26 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   const bool is_busy = own.demand > Window::kLittleWork;
   own.window.observe({sample.from.peer, sample.took, *delay, is_connect, is_busy, loses_dials(now)},
                      !own.line.empty(), now);
-  serve(own, nullptr, now);
+  serve(sample.work, nullptr, now);
   return *delay;
+}
+
+void Admission::observe_round_trip(PeerKey card, Duration took, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<Duration> delay = bases_.delay(card, took, now);
+  if (delay && *delay < Window::kNoQueue) queued_.shorten_to(std::max(took, kFabricGrace));
+}
+
+// The queue may have gone only because endpoints are sparing, so they stay so for a while.
+void Admission::note_network(const Sample& sample, Duration delay, Instant now) {
+  if (sample.of == Sample::Of::bundle) return;
+  if (sample.of == Sample::Of::connect) queued_machines_.note(sample.from.machine, delay, now);
+  if (delay < Window::kNoQueue) {
+    queued_.shorten_to(std::max(sample.took, kFabricGrace));
+  } else if (sample.of == Sample::Of::connect) {
+    queued_.note(sample.from.peer, sample.took, now);
+    publish(is_queued_until_, queued_.agree_until());
+  }
 }
 
 void Admission::observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now) {
@@ -115,7 +150,8 @@ void Admission::observe_dial(PeerKey card, Duration took, Duration round_trip, I
 // The dial that follows a lost one may be a second away, and by then the first contacts fail.
 bool Admission::observe_silence(Work work, PeerKey machine, Instant since, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (!intake(work).machines.has_answered_since(machine, since + kAskAgain)) return false;
+  if (!sees_a_queue(now) || !intake(work).machines.has_answered_since(machine, since + kAskAgain))
+    return false;
   note_loss(now);
   return true;
 }
@@ -125,24 +161,32 @@ void Admission::note_loss(Instant now) {
     lossy_until_ = now + Witnesses::kBelievedFor;
 }
 
-void Admission::serve(Intake& intake, const Applicant* asker, Instant now) {
-  while (!intake.line.empty() && (intake.placed < intake.window.size() || intake.spare_turns > 0)) {
-    if (intake.placed >= intake.window.size()) --intake.spare_turns;
-    auto& applicant = static_cast<Applicant&>(intake.line.take_first());
-    ++intake.placed;
+// Established endpoints take their share of a link or a thread regardless, so a window that was
+// smaller than their number would only starve first contacts. And one contact at a time leaves
+// cores idle, so only a queue in the network can ask for that.
+std::size_t Admission::places(Work work) const {
+  const int least = work == Work::contact && !is_limited_by_a_queue(work) ? kLeastForCores : 0;
+  return std::max<std::size_t>(intake(work).window.size(), std::max(established_.load(), least));
+}
+
+void Admission::serve(Work work, const Applicant* asker, Instant now) {
+  Intake& own = intake(work);
+  publish(own.limited_since, own.window.limited_since());
+  const std::size_t size = places(work);
+  while (!own.line.empty() && (own.placed < size || own.spare_turns > 0)) {
+    if (own.placed >= size) --own.spare_turns;
+    auto& applicant = static_cast<Applicant&>(own.line.take_first());
+    ++own.placed;
     // Its owner may destroy it once it has left, for which it needs the lock.
     applicant.state_ = State::placed;
     if (&applicant != asker) applicant.handle_placed();
   }
-  intake.spare_turns = 0;
-  if (intake.line.empty() && asker == nullptr) intake.window.relax(now);
-  const bool is_limited = intake.window.is_limited();
-  publish(intake.is_limited, is_limited);
-  publish(intake.is_wary, intake.window.is_wary());
-  publish(intake.is_full, !intake.line.empty());
-  publish(intake.timeout, intake.window.timeout());
-  publish(intake.is_jammed_until, intake.window.is_jammed_until());
-  publish(intake.is_queued_until, intake.window.is_queued_until());
+  own.spare_turns = 0;
+  if (own.line.empty() && asker == nullptr) own.window.relax(now);
+  publish(own.is_limited, own.window.is_limited());
+  publish(own.is_wary, own.window.is_wary() || sees_a_queue(now));
+  publish(own.is_full, !own.line.empty());
+  publish(own.timeout, own.window.timeout());
 }
 
 }  // namespace stile::protocol

@@ -1,4 +1,4 @@
-// Which of a node's endpoints may be at work, while the node is overloaded.
+// Which of a node's first contacts may be at work, while the node is overloaded.
 //
 // Work that starts regardless makes answers late, late answers make retries, and retries make more
 // work. So each kind of work has a window of places, and a line for them. While a window has no
@@ -19,11 +19,21 @@
 
 namespace stile::protocol {
 
-/// Apart, so that short work never waits for a train's place, nor connected peers for strangers.
+/// The kinds of first contact. Apart, so that short work never waits for a train's place.
 enum class Work : std::uint8_t {
-  contact,  ///< Short work that needs a connection first: a first contact, a lookup or a reset.
-  message,  ///< Short work that has one.
+  contact,  ///< Short work, a lookup or a reset.
   train,
+};
+
+/// What one endpoint adds to its node's load.
+struct Demand {
+  /// A first contact that waits, or is on its way to a peer that answers: one, or its blocks.
+  Work work{};
+  std::uint8_t amount = 0;
+  /// It is at work beyond its first contact.
+  bool is_established = false;
+
+  bool operator==(const Demand&) const = default;
 };
 
 /// Whom an endpoint's work is for.
@@ -80,18 +90,19 @@ class Admission {
   /// If not, a prompt answer is of little interest.
   [[nodiscard]] bool is_wary(Work work) const { return intake(work).is_wary; }
   [[nodiscard]] Duration timeout(Work work) const { return intake(work).timeout; }
-  /// As in Window.
-  [[nodiscard]] bool is_jammed(Work work, Instant now) const {
-    return now < intake(work).is_jammed_until.load();
+  /// Several peers' kernels have lately been slow to connect, which no busy process can cause.
+  [[nodiscard]] bool sees_a_queue(Instant now) const { return now < is_queued_until_.load(); }
+  /// They have been since the last limit was set. Otherwise the node or its peers lack cores.
+  [[nodiscard]] bool is_limited_by_a_queue(Work work) const {
+    return intake(work).limited_since.load() < is_queued_until_.load();
   }
-  /// So much more or less waits, or is on its way to peers that answer: in endpoints, or in blocks.
-  void add_demand(Work work, int change) {
-    intake(work).demand.fetch_add(change, std::memory_order_relaxed);
-  }
+  void change_demand(Demand from, Demand to);
 
-  /// As in Window, or zero if that machine's answers meet no queue. While none do, it takes no
-  /// lock.
-  [[nodiscard]] Duration grace(Work work, PeerKey machine, Instant now);
+  /// For so long short work allows for an answer, before it asks again or dials another lane.
+  /// Zero unless a queue in the network is on the way to that machine, and then it takes no lock.
+  [[nodiscard]] Duration grace(PeerKey machine, Instant now);
+  /// Answers have shown that `since` then, so the way to that machine is full and not cut.
+  [[nodiscard]] bool is_behind_a_queue(Work work, PeerKey machine, Instant since, Instant now);
   /// The applicant must be `none`. It stays so if it needs no place.
   void ask(Applicant& applicant, Work work, Addressee to, Instant now);
   /// From the line, or its place.
@@ -103,6 +114,8 @@ class Admission {
 
   /// Returns the answer's delay, or the whole round trip if that is not known.
   Duration observe(const Sample& sample, Instant now);
+  /// Of an established endpoint. It can only show that a queue has gone.
+  void observe_round_trip(PeerKey card, Duration took, Instant now);
   /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
   /// The kernel's `round_trip` is zero if it has none.
   void observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now);
@@ -119,8 +132,7 @@ class Admission {
     std::atomic<bool> is_wary{false};
     std::atomic<bool> is_full{false};
     std::atomic<Duration> timeout{};
-    std::atomic<Instant> is_queued_until{};
-    std::atomic<Instant> is_jammed_until{};
+    std::atomic<Instant> limited_since{};
 
     std::atomic<int> demand{0};
 
@@ -136,20 +148,29 @@ class Admission {
     return intakes_[static_cast<std::size_t>(work)];
   }
   [[nodiscard]] std::optional<Duration> delay_in(const Sample& sample, Instant now);
-  [[nodiscard]] bool loses_dials(Instant now) const { return now < lossy_until_; }
+  void note_network(const Sample& sample, Duration delay, Instant now);
+  /// To a full queue. A lane that has failed loses them too, but makes no queue.
+  [[nodiscard]] bool loses_dials(Instant now) const {
+    return now < lossy_until_ && sees_a_queue(now);
+  }
   void note_loss(Instant now);
   void remove(Applicant& applicant);
-  static void serve(Intake& intake, const Applicant* asker, Instant now);
+  [[nodiscard]] std::size_t places(Work work) const;
+  void serve(Work work, const Applicant* asker, Instant now);
 
   /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
   /// long for a bundle has so little of its link that timeouts rule it.
   static constexpr Duration kOnset = kLapse;
   /// Four such round trips nearly use up the two seconds. Only contacts can wait for that, since
-  /// the other kinds seldom dial, and so show no loss.
+  /// a train dials only once, and so seldom shows loss.
   static constexpr Duration kHarmful = 4 * kLapse;
 
   std::mutex mutex_;
-  std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kOnset), Intake(kOnset)};  // By Work.
+  std::array<Intake, 2> intakes_{Intake(kHarmful), Intake(kOnset)};  // By Work.
+  std::atomic<int> established_{0};
+  Witnesses queued_;  // Of any queue in the network.
+  std::atomic<Instant> is_queued_until_{};
+  QueuedMachines queued_machines_;
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.

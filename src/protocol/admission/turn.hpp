@@ -1,44 +1,51 @@
 // One endpoint's part in admission: when it asks for a place, and when it gives that up.
 //
-// An endpoint that waits for a place is *held*. It finishes what has left, and then has no timer,
-// dials nothing, and its two seconds do not run. One whose peer is silent gives up its place and
-// searches on without one, so its two seconds are never interrupted twice.
+// Only a *first contact* needs one: work that begins with no connection, until what was issued by
+// the time it connected is done. After that the endpoint is *established*, and is never held.
+// One that waits for a place is *held*. It has no timer and dials nothing, and its two seconds are
+// its peer's (search/shared_deadline.hpp).
 #pragma once
 
 #include <optional>
 
 #include "protocol/admission/admission.hpp"
 #include "protocol/origin.hpp"
+#include "protocol/search/shared_deadline.hpp"
 
 namespace stile::protocol {
 
 /// A driver derives from it to be woken, and calls it under the lock that the origin needs.
 class Turn : public Applicant {
  public:
-  Turn(Origin& origin, Admission& admission, Addressee to)
-      : origin_(origin), admission_(admission), to_(to) {}
+  using HasUnreadBytes = bool (*)(const OriginChannel&);
+
+  Turn(Origin& origin, Admission& admission, Addressee to, SharedDeadline& peer)
+      : origin_(origin), admission_(admission), to_(to), deadline_(*this, peer) {}
 
   /// Before Origin::handle_issued(), before each Origin::handle_timeout(), and when woken. If it
   /// returns true, Origin::handle_issued() must follow, though nothing has been issued.
-  bool follow(Instant now);
+  bool follow(Instant now, HasUnreadBytes has_unread_bytes = nullptr);
+  /// After each Origin::handle_timeout() that found it at work.
+  void confer(Instant now) { deadline_.confer(now); }
   /// After every call of the origin's: true if settle() has something to do.
   [[nodiscard]] bool is_unsettled() const {
-    return phase_ != Phase::idle && (!origin_.has_work() || has_lost_its_peer() ||
-                                     (phase_ == Phase::finishing && origin_.is_set_aside()));
+    return phase_ != Phase::idle &&
+           (!origin_.has_work() || has_made_contact() || deadline_.is_done());
   }
   void settle(Instant now) noexcept;
+  /// It has other lanes now. The old peer must still exist.
+  void move_to(SharedDeadline& peer, Instant now) { deadline_.move_to(peer, now); }
 
   /// TCP has connected, so long after the dial, to a card that is known to be the peer's own. The
   /// kernel's `round_trip` is zero if it has none.
   void handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now);
   /// The other end has ended a dial or a connection, and so has had it.
-  void handle_hang_up() { suspects_loss_ = false; }
+  void handle_hang_up() { dials_ = Dials::are_refused; }
   /// After the origin has read from that channel. `card()` is seldom asked.
   template <typename GetCard>
   void handle_read(const OriginChannel& channel, const GetCard& card) {
-    const std::optional<Duration> took = kind_ == Work::train && channel.heard.an_answer()
-                                             ? time_bundle(channel.heard.at())
-                                             : time_answer(channel);
+    const std::optional<Duration> took =
+        times_bundles(channel) ? time_bundle(channel.heard.at()) : time_answer(channel);
     if (took) observe(card(), *took, channel);
   }
 
@@ -48,31 +55,55 @@ class Turn : public Applicant {
  protected:
   ~Turn() {
     admission_.leave(*this, {});
-    admission_.add_demand(demand_kind_, -demand_);
+    count_as({});
+  }
+  /// Before the derived part is destroyed, since other threads wake it through that.
+  void withdraw() {
+    admission_.leave(*this, {});
+    deadline_.leave({});
   }
 
  private:
   enum class Phase : std::uint8_t {
     idle,
-    free,       ///< It has needed no place so far.
-    held,       ///< In line, or placed and yet to learn of it.
-    placed,     ///< At work.
-    finishing,  ///< Its turn is over, but for what has left.
-    searching,  ///< It has given up its place, and asks again once its work moves.
+    free,    ///< A first contact that has needed no place, or has given its place up.
+    held,    ///< In line, or placed and yet to learn of it.
+    placed,  ///< At work.
+    established,
+  };
+  /// What is known of those of the present attempt.
+  enum class Dials : std::uint8_t { unknown, are_refused, are_lost };
+
+  class Share final : public SharedDeadline::Member {
+   public:
+    Share(Turn& turn, SharedDeadline& peer) : Member(turn.origin_, peer), turn_(turn) {}
+
+   private:
+    void handle_order() noexcept override { turn_.handle_placed(); }
+    Turn& turn_;
   };
 
-  /// A process that dies hangs up. Its two seconds must then run, whether or not there is a place.
-  [[nodiscard]] bool has_lost_its_peer() const {
-    return phase_ == Phase::held && was_connected_ && !origin_.is_connected();
+  [[nodiscard]] bool is_making_contact() const {
+    return phase_ == Phase::free || phase_ == Phase::placed;
   }
+  [[nodiscard]] bool has_made_contact() const {
+    return is_making_contact() && origin_.floor() >= contact_end_;
+  }
+  [[nodiscard]] Duration grace(Instant now) const;
   [[nodiscard]] bool advance(Instant now);
-  void weigh();
+  [[nodiscard]] bool follow_kind(Instant now);
   [[nodiscard]] bool ask(Instant now);
-  [[nodiscard]] bool take_place(Instant now);
-  [[nodiscard]] bool go_free(Instant now);
-  [[nodiscard]] bool may_try_later(Instant now) const;
+  [[nodiscard]] bool start(Phase phase, Instant now);
   void watch_place(Instant now);
+  void look_for_loss(Instant now);
+  [[nodiscard]] bool may_try_later(Instant now) const;
   void enter(Phase phase, Instant now);
+  [[nodiscard]] Demand weigh(Instant now) const;
+  void count_as(Demand demand);
+
+  [[nodiscard]] bool times_bundles(const OriginChannel& channel) const {
+    return kind_ == Work::train && channel.heard.an_answer();
+  }
   // Each gives nothing unless it has a sample that is worth reporting.
   [[nodiscard]] std::optional<Duration> time_answer(const OriginChannel& channel) const;
   [[nodiscard]] std::optional<Duration> time_bundle(Instant now);
@@ -80,21 +111,21 @@ class Turn : public Applicant {
   void observe(PeerKey card, Duration took, const OriginChannel& channel);
 
   Phase phase_ = Phase::idle;
-  bool was_connected_ = false;  // When it was last held.
-  std::uint8_t demand_ = 0;     // What it has added to the admission's,
-  Work demand_kind_{};          // and of which kind.
-  bool suspects_loss_ = true;   // Until a silence of this work has been explained.
+  Work kind_{};    // Of its present work.
+  Demand demand_;  // What it has added to the admission's.
+  Dials dials_ = Dials::unknown;
+  bool was_placed_ = false;
   bool was_welcomed_ = false;
   std::uint8_t retries_ = 0;
-  Work kind_{};                  // Of its present work.
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
   Instant lap_at_ = kNever;      // when it last had a whole bundle to go, or never.
   Origin& origin_;
   Admission& admission_;
   const Addressee to_;
-  Instant since_{};        // When it was last held or placed.
-  Instant sampled_at_{};   // The last answer that was reported,
-  Instant clear_until_{};  // and for how long that shows that no queue is in its way.
+  Share deadline_;
+  Sequence contact_end_ = Sequence::none;
+  Instant since_{};       // When its phase began.
+  Instant sampled_at_{};  // The last answer that was reported.
 };
 
 }  // namespace stile::protocol

@@ -18,7 +18,6 @@ constexpr double kFastGrowth = 1;
 constexpr double kGrowthInSilence = 3;
 constexpr int kScoreForOnset = 3;
 constexpr int kHighestScore = 16;
-constexpr int kRoundTripsPerTimeout = 3;
 /// A queue that has grown beyond the two seconds is as silent as an outage. So the later the last
 /// answer was, the longer a silence is put down to that.
 constexpr int kRoundTripsToDrain = 8;
@@ -35,24 +34,13 @@ Duration Window::timeout() const {
   return std::clamp(kRoundTripsPerTimeout * round_trip_, kHeartbeat, kPeerDeadline / 2);
 }
 
-Duration Window::grace() const {
-  return std::min(kRoundTripsPerTimeout * queued_.median_round_trip(), kLongestDial);
-}
-
 bool Window::note_late(const Answer& answer, Instant now) {
   late_.note(answer.peer, answer.round_trip, now);
   return now < late_.agree_until();
 }
 
 void Window::observe(const Answer& answer, bool is_full, Instant now) {
-  if (answer.delay < kNoQueue) {
-    // The queue may have gone only because endpoints are sparing, so they stay so for a while.
-    queued_.shorten_to(answer.round_trip);
-    if (now >= queued_.agree_until()) queued_ = {};
-    drained_at_ = std::min(drained_at_, late_at_ + kStableAfter);
-  } else {
-    queued_.note(answer.peer, answer.round_trip, now);
-  }
+  if (answer.delay < kNoQueue) drained_at_ = std::min(drained_at_, late_at_ + kStableAfter);
   if (!is_limited()) return weigh_onset(answer, now);
   round_trip_ += (answer.round_trip - round_trip_) / 4;
   // In a jam, answers may be too few to make witnesses.

@@ -20,6 +20,7 @@ class Window {
   /// So little is not what keeps a queue long, unless dials are lost: then many such nodes may be,
   /// together. Otherwise the queue is others', and holding work back would not shorten it.
   static constexpr int kLittleWork = 12;
+  static constexpr int kRoundTripsPerTimeout = 3;
 
   struct Answer {
     PeerKey peer{};
@@ -43,18 +44,13 @@ class Window {
 
   [[nodiscard]] bool is_limited() const { return size_ > 0; }
   /// Late answers have been seen, so the prompt ones count too.
-  [[nodiscard]] bool is_wary() const {
-    return is_limited() || score_ > 0 || is_queued_until() != Instant{};
-  }
+  [[nodiscard]] bool is_wary() const { return is_limited() || score_ > 0; }
   [[nodiscard]] bool is_late(Duration delay) const { return delay > target(); }
   [[nodiscard]] Instant limited_since() const { return limited_since_; }
   /// Zero if there is no limit.
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(size_); }
   /// For so long an endpoint keeps its place without a word from its peer.
   [[nodiscard]] Duration timeout() const;
-  /// A queue comes before any limit. Until then, one without a place allows so long for an answer.
-  [[nodiscard]] Duration grace() const;
-  [[nodiscard]] Instant is_queued_until() const { return queued_.agree_until(); }
   /// Answers take so long that a handshake has no time for a lost packet.
   [[nodiscard]] Instant is_jammed_until() const {
     return round_trip_ >= kLongestDoubt && last_counted_ ? drained_at_ : Instant{};
@@ -76,7 +72,6 @@ class Window {
   Instant drained_at_{};       // The queue that made it so may last until then.
   bool last_counted_ = false;  // The last answer was late, and shrank the window.
   Witnesses late_;
-  Witnesses queued_;  // Of any queue at all.
   // While there is no limit.
   int score_ = 0;  // Late answers, less prompt ones.
   Instant late_since_{};

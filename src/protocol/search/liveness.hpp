@@ -33,6 +33,11 @@ class Liveness {
     if (!handshakes_.is_fresh(now)) note_handshake(now - age(), now);
   }
 
+  /// When either last came, at the latest.
+  [[nodiscard]] Instant heard_at() const {
+    return std::max(answers_.arrived_at.load(), handshakes_.arrived_at.load()) + kGrain;
+  }
+
   /// An endpoint has had no answer for two seconds from `since`, by its own clock. The node was
   /// `stopped` for so long besides.
   void found_failed(Instant since, Duration stopped = {});

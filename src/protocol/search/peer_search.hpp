@@ -5,6 +5,7 @@
 #include "protocol/search/lag_watch.hpp"
 #include "protocol/search/last_proof.hpp"
 #include "protocol/search/liveness.hpp"
+#include "protocol/search/shared_deadline.hpp"
 #include "protocol/search/silent_ports.hpp"
 #include "protocol/search/succession.hpp"
 
@@ -13,6 +14,7 @@ namespace stile::protocol {
 struct PeerSearch {
   LastProof proof;    ///< That it lives.
   Liveness liveness;  ///< That it has failed, and which endpoint asks for the rest.
+  SharedDeadline deadline{liveness};
   Succession succession;
   LagWatch lag;
   SilentPorts ports;
