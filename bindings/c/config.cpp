@@ -162,6 +162,11 @@ stile_status stile_config_set_streams(stile_config* config, unsigned streams) {
   return set(config, &Config::streams, streams);
 }
 
+stile_status stile_config_set_dscp(stile_config* config, unsigned urgent, unsigned normal,
+                                   unsigned bulk) {
+  return set(config, &Config::dscp, Dscp{.urgent = urgent, .normal = normal, .bulk = bulk});
+}
+
 stile_status stile_config_set_zero_copy(stile_config* config, stile_zero_copy when) {
   if (!is_up_to(ZeroCopy::always, when)) {
     return report(STILE_INVALID_ARGUMENT, {"there is no such choice for zero copy"});

@@ -2,6 +2,7 @@
 
 #include "boundary.hpp"
 #include "objects.hpp"
+#include "priority.hpp"
 
 using namespace stile;
 using namespace stile::c;
@@ -154,6 +155,10 @@ stile_status stile_ping(stile_endpoint* endpoint, uint64_t tag) {
 
 stile_status stile_endpoint_reset(stile_endpoint* endpoint, uint64_t tag) {
   return guard({endpoint}, [&] { return endpoint->endpoint.reset(optional_tag(tag)); });
+}
+
+stile_status stile_endpoint_set_priority(stile_endpoint* endpoint, stile_priority priority) {
+  return guard({endpoint}, [&] { return endpoint->endpoint.set_priority(priority_of(priority)); });
 }
 
 stile_status stile_endpoint_error(const stile_endpoint* endpoint) {

@@ -1,5 +1,6 @@
 #include "boundary.hpp"
 #include "objects.hpp"
+#include "priority.hpp"
 
 using namespace stile;
 using namespace stile::c;
@@ -99,6 +100,10 @@ stile_status stile_outbox_open(stile_node* node, const char* peer, int64_t deadl
     const auto open = [&](const Address& to) { return Outbox::open(node->node, to, options); };
     return hand_out(Address::parse(peer).and_then(open), outbox);
   });
+}
+
+stile_status stile_outbox_set_priority(stile_outbox* outbox, stile_priority priority) {
+  return guard({outbox}, [&] { return outbox->outbox.set_priority(priority_of(priority)); });
 }
 
 void stile_outbox_free(stile_outbox* outbox) {

@@ -2,6 +2,7 @@
 
 #include "boundary.hpp"
 #include "objects.hpp"
+#include "priority.hpp"
 
 using namespace stile;
 using namespace stile::c;
@@ -53,6 +54,7 @@ Status start(decltype(&Transfers::push) call, Transfers& transfers, const char* 
   }
   if (given != nullptr && given->deadline_ns != 0) options.deadline = timeout(given->deadline_ns);
   if (given != nullptr) options.after = given->after;
+  if (given != nullptr) options.priority = priority_of(given->priority);
 
   auto object = std::make_unique<stile_transfer>();  // First, so that a failure starts nothing.
   return Address::parse(peer)

@@ -29,6 +29,7 @@ struct OutboxOptions {
   std::chrono::nanoseconds deadline = TransferOptions::kLeastDeadline;
   /// Rings after each block is done. It must last until close().
   Doorbell* doorbell = nullptr;
+  Priority priority = Priority::normal;
 };
 
 struct UnreleasedBlock {
@@ -113,6 +114,9 @@ class Outbox {
                              std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max());
   /// What such a flush would list now. It asks nothing, so it can lag by 64 MiB or 256 blocks.
   [[nodiscard]] std::vector<UnreleasedBlock> unreleased() const;
+
+  /// As Endpoint::set_priority().
+  [[nodiscard]] Status set_priority(Priority priority);
 
   /// `held` while the inbox has no slot for it, and `done` while it has no block.
   [[nodiscard]] TransferState state() const;

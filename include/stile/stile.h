@@ -26,6 +26,7 @@
 #include "stile/c/metrics.h"
 #include "stile/c/node.h"
 #include "stile/c/notifications.h"
+#include "stile/c/priority.h"
 #include "stile/c/region.h"
 #include "stile/c/registry.h"
 #include "stile/c/shared_region.h"

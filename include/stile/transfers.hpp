@@ -12,6 +12,7 @@
 #include "stile/doorbell.hpp"
 #include "stile/error.hpp"
 #include "stile/pages.hpp"
+#include "stile/priority.hpp"
 #include "stile/process_local.hpp"
 
 namespace stile {
@@ -52,6 +53,9 @@ struct TransferOptions {
   /// The stream on which it was recorded. If that is capturing, the call is refused, and the graph
   /// is unharmed. Without this only the event can tell, and to ask it spoils the capture.
   void* after_stream = nullptr;
+  /// Transfers to one peer share an endpoint, which has the priority of the most urgent of them. An
+  /// urgent pull also does as `urgent` says.
+  Priority priority = Priority::normal;
 };
 
 enum class TransferState : std::uint8_t {

@@ -124,12 +124,16 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "queue_depth") return setting.read_count(config.queue_depth);
   if (setting.key == "max_connections") return setting.read_count(config.max_connections);
   if (setting.key == "max_queue_pairs") return setting.read_count(config.max_queue_pairs);
+  if (setting.key == "dscp_urgent") return setting.read_count(config.dscp.urgent);
+  if (setting.key == "dscp_normal") return setting.read_count(config.dscp.normal);
+  if (setting.key == "dscp_bulk") return setting.read_count(config.dscp.bulk);
   // Those tables are for `stile agent` and the Mooncake engine to read and check.
   if (setting.key == "agent" || setting.key == "mooncake")
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, encrypt, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
-      "max_connections, max_queue_pairs, ports, cards, [[lane]], [agent] and [mooncake]");
+      "max_connections, max_queue_pairs, ports, cards, dscp_urgent, dscp_normal, dscp_bulk, "
+      "[[lane]], [agent] and [mooncake]");
 }
 
 Result<Config> parse_over(std::string_view toml, const std::filesystem::path& directory,

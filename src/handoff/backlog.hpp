@@ -7,8 +7,9 @@
 
 namespace stile::handoff {
 
-/// Turns alternate between the transfer that has least left and the oldest. So a short one passes
-/// a long one, none starves, and equal ones finish one after another, not all at the end.
+/// Turns alternate between the transfer that has least left, of the most urgent, and the oldest. So
+/// a short one passes a long one, none starves, and equal ones finish one after another, not all at
+/// the end.
 class Backlog {
  public:
   /// If it is here already, it keeps its age.
@@ -50,12 +51,15 @@ class Backlog {
   }
 
  private:
-  struct HasLessLeft {
-    bool operator()(const Job& a, const Job& b) const { return a.unfed_bytes() < b.unfed_bytes(); }
+  struct GoesSooner {
+    bool operator()(const Job& a, const Job& b) const {
+      if (a.priority != b.priority) return a.priority > b.priority;
+      return a.unfed_bytes() < b.unfed_bytes();
+    }
   };
 
   JobList<QueueHook> by_age_;
-  boost::intrusive::multiset<Job, boost::intrusive::compare<HasLessLeft>,
+  boost::intrusive::multiset<Job, boost::intrusive::compare<GoesSooner>,
                              boost::intrusive::constant_time_size<false>>
       by_size_;
   std::int64_t lead_ = 0;  // Of the shortest over the oldest.

@@ -109,6 +109,8 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
     by_expiry_.insert(by_expiry_.end(), added);
   }
   jobs_.push_back(added);
+  ++jobs_by_priority_[index_of(added.priority)];
+  follow_priorities();
   advance(added);
 }
 
@@ -613,7 +615,18 @@ void Feeder::advance(Job& job) noexcept {
   finish(job);
 }
 
+// What the endpoint has been given cannot be passed, so it is hurried along with what waits behind.
+void Feeder::follow_priorities() noexcept {
+  for (const Priority each : {Priority::urgent, Priority::normal, Priority::bulk}) {
+    if (jobs_by_priority_[index_of(each)] == 0) continue;
+    std::ignore = endpoint_.set_priority(each);
+    return;
+  }
+}
+
 void Feeder::finish(Job& job) noexcept {
+  --jobs_by_priority_[index_of(job.priority)];
+  follow_priorities();
   Backlog::remove(job);
   job.MemberHook::unlink();
   job.ExpiryHook::unlink();

@@ -1,6 +1,7 @@
 // The transfers to one peer, and the endpoint that they share.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
 #include "stile/endpoint.hpp"
+#include "values/priority.hpp"
 
 namespace stile::node {
 class LaneNews;
@@ -140,6 +142,7 @@ class Feeder {
 
   void advance(Job& job) noexcept;
   void finish(Job& job) noexcept;
+  void follow_priorities() noexcept;
   void report(Job& job) noexcept;
   void report_expiring() noexcept;
   void fail_all(const Error& error) noexcept;
@@ -156,6 +159,7 @@ class Feeder {
   bool writes_in_doubt_ = false;
 
   JobList<MemberHook> jobs_;
+  std::array<std::size_t, kPriorities> jobs_by_priority_{};
   JobList<MemberHook> expiring_;  // Until a reset succeeds, or:
   Instant expiring_until_ = kNever;
   std::size_t expected_ = 0;

@@ -52,6 +52,7 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   bool is_barrier = false;     ///< It has no pages, and a quiesce() waits for it.
   bool is_gated = false;       ///< As in gate.hpp.
   bool device_failed = false;  ///< A copy of its pages may yet land.
+  Priority priority = Priority::normal;
   bool cancelled = false;
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.

@@ -32,6 +32,10 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   if (options.urgent && pages->direction() == Direction::push) {
     return fail(Errc::invalid_argument, "only a pull can be urgent");
   }
+  if (const Status valid = check_priority(options.priority); !valid)
+    return tl::unexpected(valid.error());
+  const bool goes_round = options.urgent || (options.priority == Priority::urgent &&
+                                             pages->direction() == Direction::pull);
   if (options.after_stream != nullptr) {
     if (const Status runs = check_outside_capture(options.after_stream); !runs)
       return tl::unexpected(runs.error());
@@ -40,12 +44,13 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   job->dispatcher = dispatcher.share();
   job->pages = std::move(*pages);
   job->deadline = options.deadline;
+  job->priority = options.priority;
   job->is_gated = manner == Manner::gated;
   if (options.notify) job->notification.emplace(options.notify->begin(), options.notify->end());
   return dispatcher
-      ->submit(peer, job,
-               {options.urgent, options.ticketed, opening, options.after,
-                manner == Manner::after_own_event})
+      ->submit(
+          peer, job,
+          {goes_round, options.ticketed, opening, options.after, manner == Manner::after_own_event})
       .map([&] { return Transfer(std::move(job)); });
 }
 

@@ -63,6 +63,7 @@ void Link::shake_hands() {
 
 void Link::note_progress(const Status& status) {
   key_number_ = handshake_->key_number();
+  features_ = static_cast<std::uint16_t>(handshake_->terms().features);
   if (const auto keys = handshake_->take_record_keys()) {
     writer_.set_key(keys->sending, handshake_->terms().cipher);
     reader_.set_key(keys->receiving, handshake_->terms().cipher);

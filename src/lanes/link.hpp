@@ -111,8 +111,9 @@ class Link {
   /// For an acceptor, likewise, and until it has been forgotten, which saves an idle link memory.
   [[nodiscard]] const PublicKey& dialler_key() const { return handshake_->peer_key(); }
   [[nodiscard]] Address dialler_address() const { return handshake_->dialler_address(); }
-  [[nodiscard]] std::uint64_t features() const { return handshake_->terms().features; }
   void forget_dialler_key() { keeps_dialler_key_ = false; }
+  /// Those that both ends have, once it may write.
+  [[nodiscard]] std::uint16_t features() const { return features_; }
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   void identify(const Path& path) { stream_.identify(path); }
@@ -145,6 +146,7 @@ class Link {
   bool keeps_dialler_key_ : 1 = role_ == Handshake::Role::acceptor;
   std::atomic<bool> reading_ahead_{false};
   KeyNumber key_number_{};
+  std::uint16_t features_ = 0;
   std::uint32_t wakes_for_bytes_ = 1;
   FaultySocket stream_;
   std::unique_ptr<Setup> handshake_;  // Until both ends have had their say.

@@ -66,6 +66,15 @@ void set_option(int fd, int level, int option, int value) {
   ::setsockopt(fd, level, option, &value, sizeof value);
 }
 
+// An IPv6 socket may carry either kind of packet. Linux derives a band of its own queue from the
+// older meaning of these bits, and a lower band can starve, so that is undone.
+void set_dscp(int fd, unsigned dscp) {
+  const auto field = static_cast<int>(dscp << 2U);
+  set_option(fd, IPPROTO_IP, IP_TOS, field);
+  set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, field);
+  set_option(fd, SOL_SOCKET, SO_PRIORITY, 0);
+}
+
 // Accepted sockets inherit these from their listener.
 os::File open_socket(const SocketAddress& address, int type = SOCK_STREAM) {
   auto descriptor = os::File::one_of_many([&] {
@@ -217,12 +226,13 @@ Result<Socket> Socket::duplicate() const {
 }
 
 Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const SocketAddress& to,
-                            const std::string& device, bool speaks_first) {
+                            const std::string& device, bool speaks_first, unsigned dscp) {
   const std::string attempt = "connect to " + to.to_string();
   os::File descriptor = open_socket(to);
   if (!descriptor) return system_failure(attempt);
   // So that a port which we happen to leave from cannot keep a node from restarting on it.
   set_option(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (dscp != 0) set_dscp(descriptor.get(), dscp);
   if (speaks_first) set_option(descriptor.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
   if (!device.empty() && !bind_to_device(descriptor.get(), device)) return system_failure(attempt);
   if (from) {
@@ -236,6 +246,10 @@ Result<Socket> Socket::dial(const std::optional<SocketAddress>& from, const Sock
     return system_failure(attempt);
   }
   return Socket(std::move(descriptor));
+}
+
+void Socket::mark(unsigned dscp) const {
+  set_dscp(fd(), dscp);
 }
 
 void Socket::knock(const std::optional<SocketAddress>& from, const SocketAddress& to,

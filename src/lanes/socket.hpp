@@ -56,7 +56,7 @@ class Socket {
   /// `speaks_first`, TCP's third packet waits to go with those bytes.
   [[nodiscard]] static Result<Socket> dial(const std::optional<SocketAddress>& from,
                                            const SocketAddress& to, const std::string& device = {},
-                                           bool speaks_first = false);
+                                           bool speaks_first = false, unsigned dscp = 0);
   /// Sends an empty datagram, so that the kernel finds the next hop's link address. It may fail.
   static void knock(const std::optional<SocketAddress>& from, const SocketAddress& to,
                     const std::string& device);
@@ -97,6 +97,9 @@ class Socket {
   void wake_for(std::size_t bytes) const;
   /// Lets a whole share of a block wait here, not at the sender.
   void widen_receive_buffer() const;
+
+  /// Gives its packets that DSCP from now on.
+  void mark(unsigned dscp) const;
 
   /// Whether closing drops what is unsent and resets the connection.
   void abort_on_close(bool abort) const;

@@ -44,6 +44,9 @@ inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
 /// Payload may go by reference (protocol/pulls.hpp). No node offers it yet.
 inline constexpr std::uint64_t kMovers = 1U << 1U;
 
+/// A feature: the origin's frames name its priority.
+inline constexpr std::uint64_t kNamesPriority = 1U << 4U;
+
 struct Offer {
   std::uint64_t features = kPutsOffResets;  ///< A bit for each that this end has.
   std::uint64_t required_features = 0;      ///< Those of them that it will not do without.

@@ -40,6 +40,7 @@ struct Context {
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
+  Dscp dscp;
   /// By STILE_ADMISSION=1. It keeps an overloaded link full of useful work, so turn it on if work
   /// can outrun the links. It is off because a dead peer's held work can fail later than promise 6
   /// allows (journal/admission-windows.md).

@@ -7,6 +7,7 @@
 #include "node/devices/whereabouts.hpp"
 #include "node/directory.hpp"
 #include "node/outbound/outbound.hpp"
+#include "values/priority.hpp"
 
 namespace stile {
 namespace {
@@ -232,6 +233,15 @@ Status Endpoint::get_then_call(std::span<const Get> gets, const Call& call, Opti
 
 void Endpoint::assume(Buffers buffers) {
   outbound_->assume(buffers);
+}
+
+Status Endpoint::set_priority(Priority priority) {
+  if (outbound_.inherited()) return Birth::refusal();
+  return check_priority(priority).map([&] { outbound_->set_priority(priority); });
+}
+
+Priority Endpoint::priority() const {
+  return outbound_->priority();
 }
 
 void Endpoint::fence() {

@@ -40,6 +40,9 @@ Status validate(const Config& config) {
   if (config.queue_depth == 0 || config.queue_depth > std::size_t{1} << 32U) {
     return fail(Errc::invalid_argument, "queue_depth must be from 1 to 2^32");
   }
+  if (std::max({config.dscp.urgent, config.dscp.normal, config.dscp.bulk}) > Dscp::kMost) {
+    return fail(Errc::invalid_argument, fmt::format("a DSCP may be {} at most", Dscp::kMost));
+  }
   if (config.busy_poll.count() < 0) {
     return fail(Errc::invalid_argument, "busy_poll may not be negative");
   }
@@ -158,6 +161,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
+  context.dscp = config.dscp;
   const char* const admission = ::secure_getenv("STILE_ADMISSION");
   context.holds_work = admission != nullptr && std::string_view(admission) == "1";
   context.queue_depth = config.queue_depth;

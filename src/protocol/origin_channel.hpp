@@ -29,7 +29,7 @@
 namespace stile::protocol {
 
 /// Each mechanism keeps its state in a class of its own, most of them in channel/. Drivers own
-/// `proved`, `own_wait`, `route`, `lender` and `driver`. The rest is the protocol's.
+/// `proved`, `own_wait`, `route`, `lender`, `priority` and `driver`. The rest is the protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -54,6 +54,7 @@ struct OriginChannel {
   // Health.
   [[no_unique_address]] LastHeard heard;
   ReportQuota reports;
+  Priority priority = Priority::normal;  ///< As its frames are to name it.
   /// For so long, what the peer has said may have waited for our thread.
   std::chrono::duration<std::uint32_t, std::milli> own_wait{};
   SilenceClock::Arrivals arrivals;

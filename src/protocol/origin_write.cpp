@@ -54,9 +54,11 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.lender != nullptr && compose_mover_message(channel)) return;
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
-    channel.output.frames().append_value(wire::Header{.type = wire::FrameType::probe,
-                                                      .credit = credit_.asks(),
-                                                      .body_bytes = sizeof(wire::Probe)});
+    channel.output.frames().append_value(
+        wire::Header{.type = wire::FrameType::probe,
+                     .credit = credit_.asks(),
+                     .priority = static_cast<std::int8_t>(channel.priority),
+                     .body_bytes = sizeof(wire::Probe)});
     channel.output.frames().append_value(wire::Probe{queue_.floor(), lease_.grant(now)});
     ++questions_;
     ++counters_.control_frames;

@@ -69,7 +69,9 @@ struct TargetChannel {
 
   TargetChannel(const wire::Hello& greeting, Regions& regions) : hello(greeting), pins(regions) {}
 
-  const Greeting hello;
+  [[no_unique_address]] const Greeting hello;
+  /// As its latest frame had it. Only calls for this channel change that.
+  Priority priority = Priority::normal;
   void* driver = nullptr;
   Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
   Span round_trip{};  ///< As the system has it, which knows nothing of relays.

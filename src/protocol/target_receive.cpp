@@ -204,6 +204,8 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     valid = lender != nullptr && lender->handle_message(frame.body);
   }
   if (valid) {
+    if (frame.header.type != wire::FrameType::mover)
+      channel.priority = wire::priority_in(frame.header);
     if (frame.header.credit) credit_.handle_question();
     channel.input.consume(frame.size());
   } else {

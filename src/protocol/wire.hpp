@@ -58,12 +58,18 @@ struct Header {
   bool credit : 1 = false;
   /// In a welcome: a device was given up with a put of this endpoint's, which may yet land.
   bool hung_put : 1 = false;
-  std::uint8_t unused : 4 = 0;
+  /// In a bundle or a probe, once both ends have agreed to it: the endpoint's, as a Priority.
+  std::int8_t priority : 2 = 0;
+  std::uint8_t unused : 2 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
   std::uint32_t body_bytes = 0;
 };
+
+[[nodiscard]] constexpr Priority priority_in(const Header& header) {
+  return header.priority < 0 ? Priority::bulk : Priority{header.priority};
+}
 
 /// The first frame on every connection.
 struct Hello {

@@ -38,6 +38,9 @@ TEST(null_in_place_of_an_object_or_a_text_is_refused) {
   NEEDS(stile_config_set_io_threads, NULL, 1);
   NEEDS(stile_config_set_busy_poll, NULL, 1);
   NEEDS(stile_config_set_streams, NULL, 1);
+  NEEDS(stile_config_set_dscp, NULL, 1, 2, 3);
+  NEEDS(stile_endpoint_set_priority, NULL, STILE_PRIORITY_BULK);
+  NEEDS(stile_outbox_set_priority, NULL, STILE_PRIORITY_BULK);
   NEEDS(stile_config_set_zero_copy, NULL, STILE_ZERO_COPY_NEVER);
   NEEDS(stile_config_set_encrypt, NULL, true);
   NEEDS(stile_config_set_lane_rdma, NULL, 0, "auto");

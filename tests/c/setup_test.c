@@ -87,6 +87,9 @@ TEST(settings_reach_the_node) {
   OK(stile_config_set_streams(config, 17));
   FAILS(stile_node_start(config, &node), STILE_INVALID_ARGUMENT, "streams");
   OK(stile_config_set_streams(config, 16));
+  OK(stile_config_set_dscp(config, 64, 0, 0));
+  FAILS(stile_node_start(config, &node), STILE_INVALID_ARGUMENT, "DSCP");
+  OK(stile_config_set_dscp(config, 46, 0, 8));
   OK(stile_node_start(config, &node));
   assert_non_null(strstr(stile_node_address(node), "127.0.0.9:77,+127.0.0.2:"));
 

@@ -25,6 +25,9 @@ TEST(pages_are_pushed_by_index_and_pulled_in_slices) {
   REFUSED(stile_push(transfers, peer, from, to, NULL, &transfer), "the remote ones 0");
   assert_null(transfer);
   OK(stile_pages_add_indexed(to, &theirs, there, 2, sizeof *there, true));
+  REFUSED(
+      stile_push(transfers, peer, from, to, &(stile_transfer_options){.priority = 256}, &transfer),
+      "urgent, normal or bulk");
   OK(stile_push(transfers, peer, from, to, &(stile_transfer_options){"7", 1, 0}, &transfer));
   stile_pages_free(from);
   stile_pages_free(to);

@@ -95,6 +95,9 @@ void bind_endpoint(py::module_& module) {
       .def("atomic", &atomic)
       .def("notify", &issue<&Stream::notify, Memory>)
       .def("fence", [](const Self& self) { self->fence(); })
+      .def("set_priority",
+           [](const Self& self, std::int8_t number) { must(self->set_priority(Priority{number})); })
+      .def("priority", [](const Self& self) { return static_cast<int>(self->priority()); })
       .def("ping", &issue<&Stream::ping>)
       .def("flush", &issue<&Stream::flush>)
       .def("reset", &issue<&Stream::reset>)

@@ -138,6 +138,7 @@ class OwnedOutbox {
 
   [[nodiscard]] bool has_orphaned_loss() const { return losses_->has_unlogged_orphan(); }
   [[nodiscard]] bool is_settled() const { return unreaped_.empty() && losses_->unlogged() == 0; }
+  void set_priority(std::int8_t number) { must(outbox_.set_priority(Priority{number})); }
   [[nodiscard]] int state() const { return static_cast<int>(outbox_.state()); }
   [[nodiscard]] std::size_t pending() const { return outbox_.pending(); }
 
@@ -185,6 +186,7 @@ void bind_outbox(py::module_& module) {
       .def("unreleased", [](const UntilReleased& self) { return as_pairs(self.unreleased); });
   py::class_<OwnedOutbox>(module, "Outbox")
       .def(py::init<const OwnedNode&, std::string_view, double>())
+      .def("set_priority", &OwnedOutbox::set_priority)
       .def("send", &OwnedOutbox::send)
       .def("reap", &OwnedOutbox::reap)
       .def("sent", &OwnedOutbox::sent)

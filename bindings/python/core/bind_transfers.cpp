@@ -160,10 +160,10 @@ struct NodeTransfers {
 void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& transfer,
            std::string_view peer, PagePairs& pairs, py::object held, bool pull,
            const std::optional<std::string_view>& notify, double deadline_s, std::uintptr_t event,
-           bool is_own_event) {
+           bool is_own_event, std::int8_t priority) {
   constexpr double kCenturyS = 3.2e9;
   const Address address = must(Address::parse(peer));
-  TransferOptions options{.after = std::bit_cast<void*>(event)};
+  TransferOptions options{.after = std::bit_cast<void*>(event), .priority = Priority{priority}};
   options.deadline = from_seconds(deadline_s > 0 ? std::min(deadline_s, kCenturyS) : 0);
   if (notify) options.notify = std::as_bytes(std::span(*notify));
   Transfers& transfers = self->transfers;

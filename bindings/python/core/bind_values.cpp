@@ -81,6 +81,15 @@ void bind_config(py::module_& module) {
       .def_readwrite("max_connections", &Config::max_connections)
       .def_readwrite("max_queue_pairs", &Config::max_queue_pairs)
       .def_property(
+          "dscp_urgent", [](const Config& self) { return self.dscp.urgent; },
+          [](Config& self, unsigned dscp) { self.dscp.urgent = dscp; })
+      .def_property(
+          "dscp_normal", [](const Config& self) { return self.dscp.normal; },
+          [](Config& self, unsigned dscp) { self.dscp.normal = dscp; })
+      .def_property(
+          "dscp_bulk", [](const Config& self) { return self.dscp.bulk; },
+          [](Config& self, unsigned dscp) { self.dscp.bulk = dscp; })
+      .def_property(
           "key",
           [](const Config& self) {
             return self.key ? std::optional(to_bytes(*self.key)) : std::nullopt;

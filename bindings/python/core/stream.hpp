@@ -55,6 +55,8 @@ class Stream {
   void reset(SharedOutcome outcome);
 
   void fence();
+  [[nodiscard]] Status set_priority(Priority priority) { return endpoint_.set_priority(priority); }
+  [[nodiscard]] Priority priority() const { return endpoint_.priority(); }
   [[nodiscard]] std::optional<Error> error() const { return endpoint_.error(); }
   void close();
 

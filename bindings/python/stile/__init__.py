@@ -45,6 +45,7 @@ from ._node import Direction, Fault, Node
 from ._notifications import Notification, Notifications
 from ._outbox import Delivery, Outbox
 from ._pages import PagePool, Pages
+from ._priority import Priority as Priority
 from ._region import Region, SharedRegion
 from ._registry import NameClaim, Registry
 from ._services import ControlServer, LaneChange, LaneLog, LaneWatch, MetricsServer

@@ -25,6 +25,9 @@ _PLAIN_SETTINGS = (
     "max_queue_pairs",
     "ports",
     "cards",
+    "dscp_urgent",
+    "dscp_normal",
+    "dscp_bulk",
 )
 
 
@@ -103,6 +106,8 @@ class Config:
     outstanding, besides one batch that is longer than that. With a key, fallback lanes beyond
     loopback are encrypted; with `encrypt`, all lanes are.
 
+    `dscp_urgent`, `dscp_normal` and `dscp_bulk` mark what it sends for each priority.
+
     Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
 
     A `key_file` has a key on each line. The node dials with the first, accepts them all, and
@@ -124,6 +129,9 @@ class Config:
     max_queue_pairs: int = _DEFAULTS.max_queue_pairs
     ports: str = ""
     cards: str = ""
+    dscp_urgent: int = _DEFAULTS.dscp_urgent
+    dscp_normal: int = _DEFAULTS.dscp_normal
+    dscp_bulk: int = _DEFAULTS.dscp_bulk
 
     @staticmethod
     def on_host(host_port: str, **settings: Any) -> Config:

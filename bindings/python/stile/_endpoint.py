@@ -7,7 +7,7 @@ import operator
 from collections.abc import Callable, Generator, Iterable, Sequence
 from typing import Any, Literal
 
-from . import _core, _waiting
+from . import _core, _priority, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow, borrow_from_host, lends_buffer
@@ -95,6 +95,15 @@ class Endpoint(Closing):
     def error(self) -> Error | None:
         """The error that has stuck, if any."""
         return self._core.error()
+
+    @property
+    def priority(self) -> _priority.Priority:
+        """Who goes first where a link is short. Setting it applies to all that has yet to leave."""
+        return _priority.from_number(self._core.priority())
+
+    @priority.setter
+    def priority(self, priority: _priority.Priority) -> None:
+        self._core.set_priority(_priority.to_number(priority))
 
     def put(self, source: Buffer, to: RemoteAddress) -> Operation:
         """Writes all of `source` to the peer. A large one spreads over the lanes by itself."""

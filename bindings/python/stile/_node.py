@@ -19,6 +19,7 @@ from ._errors import Closed, Error
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
+from ._priority import Priority
 from ._region import Region
 from ._snapshot import Snapshot
 from ._values import Address, RegionHandle, Rights, encodable, expect, to_address
@@ -97,13 +98,16 @@ class Node(Parent):
         self._adopt(region)
         return region
 
-    def connect(self, peer: Address | str) -> Endpoint:
+    def connect(self, peer: Address | str, *, priority: Priority = "normal") -> Endpoint:
         """Returns at once. Every call makes a new endpoint, with its own order and error.
 
         Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a
         relay or NAT is in between. For a host's name, use `resolve()` first.
         """
-        return Endpoint(self, to_address(peer))
+        endpoint = Endpoint(self, to_address(peer))
+        if priority != "normal":
+            endpoint.priority = priority
+        return endpoint
 
     def push(
         self,
@@ -113,6 +117,7 @@ class Node(Parent):
         notify: Buffer | None = None,
         deadline: float = 2,
         after: object = None,
+        priority: Priority = "normal",
     ) -> Transfer:
         """Writes each (local, remote) of `pages` to the peer, as one transfer. Returns at once.
 
@@ -125,8 +130,11 @@ class Node(Parent):
 
         With pages on a GPU, it starts once the CUDA event `after` has fired: one of torch or CuPy,
         or a handle. By default that is when torch's current stream has done what it has now.
+
+        `priority` is "urgent", "normal" or "bulk". It decides who goes first where a link is short.
         """
-        return _transfer.start(self, to_address(peer), pages, notify, deadline, after, pull=False)
+        to = to_address(peer)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=False)
 
     def pull(
         self,
@@ -136,9 +144,11 @@ class Node(Parent):
         notify: Buffer | None = None,
         deadline: float = 2,
         after: object = None,
+        priority: Priority = "normal",
     ) -> Transfer:
         """As `push()`, but it fills each `local` from its `remote`."""
-        return _transfer.start(self, to_address(peer), pages, notify, deadline, after, pull=True)
+        to = to_address(peer)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=True)
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""

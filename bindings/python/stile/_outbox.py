@@ -8,7 +8,7 @@ import operator
 from collections.abc import Callable, Generator, Hashable
 from typing import Any, Literal
 
-from . import _core, _waiting
+from . import _core, _priority, _waiting
 from ._closing import Closing, Owner
 from ._errors import Error, InvalidArgument, Timeout, UnreleasedBlock
 from ._memory import Buffer, borrow
@@ -138,12 +138,19 @@ class Outbox(Closing):
     """
 
     def __init__(
-        self, node: Parent, peer: Address | str, *, deadline: float = 2, keep_buffers: bool = False
+        self,
+        node: Parent,
+        peer: Address | str,
+        *,
+        deadline: float = 2,
+        keep_buffers: bool = False,
+        priority: _priority.Priority = "normal",
     ):
         self._keeps_buffers, self._most_kept = keep_buffers, _LEAST_KEPT
         self._kept: dict[int, Buffer] = {}
-        address = to_address(peer)
+        address, rank = to_address(peer), _priority.to_number(priority)
         core = _core.Outbox(expect_node(node)._core, address.text, float(deadline))
+        core.set_priority(rank)
         self._work = _OutboxWork(node, address, core)
 
     @property

@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Generator, Iterable, Iterator
 from typing import Any, TypeAlias
 
-from . import _core, _cuda, _waiting
+from . import _core, _cuda, _priority, _waiting
 from ._closing import Owner
 from ._errors import Timeout
 from ._memory import Buffer, borrow, borrow_from_host, check_outside_capture, finish_kernels
@@ -166,6 +166,7 @@ def start(
     notify: Buffer | None,
     deadline: float,
     after: object,
+    priority: _priority.Priority,
     *,
     pull: bool,
 ) -> Transfer:
@@ -173,6 +174,7 @@ def start(
     if notify is not None and type(notify) is not bytes:
         notify = bytes(memoryview(borrow_from_host(notify)))  # type: ignore[arg-type]
     how = pull, notify, float(deadline)
+    rank = _priority.to_number(priority)
     transfer = Transfer(node, peer)  # First, so that a MemoryError has started nothing.
     work, pairs = transfer._work, _core.PagePairs()
     arrays: dict[int, tuple[Buffer, int]] = {}  # Those on a GPU, by id, with their devices.
@@ -196,8 +198,8 @@ def start(
             for array, device in arrays.values():
                 check_outside_capture(array, device)
         work.held.append(after)
-        event = _cuda.handle_of(after), is_own
-        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *event)
+        when = _cuda.handle_of(after), is_own, rank
+        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *when)
     except BaseException:
         memory = None
         if work.core.wait(0):

@@ -79,6 +79,10 @@ stile_status stile_config_set_busy_poll(stile_config* config, int64_t duration_u
 /// Connections on each fabric lane while a backlog lasts, up to 16 in all; 0 follows the load.
 stile_status stile_config_set_streams(stile_config* config, unsigned streams);
 
+/// The DSCP, from 0 to 63, of the packets that this node sends for each stile_priority.
+stile_status stile_config_set_dscp(stile_config* config, unsigned urgent, unsigned normal,
+                                   unsigned bulk);
+
 /// Whether large puts are copied into the kernel, or their pages lent to it. The default is never
 /// to lend: what is written to a lent buffer after its completion may still leave the process.
 typedef int stile_zero_copy;

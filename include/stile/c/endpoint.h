@@ -28,6 +28,7 @@
 #pragma once
 
 #include "stile/c/completion.h"
+#include "stile/c/priority.h"
 #include "stile/c/region.h"
 #include "stile/c/status.h"
 
@@ -129,6 +130,9 @@ STILE_NODISCARD stile_status stile_ping(stile_endpoint* endpoint, uint64_t tag);
 /// incarnation that answered. If that is another process, and writes are in doubt, it takes about
 /// two seconds: see stile::Endpoint::reset(), which also has the one exception.
 STILE_NODISCARD stile_status stile_endpoint_reset(stile_endpoint* endpoint, uint64_t tag);
+
+/// For all of its work that has yet to leave, which keeps its order. It starts as normal.
+stile_status stile_endpoint_set_priority(stile_endpoint* endpoint, stile_priority priority);
 
 /// The error that has stuck, with its story in stile_last_error(), or STILE_OK. It is
 /// set before its completion appears.

@@ -48,6 +48,8 @@ typedef struct stile_outbox stile_outbox;
 /// `doorbell`, unless NULL, rings after each block is done, and must outlive the outbox.
 stile_status stile_outbox_open(stile_node* node, const char* peer, int64_t deadline_ns,
                                stile_doorbell* doorbell, stile_outbox** outbox);
+/// As stile_endpoint_set_priority().
+stile_status stile_outbox_set_priority(stile_outbox* outbox, stile_priority priority);
 /// Cancels what is unfinished. On return every block is done.
 void stile_outbox_free(stile_outbox* outbox);
 

@@ -4,6 +4,7 @@
 
 #include "stile/c/doorbell.h"
 #include "stile/c/node.h"
+#include "stile/c/priority.h"
 #include "stile/c/region.h"
 #include "stile/c/status.h"
 
@@ -66,6 +67,7 @@ typedef struct stile_transfer_options {
   /// Unless NULL, a recorded CUevent or cudaEvent_t, for a transfer with pages on a GPU. It starts
   /// once that has fired. The event must last until the transfer is done.
   void* after;
+  stile_priority priority;  ///< 0 is normal.
 } stile_transfer_options;
 
 /// It may outlive its stile_transfers.

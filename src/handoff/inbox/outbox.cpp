@@ -6,6 +6,7 @@
 #include "handoff/inbox/sleep.hpp"
 #include "node/node_core.hpp"
 #include "stile/inbox.hpp"
+#include "values/priority.hpp"
 
 namespace stile {
 
@@ -44,6 +45,8 @@ Result<Outbox> Outbox::open(Node& node, const Address& peer, const OutboxOptions
     return fail(Errc::invalid_argument,
                 "an outbox's deadline is two seconds or more; to give up sooner, close it");
   }
+  if (const Status valid = check_priority(options.priority); !valid)
+    return tl::unexpected(valid.error());
   return handoff::OutboxDriver::open(node, peer, options).map([](auto driver) {
     return Outbox(std::move(driver));
   });
@@ -59,6 +62,11 @@ Outbox& Outbox::operator=(Outbox&& other) noexcept {
 
 Outbox::~Outbox() {
   close();
+}
+
+Status Outbox::set_priority(Priority priority) {
+  if (driver_.inherited()) return Birth::refusal();
+  return driver_->set_priority(priority);
 }
 
 Result<Delivery> Outbox::send(std::span<const std::byte> block, std::uint64_t id) {

@@ -20,7 +20,15 @@ OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& no
       blocks_(tally_->blocks, options.doorbell),
       sender_(*this, blocks_, peer, options.deadline),
       link_(new Link{thread, thread->new_tag(),
-                     node.connect_to_process(peer, thread->completions())}) {}
+                     node.connect_to_process(peer, thread->completions())}) {
+  std::ignore = link_->endpoint.set_priority(options.priority);
+}
+
+Status OutboxDriver::set_priority(Priority priority) {
+  const std::lock_guard lock(mutex_);
+  if (!link_) return fail(Errc::closed, "the outbox has been closed");
+  return link_->endpoint.set_priority(priority);
+}
 
 Status OutboxDriver::send(const std::shared_ptr<OutgoingBlock>& block) {
   const std::lock_guard lock(mutex_);

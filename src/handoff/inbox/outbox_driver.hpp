@@ -19,6 +19,7 @@ class OutboxDriver final : private InboxEndpoint {
                const OutboxOptions& options);
 
   [[nodiscard]] Status send(const std::shared_ptr<OutgoingBlock>& block);
+  [[nodiscard]] Status set_priority(Priority priority);
   void cancel(OutgoingBlock& block);
   /// Waits for the block in the thread's place. False, at once, if another caller does so.
   [[nodiscard]] bool drive(OutgoingBlock& block, Duration timeout);

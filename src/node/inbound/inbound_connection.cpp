@@ -58,10 +58,11 @@ std::uint16_t machine_of(const SocketAddress& remote) {
 InboundConnection::InboundConnection(Context& context, lanes::Socket socket, unsigned lane)
     : Connection(context),
       accepted_at_(clock_now()),
-      lane_(lane),
+      lane_(static_cast<std::uint8_t>(lane)),
       remote_(socket.remote_address()),
       edition_(&context.editions.current()) {
   const auto own = context.ports.states();
+  if (context.dscp.normal != 0) socket.mark(context.dscp.normal);
   link_.emplace(lanes::Handshake::Role::acceptor, std::move(socket), *edition_, context.faults,
                 lanes::Path{.lane = lane}, lanes::Sought(),
                 std::shared_ptr<const ports::Host>(own, &own->host));
@@ -359,6 +360,8 @@ bool InboundConnection::write(Turn& turn) {
   }
   blocked_ = false;
   if (from.empty()) return true;
+  if (std::exchange(marked_, channel_->priority) != channel_->priority)
+    link_->stream().socket().mark(context_.dscp.of(marked_));
   const std::size_t count = link_->write({&from, 1});
   turn.bytes += count;
   blocked_ = count < from.size();

@@ -68,7 +68,8 @@ class InboundConnection final : public Connection {
   [[nodiscard]] Session::Access access() { return Session::Access(*session_, channel_, &woken_); }
 
   const Instant accepted_at_;
-  const unsigned lane_;
+  const std::uint8_t lane_;
+  Priority marked_ = Priority::normal;  // Whose DSCP its packets have.
   /// Asked for at once: a dialler that is refused resets, and then its socket has no peer.
   const SocketAddress remote_;
   std::atomic<bool> stranger_{true};

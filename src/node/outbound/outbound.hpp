@@ -142,6 +142,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   }
   void assume(Buffers buffers) { buffers_.store(buffers, std::memory_order_relaxed); }
   [[nodiscard]] Buffers buffers() const { return buffers_.load(std::memory_order_relaxed); }
+  void set_priority(Priority priority) { priority_.store(priority, std::memory_order_relaxed); }
+  [[nodiscard]] Priority priority() const { return priority_.load(std::memory_order_relaxed); }
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
@@ -237,11 +239,12 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool attending_ : 1 = false;  // Lanes look at the submissions, and nobody is woken for them.
   bool held_back_ : 1 = false;  // The origin was full, and nobody is woken for submissions either.
   bool completed_ : 1 = false;  // Since the lock was taken.
+  bool flooded_ : 1 = false;    // Its buffers have grown large since they were last freed.
   bool failure_published_ = false;
-  bool flooded_ = false;  // Its buffers have grown large since they were last freed.
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
+  std::atomic<Priority> priority_{Priority::normal};  // For any thread.
   PeerLanes lanes_;
   [[no_unique_address]] PeerIdentity identity_{lanes_.named()};
   protocol::Seeker::Part part_;

@@ -44,8 +44,12 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
 OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for_replies) {
   std::span<const Bytes> slices;
   protocol::Rate rate = protocol::kFastestLane;
+  const Priority priority = endpoint_->priority();
+  if (std::exchange(marked_, priority) != priority)
+    link_->stream().socket().mark(context_.dscp.of(priority));
   {
     const auto origin = access();
+    if ((link_->features() & lanes::kNamesPriority) != 0) channel_.priority = priority;
     if (channel_.invited || !origin->has_backlog()) origin.top_up();
     origin->set_spare_threads(spare_threads());
     origin->set_thread_load(thread_load());

@@ -77,8 +77,9 @@ class OutboundConnection final : public Connection {
   bool blocked_ = false;
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
-  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
-  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
+  Priority marked_ = Priority::normal;  // Whose DSCP its packets have.
+  bool connecting_ = false;             // The protocol is to be told when TCP has connected.
+  bool sound_ = false;                  // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node

@@ -106,8 +106,9 @@ bool OutboundConnection::dial() {
   }
   // Nobody looks at it before the welcome, which this task reads.
   channel_.route = route_of(departure, dialled_);
-  auto socket =
-      lanes::Socket::dial(departure.from, dialled_, departure.device, /*speaks_first=*/true);
+  marked_ = endpoint_->priority();
+  auto socket = lanes::Socket::dial(departure.from, dialled_, departure.device,
+                                    /*speaks_first=*/true, context_.dscp.of(marked_));
   if (!socket) {
     if (channel_.is_extra()) return false;
     const LaneReply reply = errno == EHOSTUNREACH ? LaneReply::none : LaneReply::refusal;
