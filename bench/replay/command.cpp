@@ -179,6 +179,8 @@ Placement find_places(const Machines& machines, const Config& settings, NodeId n
 Placement place(const Machines& machines, const Config& settings, NodeId nodes) {
   Placement placement = find_places(machines, settings, nodes);
   placement.plain_sockets = machines.plain_sockets;
+  placement.stripes = machines.stripes;
+  placement.start_on_cue = machines.start_on_cue;
   placement.fabric = machines.fabric;
   if (!machines.are_many()) machines.fabric.place(placement.addresses);
   return placement;
@@ -285,6 +287,9 @@ void add_machine_flags(CLI::App& command, Machines& machines, Config& settings) 
                             .add_flag("--beside-sockets", machines.beside_sockets,
                                       "Then run the same trains over plain sockets, and compare")
                             ->excludes(peers, etcd, plain);
+  command.add_option("--stripes", machines.stripes, "Plain sockets for each pair, on one link")
+      ->check(CLI::Range(1U, kLanes - 1))
+      ->excludes(peers, etcd);
   CLI::Option* rtt =
       command.add_option("--rtt-us", machines.rtt_us, "Add this round trip, by way of a relay")
           ->check(CLI::Range(0, 1'000'000))
@@ -352,7 +357,13 @@ void add_replay_command(CLI::App& app) {
           [arguments](const std::string& kind) { arguments->options.on_device = kind == "cuda"; },
           "Where both ends keep their blocks: host (the default), or cuda")
       ->check(CLI::IsMember({"host", "cuda"}));
+  command.add_flag("--even-harness", arguments->options.even_harness,
+                   "One thread fills and one checks, over Stile and plain sockets alike");
   add_machine_flags(command, arguments->machines, arguments->settings);
+  command
+      .add_flag("--start-on-cue", arguments->machines.start_on_cue,
+                "Print \"ready\", then read when to start: nanoseconds of the monotonic clock")
+      ->excludes("--peers", "--etcd", "--beside-sockets");
   command.callback([arguments] {
     const Options& options = arguments->options;
     if (options.via_inbox && (options.shared_counter || options.release || options.blocking_flush ||

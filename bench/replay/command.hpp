@@ -34,6 +34,8 @@ struct Machines {
   bool share_a_key = false;  ///< It is from a file. Otherwise many machines have none.
   bool plain_sockets = false;
   bool beside_sockets = false;
+  unsigned stripes = 1;
+  bool start_on_cue = false;
   Fabric fabric{};
   unsigned rtt_us = 0;
   std::vector<double> link_mbit;  ///< Empty unless the links are shaped.

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxThreads = 4;
 
 }  // namespace
 
-Crew::Crew(Doorbell& doorbell) : doorbell_(doorbell) {}
+Crew::Crew(Doorbell& doorbell, bool absent) : doorbell_(doorbell), absent_(absent) {}
 
 Crew::~Crew() {
   const std::scoped_lock lock(mutex_);
@@ -22,7 +22,7 @@ Crew::~Crew() {
 
 void Crew::run(Job& job, std::size_t bytes, std::size_t parts,
                std::function<void(std::size_t)> work) {
-  if (bytes <= kInlineBytes) {
+  if (absent_ || bytes <= kInlineBytes) {
     for (std::size_t part = 0; part < parts; ++part) work(part);
     return;
   }

@@ -32,8 +32,12 @@ class Job {
 class Crew {
  public:
   /// Rings `doorbell` after each job that run() left unfinished.
-  explicit Crew(Doorbell& doorbell);
+  /// A crew that is `absent` leaves every job to the thread that calls run().
+  explicit Crew(Doorbell& doorbell, bool absent = false);
   ~Crew();
+
+  /// If so, that thread should look at the clock and the transport between two jobs.
+  [[nodiscard]] bool absent() const { return absent_; }
 
   /// A job that touches few `bytes` takes less time than waking a thread would,
   /// and is finished on return.
@@ -43,6 +47,7 @@ class Crew {
   void serve();
 
   Doorbell& doorbell_;
+  const bool absent_;
   std::mutex mutex_;
   std::condition_variable work_arrived_;
   std::deque<Job*> queue_;

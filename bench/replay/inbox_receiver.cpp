@@ -33,7 +33,7 @@ InboxReceiver::InboxReceiver(const Station& station)
               station.life().restarted ? Buffer::Pages::on_demand : Buffer::Pages::prefaulted),
       inbox_(or_throw(Inbox::open(
           station.node, {options_.slots, options_.block_bytes, memory_.bytes(), &doorbell_}))),
-      crew_(doorbell_) {}
+      crew_(doorbell_, station.plan.options.even_harness) {}
 
 void InboxReceiver::run() {
   for (;;) {

@@ -13,7 +13,7 @@ OutboxSender::OutboxSender(const Station& station)
       greetings_memory_(grant_offset(station.plan.lives.size())),
       greetings_(or_throw(station.node.register_region(greetings_memory_.bytes(), Rights::atomic))),
       sources_(source_bytes_to_prefault(station)),
-      crew_(doorbell_) {
+      crew_(doorbell_, station.plan.options.even_harness) {
   for (const std::size_t index : station.node_plan().outbound) {
     const Pair& pair = station.plan.pairs[index];
     const Life& life = station.life();

@@ -10,9 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A slot is checked again and returned when the block that needs it is nearly
-// due. Any sooner, and a write that lands between two trains would go unseen.
-constexpr Time kReturnAhead = 10ms;
 constexpr Time kFullQueuePause = 1ms;
 
 }  // namespace

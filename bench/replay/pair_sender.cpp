@@ -96,7 +96,7 @@ Time PairSender::send(Time now) {
 
 void PairSender::fill_ahead(Time now) {
   const std::uint64_t due_end = std::min(pair_.blocks_due_by(now), end_block_);
-  const std::size_t most_ahead = std::min(kBatchesAhead, pair_.slots);
+  const std::size_t most_ahead = side_.crew.absent() ? 1 : std::min(kBatchesAhead, pair_.slots);
   while (next_fill_ < due_end && outgoing_.size() - blocks_issued_ < most_ahead) {
     OutgoingBlock& entry =
         outgoing_.emplace_back(Batch(pair_, next_fill_, due_end, side_.station.plan.options.check,

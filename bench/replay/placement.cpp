@@ -60,8 +60,11 @@ void Placement::enter(NodeId node) const {
 }
 
 std::vector<double> Placement::fabric_link_rates() const {
-  if (!network || network->links().size() == 1) return {1};
   std::vector<double> rates;
+  if (!network || network->links().size() == 1) {
+    rates.assign(stripes, 1);
+    return rates;
+  }
   for (unsigned lane = 0; lane < kLanes - 1; ++lane) rates.push_back(network->links()[lane].mbit);
   return rates;
 }

@@ -30,6 +30,8 @@ struct Placement {
   /// A lane that is dialled at the first, where a relay of its own is, and listens at the second.
   std::optional<std::pair<SocketAddress, SocketAddress>> moved_lane{};
   bool plain_sockets = false;  ///< For comparison: the nodes do without Stile.
+  unsigned stripes = 1;        ///< Of plain sockets, where the lanes share a link.
+  bool start_on_cue = false;   ///< Standard input says when the clock starts.
   Fabric fabric{};
 
   [[nodiscard]] bool relayed() const { return round_trip.count() > 0; }
@@ -40,7 +42,8 @@ struct Placement {
   [[nodiscard]] Fault lane_fault(const ScheduledFault& scheduled) const;
   /// For a node's process to call before it opens a socket or starts a thread.
   void enter(NodeId node) const;
-  /// In proportion, for each link that fabric lanes have. Unless known to have more, they have one.
+  /// The share of a block that each plain socket carries, in proportion: one for each link that
+  /// fabric lanes are known to have, or else `stripes` equal ones.
   [[nodiscard]] std::vector<double> fabric_link_rates() const;
 };
 

@@ -115,11 +115,7 @@ void PlainReceiver::receive(std::size_t stripe) {
   const Socket& socket = stripes_.sockets[stripe];
   for (std::uint64_t block = 0; block < pair_.blocks();) {
     const Batch batch = batch_from(role_, pair_, stripes_, block);
-    if (batch.end() > pair_.slots) {
-      std::unique_lock lock(mutex_);
-      checked_.wait(lock, [&] { return batch.end() <= checked_end_ + pair_.slots; });
-      recheck_up_to(batch.end() - pair_.slots);
-    }
+    if (batch.end() > pair_.slots) await_slots(batch);
     for (; block < batch.end(); ++block) {
       socket.receive(stripe_of({slot_of(block), batch.block_bytes()}, rates, stripe));
     }
@@ -129,16 +125,57 @@ void PlainReceiver::receive(std::size_t stripe) {
   }
 }
 
+void PlainReceiver::await_slots(const Batch& batch) {
+  const std::uint64_t& passed_end = role_.plan.options.even_harness ? rechecked_end_ : checked_end_;
+  std::unique_lock lock(mutex_);
+  checked_.wait(lock, [&] { return batch.end() <= passed_end + pair_.slots; });
+  recheck_up_to(batch.end() - pair_.slots);
+}
+
 // Like a counter, the time and the receipt come before the check.
 void PlainReceiver::take_in(const Batch& batch) {
   Received& received = role_.ledger.received[batch.row().row];
   received.announced = batch.end() - batch.row().first_block;
   if (batch.end() == batch.row().end_block()) received.seen = role_.now();
   stripes_.sockets.front().send_value('.');
+  if (role_.plan.options.even_harness) return arrived_.notify_one();
   for (; checked_end_ < batch.end(); ++checked_end_) {
     if (!is_intact(checked_end_)) ++wrong_.blocks;
   }
   checked_.notify_all();
+}
+
+// It checks a slot again just when a PairReceiver would, so that the caches are as cold.
+void PlainReceiver::check() {
+  std::unique_lock lock(mutex_);
+  while (checked_end_ < pair_.blocks()) {
+    const std::uint64_t needed_end = pair_.blocks_due_by(role_.now() + kReturnAhead);
+    const std::uint64_t recheck_end =
+        std::min(needed_end - std::min(needed_end, pair_.slots), checked_end_);
+    const std::uint64_t arrived_end = std::ranges::min(arrived_end_);
+    if (rechecked_end_ < recheck_end) {
+      check_batch(lock, rechecked_end_, recheck_end, wrong_.late_writes);
+      checked_.notify_all();
+    } else if (checked_end_ < arrived_end) {
+      check_batch(lock, checked_end_, arrived_end, wrong_.blocks);
+    } else if (const std::uint64_t next = rechecked_end_ + pair_.slots;
+               rechecked_end_ < checked_end_ && next < pair_.blocks()) {
+      arrived_.wait_until(lock, role_.ledger.signals->start + pair_.due(next) - kReturnAhead);
+    } else {
+      arrived_.wait(lock);
+    }
+  }
+}
+
+void PlainReceiver::check_batch(std::unique_lock<std::mutex>& lock, std::uint64_t& from,
+                                std::uint64_t end, std::uint64_t& wrong_count) {
+  const Batch batch(pair_, from, end, role_.plan.options.check, stripes_.seed);
+  lock.unlock();
+  for (std::uint64_t block = batch.first(); block < batch.end(); ++block) {
+    if (!is_intact(block)) ++wrong_count;
+  }
+  lock.lock();
+  from = batch.end();
 }
 
 void PlainReceiver::recheck_up_to(std::uint64_t end) {

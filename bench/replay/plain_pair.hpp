@@ -69,11 +69,16 @@ class PlainReceiver {
 
   /// Returns when that stripe of every block has come.
   void receive(std::size_t stripe);
+  /// With an even harness: returns when it has checked every block.
+  void check();
   /// Afterwards: checks again the slots that still hold a block, and gives all that was wrong.
   [[nodiscard]] Wrong audit();
 
  private:
+  void await_slots(const Batch& batch);
   void take_in(const Batch& batch);
+  void check_batch(std::unique_lock<std::mutex>& lock, std::uint64_t& from, std::uint64_t end,
+                   std::uint64_t& wrong_count);
   void recheck_up_to(std::uint64_t end);
   [[nodiscard]] bool is_intact(std::uint64_t block) const;
   [[nodiscard]] std::byte* slot_of(std::uint64_t block) const;
@@ -86,6 +91,7 @@ class PlainReceiver {
   // Counts of blocks: rechecked_end_ <= checked_end_ <= every stripe's arrived_end_,
   // and no stripe writes at or beyond rechecked_end_ + slots.
   std::mutex mutex_;
+  std::condition_variable arrived_;
   std::condition_variable checked_;
   std::vector<std::uint64_t> arrived_end_;
   std::uint64_t checked_end_ = 0;

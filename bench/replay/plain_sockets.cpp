@@ -136,6 +136,7 @@ class PlainProcess {
     }
     for (PlainReceiver& receiver : receivers_) {
       for (std::size_t i = 0; i < stripes_; ++i) start([&receiver, i] { receiver.receive(i); });
+      if (role_.plan.options.even_harness) start([&receiver] { receiver.check(); });
     }
     for (std::thread& thread : threads) thread.join();
   }

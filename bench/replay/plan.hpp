@@ -21,6 +21,9 @@ struct Options {
   bool release = false;    ///< The adds are releases, in place of the fence before them.
   bool via_inbox = false;  ///< Outboxes and an inbox take the place of rings and counters.
   bool on_device = false;  ///< Sources and slots are on a GPU. The guards between slots are not.
+  /// One thread fills and one checks, whatever carries the blocks. Otherwise Stile's side has a
+  /// crew for both, and plain sockets check in the threads that receive.
+  bool even_harness = false;
   /// What a node's links carry each way, if they are shaped. The deadline allows for it.
   double node_mbit = 0;
 };

@@ -13,7 +13,7 @@ Receiver::Receiver(const Station& station)
                     (station.life().restarted ? 0 : station.node_plan().first_rings_bytes)),
       inbox_(or_throw(station.node.register_region(inbox_memory_.bytes(),
                                                    Rights::write | Rights::atomic, &doorbell_))),
-      crew_(doorbell_),
+      crew_(doorbell_, station.plan.options.even_harness),
       side_{station, doorbell_, inbox_memory_.bytes(), crew_} {
   if (station.plan.options.on_device)
     mirror_ =

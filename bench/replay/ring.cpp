@@ -66,8 +66,9 @@ bool Ring::inspect(std::uint64_t recheck_end) {
 }
 
 bool Ring::advance(Pass& pass, std::uint64_t end, std::uint64_t& wrong_count) {
+  const std::size_t most_running = crew_.absent() ? 1 : kMaxRunning;
   const auto can_start = [&] {
-    return pass.started_end < end && pass.running.size() < kMaxRunning;
+    return pass.started_end < end && pass.running.size() < most_running;
   };
   while (can_start()) start(pass, end);
 

@@ -13,6 +13,10 @@
 
 namespace stile::bench::replay {
 
+/// A slot is checked again and returned when the block that needs it is nearly
+/// due. Any sooner, and a write that lands between two trains would go unseen.
+inline constexpr Time kReturnAhead = std::chrono::milliseconds(10);
+
 class Ring {
  public:
   /// Which of the pair's blocks go through this ring.

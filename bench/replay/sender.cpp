@@ -16,7 +16,7 @@ Sender::Sender(const Station& station)
       outbox_(or_throw(
           station.node.register_region(outbox_memory_.bytes(), Rights::atomic, &doorbell_))),
       sources_(source_bytes_to_prefault(station), station.plan.options.on_device),
-      crew_(doorbell_),
+      crew_(doorbell_, station.plan.options.even_harness),
       side_{.station = station,
             .doorbell = doorbell_,
             .completions = completions_,

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <iostream>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -44,6 +45,14 @@ void check_memory(const Plan& plan, const Placement& placement) {
         "the trace needs {} MiB for its rings, and {} MiB are available; try a smaller --ring-mib",
         needed_bytes >> 20, available >> 20));
   }
+}
+
+// Replays that are given the same cue can take turns, by the times in their traces.
+std::chrono::steady_clock::time_point await_cue() {
+  std::cout << "ready" << std::endl;
+  Time::rep nanoseconds = 0;
+  if (!(std::cin >> nanoseconds)) throw std::runtime_error("no time to start at was given");
+  return std::chrono::steady_clock::time_point(Time(nanoseconds));
 }
 
 // Something that the parent does to a node. At equal times they go in this order.
@@ -131,6 +140,7 @@ class Supervisor {
     if (placement_.spans_machines()) return;  // The node has started it, along with its peers.
     // Time for every process to wake and start its threads.
     signals_.start = std::chrono::steady_clock::now() + 50ms + nodes_.size() * 500us;
+    if (placement_.start_on_cue) signals_.start = await_cue();
     signals_.enter(Phase::running);
   }
 
