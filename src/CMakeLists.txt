@@ -25,7 +25,7 @@ function(stile_layer name)
 endfunction()
 
 stile_layer(values fmt::fmt nlohmann_json::nlohmann_json tl::expected)
-stile_layer(os stile_values PkgConfig::sodium Threads::Threads)
+stile_layer(os stile_values PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 stile_layer(config stile_os tomlplusplus::tomlplusplus PkgConfig::sodium)
 stile_layer(protocol stile_os)
 stile_layer(lanes stile_config PkgConfig::nettle PkgConfig::xxhash Threads::Threads ${CMAKE_DL_LIBS})

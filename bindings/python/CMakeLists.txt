@@ -31,7 +31,7 @@ target_link_libraries(stile_python PRIVATE stile_nixl)
 target_link_options(stile_python PRIVATE LINKER:--exclude-libs,ALL,--as-needed)
 
 file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/stile
-  stile/*.py stile/*.pyi stile/py.typed stile/METADATA stile/entry_points.txt)
+  stile/*.py stile/*.pyi stile/py.typed stile/METADATA stile/entry_points.txt stile/top_level.txt)
 foreach(module IN LISTS modules)
   add_custom_command(OUTPUT ${package}/${module} DEPENDS stile/${module}
     COMMAND ${CMAKE_COMMAND} -E copy ${CMAKE_CURRENT_SOURCE_DIR}/stile/${module} ${package}/${module})

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <unordered_set>
+
 #include "values/text.hpp"
 
 namespace stile::nixl {
@@ -9,6 +11,11 @@ namespace {
 
 /// Further views are revoked as they are deregistered.
 constexpr std::size_t kMostOutliving = 1 << 16;
+
+tl::unexpected<Error> not_a_registration(ByteRange range) {
+  return fail(Errc::not_found, fmt::format("the {} bytes at {:#x} are not a registration",
+                                           range.size_bytes, range.offset));
+}
 
 }  // namespace
 
@@ -58,10 +65,7 @@ Status Agent::deregister_one(ByteRange range) {
   if (range.size_bytes == 0) return {};
   std::unique_lock lock(mutex_);
   const auto found = local_.find({range.offset, range.size_bytes});
-  if (found == local_.end() || found->second.times == 0) {
-    return fail(Errc::not_found, fmt::format("the {} bytes at {:#x} are not a registration",
-                                             range.size_bytes, range.offset));
-  }
+  if (found == local_.end() || found->second.times == 0) return not_a_registration(range);
   Local& local = found->second;
   if (local.times == 1) pass_on_views(local.registration);
   if (--local.times > 0) return {};
@@ -165,31 +169,59 @@ Result<std::string> Agent::metadata() {
   });
 }
 
-Result<std::string> Agent::add_peer(std::string_view metadata) {
-  Result<Metadata> decoded = Metadata::decode(metadata);
-  if (!decoded) return tl::unexpected(decoded.error());
-  const Remote fresh{decoded->edition,
-                     std::make_shared<const Coverage>(std::move(decoded->registrations),
-                                                      std::move(decoded->windows))};
+Result<std::string> Agent::partial_metadata(std::span<const ByteRange> ranges) {
+  Result<Metadata> metadata = backend_->metadata();
+  if (!metadata) return tl::unexpected(metadata.error());
   const std::lock_guard lock(mutex_);
-  return backend_->add_peer(*decoded).and_then([&](const auto& peer) -> Result<std::string> {
-    Remote& known = remote_[peer->name];
-    if (fresh.edition >= known.edition) {
-      known = fresh;
-    } else if (known.coverage->has_replaced_any_of(*fresh.coverage)) {
-      return fail(Errc::access_denied,
-                  fmt::format("this metadata of agent {} is stale: it has since registered other "
-                              "memory at some of the same addresses",
-                              values::quote(peer->name)));
-    }
-    return peer->name;
+  std::unordered_set<RegionKey> keys;
+  for (const ByteRange range : ranges) {
+    if (range.size_bytes == 0) continue;
+    const auto found = local_.find({range.offset, range.size_bytes});
+    if (found == local_.end() || found->second.times == 0) return not_a_registration(range);
+    const Local& local = found->second;
+    if (!keys.insert(local.registration.key).second) continue;
+    metadata->registrations.push_back(local.registration);
+    metadata->windows.insert(metadata->windows.end(), local.windows.begin(), local.windows.end());
+  }
+  const Coverage listed(metadata->registrations);
+  for (const Registration& each : registrations()) {
+    if (listed.meets(each) && !keys.contains(each.key))
+      metadata->others.push_back(digest_of(each.key));
+  }
+  std::ignore = publish();
+  metadata->edition = edition_;
+  metadata->is_partial = true;
+  return metadata->encode();
+}
+
+Result<std::string> Agent::add_peer(std::string_view metadata) {
+  return Metadata::decode(metadata).and_then([this](const Metadata& decoded) {
+    return add_peer(decoded).map([&] { return decoded.name; });
   });
 }
 
-bool Agent::remove_peer(std::string_view name) {
+Status Agent::add_peer(const Metadata& metadata) {
   const std::lock_guard lock(mutex_);
+  return backend_->add_peer(metadata).and_then([&](const auto& peer) -> Status {
+    if (remote_[peer->name].add(metadata)) return {};
+    return fail(Errc::access_denied,
+                fmt::format("this metadata of agent {} is stale: it has since registered other "
+                            "memory at some of the same addresses",
+                            values::quote(peer->name)));
+  });
+}
+
+bool Agent::remove_peer(std::string_view name, std::uint64_t incarnation) {
+  const std::lock_guard lock(mutex_);
+  const auto peer = backend_->find_peer(name);
+  if (!peer || (incarnation != 0 && (*peer)->address.incarnation != incarnation)) return false;
   remote_.erase(std::string(name));
   return backend_->remove_peer(name);
+}
+
+std::size_t Agent::peer_count() const {
+  const std::lock_guard lock(mutex_);
+  return remote_.size();
 }
 
 std::shared_ptr<const Coverage> Agent::coverage() const {
@@ -200,7 +232,7 @@ std::shared_ptr<const Coverage> Agent::coverage() const {
 Result<PreparedList> Agent::new_list(std::string_view name) {
   const std::lock_guard lock(mutex_);
   return backend_->find_peer(name).map([&](const std::shared_ptr<const Peer>& peer) {
-    if (peer != backend_->self()) return PreparedList(peer, remote_.at(peer->name).coverage);
+    if (peer != backend_->self()) return PreparedList(peer, remote_.at(peer->name).coverage());
     return PreparedList(peer, publish());
   });
 }

@@ -9,6 +9,7 @@
 
 #include "nixl/backend.hpp"
 #include "nixl/descriptors.hpp"
+#include "nixl/peer_memory.hpp"
 
 namespace stile::nixl {
 
@@ -26,10 +27,15 @@ class Agent {
   [[nodiscard]] Status deregister_memory(std::span<const ByteRange> ranges);
 
   [[nodiscard]] Result<std::string> metadata();
+  /// Only of these, each of which must be exactly a registration.
+  [[nodiscard]] Result<std::string> partial_metadata(std::span<const ByteRange> ranges);
   /// Gives the peer's name. Of one process's metadata, the newest counts, in whatever order they
   /// are added. But older metadata whose addresses now mean other memory gives access_denied.
   [[nodiscard]] Result<std::string> add_peer(std::string_view metadata);
-  bool remove_peer(std::string_view name);
+  [[nodiscard]] Status add_peer(const Metadata& metadata);
+  /// Only if it is that process, unless that is 0.
+  bool remove_peer(std::string_view name, std::uint64_t incarnation = 0);
+  [[nodiscard]] std::size_t peer_count() const;
 
   /// What it has registered now, to stamp a list with. It gives no key out.
   [[nodiscard]] std::shared_ptr<const Coverage> coverage() const;
@@ -51,10 +57,6 @@ class Agent {
     std::optional<Registration> pool{};
     std::vector<FileWindow> windows{};
   };
-  struct Remote {
-    std::uint64_t edition = 0;
-    std::shared_ptr<const Coverage> coverage;
-  };
 
   [[nodiscard]] Status register_one(ByteRange range);
   [[nodiscard]] Status deregister_one(ByteRange range);
@@ -71,7 +73,7 @@ class Agent {
   std::size_t outliving_ = 0;
   std::uint64_t edition_ = 0;
   std::shared_ptr<const Coverage> coverage_;  // Of local_, or null if that has changed.
-  std::map<std::string, Remote, std::less<>> remote_;
+  std::map<std::string, PeerMemory, std::less<>> remote_;
 };
 
 }  // namespace stile::nixl

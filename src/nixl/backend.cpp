@@ -96,9 +96,10 @@ Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline
       self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process(),
                                    true)),
       tickets_(Tickets::serve(node).value()),
-      transfers_(node, &doorbell_),
-      sequencer_(transfers_, doorbell_, self_->address_space, deadline),
-      messenger_(self_->name, transfers_, doorbell_, deadline),
+      transfers_(node, doorbell_.get()),
+      sequencer_(transfers_, *doorbell_, self_->address_space, deadline),
+      messenger_(self_->name, transfers_, *doorbell_, deadline),
+      dead_peers_(std::make_shared<DeadPeers>(self_->name, transfers_)),
       notifications_(node.notifications().set_aside(kMessageMagic)) {
   transfers_.make_failures_final();
 }
@@ -195,6 +196,7 @@ bool Backend::remove_peer(std::string_view name) {
   const auto found = peers_.find(name);
   if (found == peers_.end()) return false;
   found->second->removed = true;
+  dead_peers_->forget(*found->second);
   peers_.erase(found);
   return true;
 }
@@ -210,6 +212,7 @@ Result<Posting> Backend::post(const std::shared_ptr<const Plan>& plan,
   } else if (message) {
     if (const Status fits = check_length(*message); !fits) return tl::unexpected(fits.error());
     receipt = std::make_shared<Messenger::Receipt>();
+    receipt->doorbell = doorbell_.get();
   }
   Result<Posting> posting = start_transfer(plan, notification, receipt);
   try {
@@ -237,6 +240,9 @@ Result<Posting> Backend::start_transfer(const std::shared_ptr<const Plan>& plan,
   const auto is_registered = [this](RegionKey key) { return regions_.contains(key); };
   if (!std::ranges::all_of(plan->local_keys, is_registered)) {
     return fail(Errc::not_found, "local memory has been deregistered since this was prepared");
+  }
+  if (plan->operation == Operation::read) {
+    if (const Status lives = dead_peers_->check(peer); !lives) return tl::unexpected(lives.error());
   }
   if (running_.size() >= prune_at_) {
     const auto over = std::partition(running_.begin(), running_.end(), [](const Running& each) {
@@ -333,6 +339,7 @@ Status Backend::close() {
     const std::lock_guard lock(mutex_);
     closed_ = true;
     sequencer_.close();
+    dead_peers_->close();
     for (const Running& each : running_) each.transfer.cancel();
     for (auto& [key, region] : regions_) {
       if (const Status revoked = region.revoke(); !revoked) status = revoked;

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "nixl/dead_peers.hpp"
 #include "nixl/messages.hpp"
 #include "nixl/messenger.hpp"
 #include "nixl/metadata.hpp"
@@ -51,6 +52,9 @@ class Backend {
 
   [[nodiscard]] const std::shared_ptr<const Peer>& self() const { return self_; }
   [[nodiscard]] std::chrono::nanoseconds deadline() const { return deadline_; }
+  /// It rings after each post has ended.
+  [[nodiscard]] const std::shared_ptr<Doorbell>& doorbell() const { return doorbell_; }
+  [[nodiscard]] const std::shared_ptr<DeadPeers>& dead_peers() const { return dead_peers_; }
   /// With no registrations.
   [[nodiscard]] Result<Metadata> metadata() const;
 
@@ -68,7 +72,7 @@ class Backend {
   /// What is running goes on, and plans for it can no longer be started.
   bool remove_peer(std::string_view name);
 
-  /// Nothing that was posted earlier lands over it.
+  /// Nothing that was posted earlier lands over it. A read from a dead peer gives peer_failed.
   [[nodiscard]] Result<Posting> post(const std::shared_ptr<const Plan>& plan,
                                      std::optional<std::string_view> message);
   /// As Messenger::send().
@@ -109,10 +113,11 @@ class Backend {
   const std::shared_ptr<const Peer> self_;
   const std::uint64_t host_ = this_host();
   std::optional<Tickets> tickets_;  // Until it is closed.
-  Doorbell doorbell_;
+  const std::shared_ptr<Doorbell> doorbell_ = std::make_shared<Doorbell>();
   Transfers transfers_;
   Sequencer sequencer_;
   Messenger messenger_;
+  const std::shared_ptr<DeadPeers> dead_peers_;
 
   std::mutex receiving_;
   const Notifications notifications_;

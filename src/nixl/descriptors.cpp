@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "values/text.hpp"
 
@@ -27,21 +26,9 @@ Coverage::Coverage(std::vector<Registration> registrations, std::vector<FileWind
   }
 }
 
-bool Coverage::has_replaced_any_of(const Coverage& older) const {
-  const auto only_in = [](const Coverage& one, const Coverage& other) {
-    std::unordered_set<RegionKey> keys;
-    for (const Registration& each : other.sorted_) keys.insert(each.key);
-    for (const Registration& each : other.nested_) keys.insert(each.key);
-    std::vector<Registration> rest = one.sorted_;
-    rest.insert(rest.end(), one.nested_.begin(), one.nested_.end());
-    std::erase_if(rest, [&](const Registration& each) { return keys.contains(each.key); });
-    return rest;
-  };
-  const Coverage added(only_in(*this, older));
-  return std::ranges::any_of(only_in(older, *this), [&](const Registration& gone) {
-    const auto next = std::ranges::upper_bound(added.sorted_, gone.address, {}, &Registration::end);
-    return next != added.sorted_.end() && next->address < gone.end();
-  });
+bool Coverage::meets(const Registration& other) const {
+  const auto next = std::ranges::upper_bound(sorted_, other.address, {}, &Registration::end);
+  return next != sorted_.end() && next->address < other.end();
 }
 
 const Registration* Coverage::find_nested(std::uint64_t address, std::uint64_t size_bytes) const {

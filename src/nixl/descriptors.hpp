@@ -18,8 +18,8 @@ class Coverage {
 
   [[nodiscard]] std::span<const FileWindow> windows() const { return windows_; }
 
-  /// Whether some bytes of a registration that only `older` has are in one that only this has.
-  [[nodiscard]] bool has_replaced_any_of(const Coverage& older) const;
+  /// Whether any of them shares a byte with it.
+  [[nodiscard]] bool meets(const Registration& other) const;
   /// One that lies inside another and has exactly these bytes, or null.
   [[nodiscard]] const Registration* find_nested(std::uint64_t address,
                                                 std::uint64_t size_bytes) const;

@@ -20,6 +20,7 @@ void Messenger::Message::end(const Status& outcome) {
   if (std::exchange(has_ended, true) || !receipt) return;
   receipt->outcome = outcome;
   receipt->done = true;
+  if (receipt->doorbell != nullptr) receipt->doorbell->ring();
 }
 
 Messenger::Messenger(std::string sender, Transfers& transfers, Doorbell& doorbell,

@@ -28,7 +28,8 @@ class Messenger {
   struct Receipt {
     std::atomic<bool> cancelled{false};  ///< It is dropped, unless its last fragment has left.
     std::atomic<bool> done{false};
-    Status outcome;  ///< Once it is done.
+    Status outcome;                ///< Once it is done.
+    Doorbell* doorbell = nullptr;  ///< Rung then.
   };
 
   /// `transfers` rings `doorbell`. Throws std::system_error if no thread can be started.

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "nixl/packing.hpp"
+#include "stile/calls.hpp"
 
 namespace stile::nixl {
 namespace {
@@ -37,6 +38,9 @@ tl::unexpected<Error> refuse(std::string_view why) {
 /// Each word of a window goes as the key of one byte at this address, which no memory has. To
 /// release 0.3 those are registrations that no descriptor names.
 constexpr std::uint64_t kWindowAddress = UINT64_MAX - 1;
+/// Likewise the mark of partial metadata, which such a release takes for whole, and its digests.
+constexpr std::uint64_t kPartialAddress = UINT64_MAX - 2;
+constexpr std::uint64_t kDigestAddress = UINT64_MAX - 3;
 
 std::optional<Metadata> parse(std::string_view bytes) {
   Header header;
@@ -56,6 +60,10 @@ std::optional<Metadata> parse(std::string_view bytes) {
     if (each.end() < each.address) return std::nullopt;
     if (each.address == kWindowAddress && each.size_bytes == 1) {
       pack(words, each.key);
+    } else if (each.address == kPartialAddress && each.size_bytes == 1) {
+      metadata.is_partial = true;
+    } else if (each.address == kDigestAddress && each.size_bytes == 1) {
+      metadata.others.push_back(static_cast<std::uint64_t>(each.key));
     } else {
       metadata.registrations.push_back(each);
     }
@@ -82,6 +90,9 @@ std::string Metadata::encode() const {
     for (const std::uint64_t word : {each.begin, each.end, each.file, each.offset})
       pack(bytes, Registration{kWindowAddress, 1, RegionKey{word}});
   }
+  if (is_partial) pack(bytes, Registration{kPartialAddress, 1});
+  for (const std::uint64_t each : others)
+    pack(bytes, Registration{kDigestAddress, 1, RegionKey{each}});
   for (const Registration& each : registrations) pack(bytes, each);
   return with_checksum(std::move(bytes));
 }
@@ -100,6 +111,12 @@ Result<Metadata> Metadata::decode(std::string_view bytes) {
   std::optional<Metadata> metadata = parse(*whole);
   if (!metadata) return refuse("is malformed");
   return std::move(*metadata);
+}
+
+std::uint64_t digest_of(RegionKey key) {
+  std::uint64_t digest = 0;
+  std::memcpy(&digest, KeyDigest::of(key, 0).bytes.data(), sizeof digest);
+  return digest;
 }
 
 std::uint64_t this_host() {

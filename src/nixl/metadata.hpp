@@ -27,6 +27,9 @@ struct Registration {
   friend bool operator==(const Registration&, const Registration&) = default;
 };
 
+/// Tells registrations apart, and opens none.
+[[nodiscard]] std::uint64_t digest_of(RegionKey key);
+
 /// Registered addresses that are a shared mapping of a file, from `offset` on.
 struct FileWindow {
   std::uint64_t begin = 0;
@@ -50,6 +53,9 @@ struct Metadata {
   std::uint32_t process = 0;  ///< As this_process(), or 0 if the agent does not say.
   std::vector<FileWindow> windows{};
   bool gives_tickets = false;  ///< As agents do from 0.4.0 on.
+  bool is_partial = false;     ///< It speaks only of the addresses that it registers.
+  /// Digests of the registrations that it leaves out, and that share bytes with one that it has.
+  std::vector<std::uint64_t> others{};
 
   /// The same for agents whose addresses mean the same bytes. Rarely, for others on their host too.
   [[nodiscard]] std::uint64_t address_space() const {

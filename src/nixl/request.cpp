@@ -48,7 +48,10 @@ Status Request::post(Backend& backend, std::optional<std::string_view> message) 
   last_.reset();  // Whatever happens now, an earlier success must not be taken for this post's.
   times_ = {.started = Clock::now()};
   last_ = backend.post(plan_, message);
-  times_.posted = Clock::now();
+  seen_running_at_ = times_.posted = Clock::now();
+  dead_peers_ = backend.dead_peers();
+  deadline_ = backend.deadline();
+  if (!*last_ && last_->error().code() == Errc::peer_failed) return {};
   return last_->map([](const Posting&) {});
 }
 
@@ -62,18 +65,38 @@ Result<bool> Request::check() {
   if (!last_) return fail(Errc::invalid_argument, "the transfer has not been posted");
   if (!*last_) return tl::unexpected(last_->error());
   const std::optional<Status> outcome = (*last_)->outcome();
-  if (!outcome) return false;
+  if (!outcome) {
+    seen_running_at_ = Clock::now();
+    return false;
+  }
   *(*last_)->heard = true;
-  if (times_.ended < times_.posted) times_.ended = Clock::now();
+  if (times_.ended < times_.posted) {
+    times_.ended = Clock::now();
+    if (*outcome && dead_peers_ && size_bytes() > 0) dead_peers_->forget(*plan_->peer);
+    if (!*outcome && outcome->error().code() == Errc::peer_failed) note_silence(times_.ended);
+  }
   return outcome->map([] { return true; });
 }
 
+// A cancelled transfer does not wait out the deadline, and a failure that is seen late says nothing
+// of the peer now.
+void Request::note_silence(Clock::time_point now) const {
+  constexpr std::chrono::seconds kPromptly{1};
+  if (!dead_peers_ || now - seen_running_at_ > kPromptly) return;
+  if (now - times_.started < deadline_ - kPromptly) return;
+  try {
+    dead_peers_->add(*plan_->peer);
+  } catch (const std::bad_alloc&) {
+    return;  // The next read waits, as this one has.
+  }
+}
+
 void Request::cancel() {
-  if (const auto running = posting()) running->cancel();
+  if (const auto running = take_back()) running->cancel();
 }
 
 void Request::abort() {
-  if (const auto running = posting()) {
+  if (const auto running = take_back()) {
     running->cancel();
     std::ignore = running->transfer.wait();
   }
@@ -84,8 +107,9 @@ Request::Times Request::times() const {
   return times_;
 }
 
-std::optional<Posting> Request::posting() const {
+std::optional<Posting> Request::take_back() {
   const std::lock_guard lock(mutex_);
+  dead_peers_.reset();
   return last_ && *last_ ? std::optional(**last_) : std::nullopt;
 }
 

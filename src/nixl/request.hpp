@@ -51,7 +51,7 @@ class Request {
 
   explicit Request(std::shared_ptr<const Plan> plan) : plan_(std::move(plan)) {}
 
-  /// Gives try_again while the last post is running.
+  /// Gives try_again while the last post is running. That its peer is dead is left to check().
   [[nodiscard]] Status post(Backend& backend, std::optional<std::string_view> message);
   [[nodiscard]] bool was_posted() const;
   /// Whether the last post is done, or else its error, which may be that of post() itself.
@@ -67,12 +67,17 @@ class Request {
   [[nodiscard]] Times times() const;
 
  private:
-  [[nodiscard]] std::optional<Posting> posting() const;
+  /// The last post, to be cancelled.
+  [[nodiscard]] std::optional<Posting> take_back();
+  void note_silence(Clock::time_point now) const;
 
   const std::shared_ptr<const Plan> plan_;
   mutable std::mutex mutex_;
   std::optional<Result<Posting>> last_;
   Times times_;
+  std::shared_ptr<DeadPeers> dead_peers_;  // Unless the post has been cancelled.
+  std::chrono::nanoseconds deadline_{};
+  Clock::time_point seen_running_at_;
 };
 
 }  // namespace stile::nixl

@@ -12,6 +12,7 @@
 #include "node/outbound/outbound.hpp"
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
+#include "os/openmp.hpp"
 #include "os/uncancellable.hpp"
 #include "values/text.hpp"
 
@@ -49,7 +50,7 @@ Status validate(const Config& config) {
 /// Each lane's cores, as they were given, or else those near its card.
 Result<std::vector<Scheduler::Lane>> cores_of_lanes(const Config& config,
                                                     std::span<const ports::Port> ports) {
-  const os::Cores allowed = os::Cores::allowed();
+  const os::Cores allowed = os::unbound_cores();
   std::vector<Scheduler::Lane> lanes;
   for (const LaneConfig& lane : config.lanes) {
     os::Cores cores;
@@ -81,7 +82,7 @@ std::size_t count_sets(std::span<const Scheduler::Lane> lanes) {
 
 /// One for each core, as long as their descriptors, three each, are under a tenth of all.
 std::size_t affordable_threads() {
-  return std::min({os::Cores::allowed().size(), os::core_quota().value_or(kMaxThreads),
+  return std::min({os::unbound_cores().size(), os::core_quota().value_or(kMaxThreads),
                    os::descriptor_limit() / 32});
 }
 

@@ -5,6 +5,8 @@
 #include <exception>
 #include <tuple>
 
+#include "os/openmp.hpp"
+
 namespace stile::os {
 
 ThreadReserve::ThreadReserve() {
@@ -12,6 +14,7 @@ ThreadReserve::ThreadReserve() {
   if (pages_.emplace(kBytes, false).bytes().empty()) {
     throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
   }
+  std::ignore = unbound_cores();
 }
 
 void ThreadReserve::claim() noexcept {
@@ -20,6 +23,7 @@ void ThreadReserve::claim() noexcept {
   thread_local volatile bool ours = false;  // One variable brings all of this library's.
   ours = true;
   std::ignore = ours;
+  leave_openmp_place();
   claimed_ = true;
   claimed_.notify_one();
 }

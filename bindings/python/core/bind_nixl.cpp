@@ -5,6 +5,10 @@
 #include "bindings.hpp"
 #include "integers.hpp"
 #include "nixl/agent.hpp"
+#include "nixl/completion_monitor.hpp"
+#include "nixl/exchanger.hpp"
+#include "nixl/listener.hpp"
+#include "nixl/mailbox.hpp"
 #include "nixl/packing.hpp"
 
 namespace stile::python {
@@ -25,11 +29,39 @@ class OwnedAgent {
 
   [[nodiscard]] bool closed() const { return running_.closed(); }
 
+  struct Running {
+    Running(std::shared_ptr<Node> its_node, const std::string& name)
+        : node(std::move(its_node)), agent(must(nixl::Backend::start(*node, name))) {}
+
+    std::shared_ptr<Node> node;
+    Agent agent;
+    nixl::Mailbox mailbox{agent.backend()};
+    nixl::Exchanger exchanger{*node, agent};
+    std::mutex listening;
+    std::unique_ptr<nixl::Listener> listener;
+  };
+
+  /// `call` takes the agent, or all its parts.
   template <typename Call>
   auto unlocked(const Call& call) const {
     const std::shared_ptr<Running> kept = running_.share();
     const Unlocked unlocked;
-    return call(kept->agent);
+    if constexpr (std::is_invocable_v<Call, Agent&>) {
+      return call(kept->agent);
+    } else {
+      return call(*kept);
+    }
+  }
+
+  /// Gives the port.
+  [[nodiscard]] std::uint16_t listen(const Config& config, std::uint16_t port) const {
+    return must(unlocked([&](Running& parts) {
+      return nixl::Listener::start(parts.agent, config, port).map([&](auto listener) {
+        const std::lock_guard lock(parts.listening);
+        parts.listener = std::move(listener);
+        return parts.listener->port();
+      });
+    }));
   }
 
   /// Appends each message to its sender's list. It keeps the interpreter's lock, so that neither
@@ -37,7 +69,7 @@ class OwnedAgent {
   void receive(const py::dict& into) {
     const std::shared_ptr<Running> kept = running_.share();
     nixl::Messages messages;
-    if (kept->agent.backend().has_messages()) kept->agent.backend().receive(messages);
+    kept->mailbox.receive(messages);
     std::ranges::move(messages, std::back_inserter(taken_));
     while (!taken_.empty()) {
       const std::string name = taken_.front().first;
@@ -68,7 +100,11 @@ class OwnedAgent {
   }
 
   void wait() const {
-    if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().wait(); });
+    if (running_.closed()) return;
+    unlocked([](Running& parts) {
+      parts.exchanger.wait();
+      parts.agent.backend().wait();
+    });
   }
 
   [[nodiscard]] bool awaits_a_peer() const {
@@ -85,15 +121,27 @@ class OwnedAgent {
   }
 
   void flush() const {
-    if (!running_.closed()) unlocked([](Agent& agent) { agent.backend().flush(); });
+    if (running_.closed()) return;
+    unlocked([](Running& parts) {
+      parts.exchanger.wait();
+      parts.exchanger.close();
+      parts.agent.backend().flush();
+    });
   }
 
   /// Gives the error of any notification that was lost, unless the caller has been told.
   [[nodiscard]] Status close(py::dict held) {
     if (running_.closed()) return {};
-    auto [status, losses] = unlocked([](Agent& agent) {
-      const Status closed = agent.backend().close();
-      return std::pair(closed, agent.backend().take_losses());
+    auto [status, losses] = unlocked([](Running& parts) {
+      {
+        const std::lock_guard lock(parts.listening);
+        parts.listener.reset();
+      }
+      parts.mailbox.close();
+      const Status closed = parts.agent.backend().close();
+      parts.exchanger.wait();
+      parts.exchanger.close();
+      return std::pair(closed, parts.agent.backend().take_losses());
     });
     if (!status) held.inc_ref();  // A device that hangs may yet write it.
     running_.close();
@@ -102,21 +150,43 @@ class OwnedAgent {
   }
 
  private:
-  struct Running {
-    Running(std::shared_ptr<Node> its_node, const std::string& name)
-        : node(std::move(its_node)), agent(must(nixl::Backend::start(*node, name))) {}
-
-    std::shared_ptr<Node> node;
-    Agent agent;
-  };
   Owned<Running> running_;
   std::deque<nixl::Messages::value_type> taken_;
+};
+
+/// Only a thread that has the interpreter's lock changes which requests it watches.
+struct OwnedCompletions {
+  Owned<nixl::CompletionMonitor> monitor;
+  py::dict handles;  ///< Of those, by their requests' addresses.
+
+  static py::int_ key_of(const nixl::Request& request) {
+    return {reinterpret_cast<std::uintptr_t>(&request)};
+  }
+
+  [[nodiscard]] py::list take() const {
+    py::list taken;
+    for (const auto& [request, succeeded] : monitor->take()) {
+      const py::object handle = handles.attr("pop")(key_of(*request), py::none());
+      if (!handle.is_none()) taken.append(py::make_tuple(handle, succeeded ? "DONE" : "ERR"));
+    }
+    return taken;
+  }
 };
 
 struct OwnedRequest {
   Owned<nixl::Request> request;
   std::uint64_t descriptors = 0;
+  std::weak_ptr<OwnedCompletions> watcher{};
+
+  void leave_monitor() {
+    const auto left = std::exchange(watcher, {}).lock();
+    if (!left || left->monitor.closed()) return;
+    left->monitor->forget(*request);
+    left->handles.attr("pop")(OwnedCompletions::key_of(*request), py::none());
+  }
 };
+
+using OwnedNotifications = Owned<nixl::NotificationMonitor>;
 
 nixl::Strided descriptor(const Integers& descriptors, std::size_t index) {
   if (descriptors.columns < kPlainColumns) throw Failure(Errc::invalid_argument, "too few columns");
@@ -125,16 +195,24 @@ nixl::Strided descriptor(const Integers& descriptors, std::size_t index) {
   return {row[address], row[size], row[stride], row[count]};
 }
 
+std::vector<ByteRange> ranges_of(const Integers& descriptors) {
+  std::vector<ByteRange> ranges;
+  for (std::size_t at = 0; at < descriptors.rows(); ++at) {
+    const nixl::Strided each = descriptor(descriptors, at);
+    ranges.push_back({each.address, each.size_bytes});
+  }
+  return ranges;
+}
+
 template <Status (Agent::*Change)(std::span<const ByteRange>)>
 void change_registrations(const OwnedAgent& self, const Integers& descriptors) {
-  must(self.unlocked([&](Agent& agent) {
-    std::vector<ByteRange> ranges;
-    for (std::size_t at = 0; at < descriptors.rows(); ++at) {
-      const nixl::Strided each = descriptor(descriptors, at);
-      ranges.push_back({each.address, each.size_bytes});
-    }
-    return (agent.*Change)(ranges);
-  }));
+  must(self.unlocked([&](Agent& agent) { return (agent.*Change)(ranges_of(descriptors)); }));
+}
+
+py::bytes metadata(const OwnedAgent& self, const Integers* only) {
+  return {must(self.unlocked([&](Agent& agent) {
+    return only != nullptr ? agent.partial_metadata(ranges_of(*only)) : agent.metadata();
+  }))};
 }
 
 PreparedList prepare(const OwnedAgent& self, const std::string& name, const Integers& descriptors) {
@@ -175,10 +253,18 @@ OwnedRequest plan(const OwnedAgent& self, bool write, const PreparedList& local,
   return {Owned<nixl::Request>("transfer", std::move(made)), here.size()};
 }
 
-void post(const OwnedAgent& self, const OwnedRequest& owned,
-          const std::optional<std::string>& message) {
+/// It is one call, so that no signal's handler comes between the post and the monitor.
+void post(const OwnedAgent& self, OwnedRequest& owned, const std::optional<std::string>& message,
+          const std::shared_ptr<OwnedCompletions>& watcher, const py::object& handle) {
   nixl::Request& request = *owned.request;
+  const auto monitor = watcher ? watcher->monitor.share() : nullptr;
+  if (!owned.watcher.expired() && request.check().value_or(true)) owned.leave_monitor();
   must(self.unlocked([&](Agent& agent) { return request.post(agent.backend(), message); }));
+  owned.leave_monitor();  // If the last post ended in between.
+  if (!monitor) return;
+  owned.watcher = watcher;
+  watcher->handles[OwnedCompletions::key_of(request)] = handle;
+  monitor->watch(owned.request.share());
 }
 
 auto telemetry(const OwnedRequest& self) {
@@ -226,6 +312,7 @@ void bind_requests(py::module_& module) {
       .def_static("deserialize", &deserialize)
       .def("serialize", &serialize)
       .def("rows", &Integers::rows)
+      .def("values", [](const Integers& self) { return self.values; })
       .def("row", [](const Integers& self, std::size_t index) {
         if (index >= self.rows()) throw py::index_error();
         std::vector row(self.row(index).begin(), self.row(index).end());
@@ -238,6 +325,7 @@ void bind_requests(py::module_& module) {
       .def("check", [](const OwnedRequest& self) { return must(self.request->check()); })
       .def("cancel", [](const OwnedRequest& self) { self.request->cancel(); })
       .def("telemetry", &telemetry)
+      .def("leave_monitor", &OwnedRequest::leave_monitor)
       .def("abort", [](const OwnedRequest& self) {
         if (self.request.inherited() || self.request->check().value_or(true)) return;
         nixl::Request& request = *self.request;
@@ -246,20 +334,80 @@ void bind_requests(py::module_& module) {
       });
 }
 
+py::list take_notifications(const OwnedNotifications& self, double timeout_s) {
+  nixl::NotificationMonitor& monitor = *self;
+  const auto messages = [&] {
+    const Unlocked unlocked;
+    return monitor.take(from_seconds(timeout_s));
+  }();
+  py::list taken;
+  for (const auto& [receiver, sender, text] : must(messages))
+    taken.append(py::make_tuple(to_text(receiver), to_text(sender), py::bytes(text)));
+  return taken;
+}
+
+void bind_monitors(py::module_& module) {
+  using Completions = const OwnedCompletions&;
+  py::class_<OwnedCompletions, std::shared_ptr<OwnedCompletions>>(module, "NixlCompletions")
+      .def(py::init([](const OwnedAgent& owner, py::dict handles) {
+        auto monitor = owner.unlocked([](Agent& agent) {
+          return Owned<nixl::CompletionMonitor>("monitor", agent.backend());
+        });
+        return OwnedCompletions{std::move(monitor), std::move(handles)};
+      }))
+      .def("descriptor", [](Completions self) { return must(self.monitor->descriptor()); })
+      .def("size", [](Completions self) { return self.monitor->size(); })
+      .def("take", &OwnedCompletions::take)
+      .def("wait", [](Completions self, bool for_all, double timeout_s) {
+        nixl::CompletionMonitor& monitor = *self.monitor;
+        const Unlocked unlocked;
+        return monitor.wait(for_all, from_seconds(timeout_s));
+      });
+  py::class_<OwnedNotifications>(module, "NixlNotifications")
+      .def(py::init([] { return OwnedNotifications("monitor", must(nixl::Flag::make())); }))
+      .def("descriptor", [](const OwnedNotifications& self) { return must(self->descriptor()); })
+      .def("take_into",
+           [](const OwnedNotifications& self, const py::list& into, double timeout_s) {
+             into.attr("extend")(take_notifications(self, timeout_s));
+             return !into.empty();
+           })
+      .def("close", [](const OwnedNotifications& self) {
+        if (!self.closed()) self->close();
+      });
+}
+
+void bind_exchange(py::class_<OwnedAgent>& agent) {
+  using Self = const OwnedAgent&;
+  using Text = const std::string&;
+  using Parts = OwnedAgent::Running&;
+  agent.def("listen", &OwnedAgent::listen)
+      .def("send_metadata",
+           [](Self self, Text to, Text metadata) {
+             must(self.unlocked([&](Parts parts) { return parts.exchanger.send(to, metadata); }));
+           })
+      .def("fetch_metadata",
+           [](Self self, Text from, Text name) {
+             must(self.unlocked([&](Parts parts) { return parts.exchanger.fetch(from, name); }));
+           })
+      .def("invalidate_metadata", [](Self self, Text at) {
+        must(self.unlocked([&](Parts parts) { return parts.exchanger.invalidate(at); }));
+      });
+}
+
 }  // namespace
 
 void bind_nixl(py::module_& module) {
   using Self = const OwnedAgent&;
   using Text = const std::string&;
+  using Parts = OwnedAgent::Running&;
   bind_requests(module);
-  py::class_<OwnedAgent>(module, "NixlAgent")
-      .def(py::init<const OwnedNode&, Text>())
+  py::class_<OwnedAgent> type(module, "NixlAgent");
+  bind_monitors(module);
+  bind_exchange(type);
+  type.def(py::init<const OwnedNode&, Text>())
       .def("register", &change_registrations<&Agent::register_memory>)
       .def("deregister", &change_registrations<&Agent::deregister_memory>)
-      .def("metadata",
-           [](Self self) {
-             return py::bytes(must(self.unlocked([](Agent& agent) { return agent.metadata(); })));
-           })
+      .def("metadata", &metadata)
       .def("add_peer",
            [](Self self, Text metadata) {
              const auto add = [&](Agent& agent) { return agent.add_peer(metadata); };
@@ -280,7 +428,19 @@ void bind_nixl(py::module_& module) {
       .def("receive", &OwnedAgent::receive)
       .def("descriptor",
            [](Self self) {
-             return must(self.unlocked([](Agent& agent) { return agent.backend().descriptor(); }));
+             return must(self.unlocked([](Parts parts) { return parts.mailbox.descriptor(); }));
+           })
+      .def("subscribe",
+           [](Self self, Text prefix, const OwnedNotifications& owned) {
+             const auto& monitor = owned.share();
+             must(self.unlocked(
+                 [&](Parts parts) { return parts.mailbox.subscribe(prefix, monitor); }));
+           })
+      .def("unsubscribe",
+           [](Self self, Text prefix, const OwnedNotifications& owned) {
+             const auto& monitor = *owned;
+             return self.unlocked(
+                 [&](Parts parts) { return parts.mailbox.unsubscribe(prefix, monitor); });
            })
       .def("put_back", &OwnedAgent::put_back)
       .def("wait", &OwnedAgent::wait)

@@ -86,7 +86,7 @@ Values read_sequence(const Sequence& rows, std::size_t columns) {
 }
 
 Values read_array(const py::buffer_info& array, std::size_t columns) {
-  if (array.size == 0) return {};  // NumPy makes an empty list into floats.
+  if (array.size == 0 && array.ndim == 1) return {};  // NumPy makes an empty list into floats.
   const bool fits =
       columns == 1 ? array.ndim == 1 : array.ndim == 2 && std::cmp_equal(array.shape[1], columns);
   const std::string_view format = array.format;
@@ -96,9 +96,12 @@ Values read_array(const py::buffer_info& array, std::size_t columns) {
   const auto width_bytes = static_cast<std::size_t>(array.itemsize);
   if (!fits || type.size() != 1 || !(is_signed || type.find_first_of("BHILQN") == 0) ||
       width_bytes == 0 || width_bytes > sizeof(std::uint64_t)) {
-    throw Failure(Errc::invalid_argument,
-                  columns == 1 ? "an array of indices needs integers, in one dimension"
-                               : fmt::format("the array needs integers, in {} columns", columns));
+    throw Failure(
+        Errc::invalid_argument,
+        columns == 1
+            ? "an array of indices needs integers, in one dimension"
+            : fmt::format("the array needs integers, such as uint64 or int64, in {} columns",
+                          columns));
   }
 
   std::optional<Unlocked> unlocked;

@@ -148,7 +148,7 @@ def test_calls_that_make_no_sense_are_refused_and_move_nothing(ranks):
             lambda: agent.make_prepped_xfer("READ", receiver.here, [0], sender.here, [0]),
             lambda: agent.initialize_xfer("WRITE", short, page, "receiver"),
             lambda: agent.get_xfer_descs([(1, 2)], "DRAM"),
-            lambda: agent.get_xfer_descs(sender.pages),
+            lambda: agent.prep_xfer_dlist("", sender.pages),
             lambda: agent.register_memory([(8, 8, 0, "")], "DRAM"),
             lambda: agent.send_notif("receiver", bytes(MIB + 1)),
             lambda: agent.transfer(released),

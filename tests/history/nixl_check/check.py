@@ -10,6 +10,7 @@ from transfer_check import block_rules, faults, forgeries, rules
 from transfer_check.history import NEVER, History
 
 LEFT_OUT = rules.nothing_lands_after_a_reset, *block_rules.UNTIMED, *block_rules.TIMED
+SLACK_S = rules.CLOCK_SLACK_S
 
 
 class Cluster(faults.Cluster):
@@ -36,9 +37,51 @@ def _carriers(history: History) -> Iterator[SimpleNamespace]:
             yield SimpleNamespace(**vars(sent) | {"kind": "carrier"}, name=name, answered_by=until)
 
 
+def _with_refusals_marked(history: History) -> History:
+    """A read from a peer that is known to be dead has no deadline, and nothing left to cancel."""
+    for begin, end in history.transfers:
+        if begin.pull and end.code == "peer_failed" and not rules._has_waited(history, begin, end):
+            begin.deadline = 0
+    refused = {end.name for _, end in _refusals(history)}
+    return History([e for e in history.records if e.kind != "cancel" or e.name not in refused])
+
+
+def _refusals(history: History) -> list[tuple[SimpleNamespace, SimpleNamespace]]:
+    return [(begin, end) for begin, end in history.transfers if begin.deadline == 0]
+
+
+def a_read_is_refused_only_after_a_full_wait_with_no_success_since(
+    history: History,
+) -> Iterator[object]:
+    ends = collections.defaultdict(list)
+    for begin, end in history.transfers:
+        ends[end.life, end.target].append((begin, end))
+    for transfers in ends.values():
+        failures = [
+            end.at
+            for begin, end in transfers
+            if end.code == "peer_failed" and 0 < begin.deadline <= end.at - begin.at + SLACK_S
+        ]
+        successes = [(begin.at, end.at) for begin, end in transfers if end.code == "ok" and end.landed]
+        for begin, end in transfers:
+            if begin.deadline > 0:
+                continue
+            failed_at = max((at for at in failures if at <= begin.at), default=None)
+            if failed_at is None or any(failed_at < a and b <= begin.at for a, b in successes):
+                yield begin, end
+
+
+def a_read_is_refused_only_while_its_peer_is_silent(history: History) -> Iterator[object]:
+    for begin, end in _refusals(history):
+        is_gone = min(history.retiring[life] for life in (end.life, end.target)) < end.at
+        since = history.running_since(begin, rules.RECOVERY_S)
+        if not is_gone and history.unanswered(end, since) == 0:
+            yield begin, end
+
+
 def load(directory: Path) -> History:
     history = History.load(directory)
-    return History([*history.records, *_carriers(history)])
+    return _with_refusals_marked(History([*history.records, *_carriers(history)]))
 
 
 def a_lone_notification_is_lost_only_with_its_process(history: History) -> Iterator[object]:
@@ -127,6 +170,17 @@ def _false_reports(sent: SimpleNamespace) -> Iterator[tuple]:
         yield each_raise_tells_of_a_new_doubt, sent, story
 
 
+def _false_refusals(history: History) -> Iterator[tuple]:
+    """A read is refused before anything has gone wrong."""
+    begin, end = next(pair for pair in history.transfers if pair[1].code == "ok")
+    story = [
+        SimpleNamespace(**vars(begin) | {"at": -10.001, "deadline": 0}),
+        SimpleNamespace(**vars(end) | {"at": -10, "code": "peer_failed"}),
+    ]
+    yield a_read_is_refused_only_after_a_full_wait_with_no_success_since, end, story
+    yield a_read_is_refused_only_while_its_peer_is_silent, end, story
+
+
 def all_forgeries(history: History) -> list[tuple]:
     taken = next(e for e in history.of["taken"] if (e.life, e.number) == (0, 1))
     sent = next(e for e in history.of["notify"] if e.target == 0 and e.life in history.survivors)
@@ -134,7 +188,7 @@ def all_forgeries(history: History) -> list[tuple]:
     rule = a_lone_notification_is_lost_only_with_its_process
     ours = [(rule, taken, []), (rule, sent, [sent, lost]), *_false_reports(sent)]
     theirs = [*forgeries.of_transfers(history), *forgeries.of_the_rest(history)]
-    return [*theirs, *ours, *_poor_carriers(history)]
+    return [*theirs, *ours, *_poor_carriers(history), *_false_refusals(history)]
 
 
 def exercised(history: History) -> dict[str, int]:
@@ -155,8 +209,12 @@ NIXL = SimpleNamespace(
         a_lone_notification_is_lost_only_with_its_process,
         none_arrives_after_a_loss_that_was_not_raised,
         each_raise_tells_of_a_new_doubt,
+        a_read_is_refused_only_after_a_full_wait_with_no_success_since,
     ),
-    timed=tuple(rule for rule in rules.TIMED if rule not in LEFT_OUT),
+    timed=(
+        *(rule for rule in rules.TIMED if rule not in LEFT_OUT),
+        a_read_is_refused_only_while_its_peer_is_silent,
+    ),
     exercised=exercised,
     forgeries=all_forgeries,
 )

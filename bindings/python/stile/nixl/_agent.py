@@ -1,36 +1,44 @@
 """NIXL's agent. The logic is in src/nixl; this gives it NIXL's names and exceptions."""
 
 import contextlib
+import os
 import time
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from .. import _core, _waiting, _work
 from .._closing import Closing
-from .._config import Config
+from .._config import Config, to_core
 from .._errors import Closed, NotFound
 from .._node import Node
 from .._services import Monitoring
 from ..compat._versions import refuse_unguarded_caller
 from . import _descriptors
-from ._backends import Backends, nixl_agent_config
+from ._backends import nixl_agent_config
 from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
 from ._errors import (
+    UnknownOperation,
+    UnusableList,
     nixlInvalidParamError,
     nixlNoTelemetryError,
     nixlNotPostedError,
     translated,
+    translated_as_a_loss,
     translated_as_an_outcome,
-    translated_from_a_peer,
 )
 from ._handles import nixl_prepped_dlist_handle, nixl_xfer_handle, nixlXferTelemetry
+from ._metadata import Metadata, Name
+from ._monitors import nixl_completion_monitor, nixl_notification_monitor
+from ._notices import log, unmet
 from ._registrations import Registrations
 
-Name = str | bytes
 Notifications = dict[str, list[bytes]]
 
 _THIS_AGENT = ("NIXL_INIT_AGENT", "")
 _STRIDED_COLUMNS = 5
+_NO = ("n", "no", "0", "false", "off", "disable")
+
+_List = TypeVar("_List", bound=Descriptors)
 
 
 class _Session(Closing, _work.Work):
@@ -71,11 +79,12 @@ class _Session(Closing, _work.Work):
         self._core.close(self.registrations.kept, raises)
 
 
-class nixl_agent(Backends, Closing):
+class nixl_agent(Metadata, Closing):
     """An agent, with a node of its own that the environment configures. Any thread may use it.
 
     No call waits for the network, but for releasing or deregistering under a running transfer.
-    Arguments that choose among backends are accepted and ignored. `node` is its `stile.Node`.
+    The names of network backends all mean Stile. `node` is its `stile.Node`, and `listen_port` is
+    where it listens for metadata, or None.
     """
 
     def __init__(
@@ -85,14 +94,19 @@ class nixl_agent(Backends, Closing):
         instantiate_all: bool = False,
     ):
         refuse_unguarded_caller()
-        super().__init__(nixl_conf or nixl_agent_config())
+        super().__init__(nixl_conf, instantiate_all)
         self.name = agent_name
         self.notifs: Notifications = {}
+        self.listen_port: int | None = None
+        self._has_telemetry = os.environ.get("NIXL_TELEMETRY_ENABLE", "").lower() not in _NO
         with translated:
-            self.node = Node(Config.from_environment())
+            config = Config.from_environment()
+            self.node = Node(config)
             self._session = _Session(self.node, agent_name)
+            self._core = self._session._core
             Monitoring(self.node, warns=True)
-        self._core = self._session._core
+            if nixl_conf and nixl_conf.enable_listen_thread:
+                self.listen_port = self._core.listen(to_core(config), nixl_conf.listen_port)
 
     def close(self) -> None:
         """Cancels its transfers and deregisters its memory, as dropping it does.
@@ -112,15 +126,19 @@ class nixl_agent(Backends, Closing):
 
     def get_reg_descs(
         self, descs: Any, mem_type: str | None = None, is_sorted: bool = False
-    ) -> nixlRegDList:
-        """From (address, size, device, info) tuples, an array of three columns, or tensors."""
-        return nixlRegDList._of(descs, mem_type)
+    ) -> nixlRegDList | Any:
+        """From (address, size, device, info) tuples, an array of three columns, or tensors.
+
+        As in NIXL, it logs an error and gives None for a tensor that is not contiguous, an array of
+        another width, or numbers with no `mem_type`.
+        """
+        return _list_or_none(nixlRegDList, descs, mem_type)
 
     def get_xfer_descs(
         self, descs: Any, mem_type: str | None = None, is_sorted: bool = False
-    ) -> nixlXferDList:
-        """From (address, size, device) tuples, an array of those three columns, or tensors."""
-        return nixlXferDList._of(descs, mem_type)
+    ) -> nixlXferDList | Any:
+        """The same, from (address, size, device) tuples."""
+        return _list_or_none(nixlXferDList, descs, mem_type)
 
     def get_serialized_descs(self, descs: Descriptors) -> bytes:
         """For a peer's `deserialize_descs`. It is good while this agent's registrations last."""
@@ -144,32 +162,19 @@ class nixl_agent(Backends, Closing):
         Tensors are kept alive, and so is an `mmap` that they lie in. Memory that is given by
         address must last until it is deregistered.
         """
-        descs = self.get_reg_descs(reg_list, mem_type)
+        self._check_backends(backends)
+        descs = nixlRegDList._of(reg_list, mem_type)
         with translated:
             self._session.registrations.add(descs, self._core.register)
         return descs
 
     def deregister_memory(self, dereg_list: Any, backends: Sequence[str] = ()) -> None:
         """On return no peer touches it. This agent's transfers that use it are cancelled first."""
-        descs = self.get_reg_descs(dereg_list)
+        self._check_backends(backends)
+        descs = nixlRegDList._of(dereg_list, None)
         with translated:
             self._core.deregister(descs._rows)
         self._session.registrations.remove(descs)
-
-    def get_agent_metadata(self) -> bytes:
-        """It names this process, and holds the keys to all that is registered now."""
-        with translated:
-            return self._core.metadata()
-
-    def add_remote_agent(self, metadata: bytes) -> bytes:
-        """Returns its name. One that has restarted under the same name must be removed first."""
-        with translated_from_a_peer:
-            return self._core.add_peer(memoryview(metadata).tobytes())
-
-    def remove_remote_agent(self, agent: Name) -> bool:
-        """What was prepared for it can no longer be started. False if it was not known."""
-        with translated:
-            return self._core.remove_peer(agent)
 
     def check_remote_metadata(self, agent: Name, descs: nixlXferDList | None = None) -> bool:
         """Whether that agent has been added, with memory that covers `descs`."""
@@ -182,7 +187,7 @@ class nixl_agent(Backends, Closing):
 
     def make_connection(self, remote_agent: Name, backends: Sequence[str] = ()) -> None:
         """Only checks that it has been added. Lanes connect when there is work for them."""
-        self.prep_xfer_dlist(remote_agent, (), DRAM_SEG)
+        self.prep_xfer_dlist(remote_agent, (), DRAM_SEG, backends)
 
     def prep_xfer_dlist(
         self,
@@ -197,12 +202,13 @@ class nixl_agent(Backends, Closing):
         In an array of five columns, a row (address, size, device, stride, count) is `count`
         descriptors.
         """
+        self._check_backends(backends)
         name = self.name if agent_name in _THIS_AGENT else agent_name
         is_strided = getattr(xfer_list, "shape", ())[1:] == (_STRIDED_COLUMNS,)
         with translated:
             if is_strided and not hasattr(xfer_list, "data_ptr"):
                 xfer_list = _core.Integers(xfer_list, _STRIDED_COLUMNS)
-            rows = self.get_xfer_descs(xfer_list, mem_type)._rows
+            rows = nixlXferDList._of(xfer_list, mem_type)._rows
             return nixl_prepped_dlist_handle(self, self._core.prepare(name, rows), name)
 
     def make_prepped_xfer(
@@ -218,10 +224,11 @@ class nixl_agent(Backends, Closing):
         trace: object = None,
     ) -> nixl_xfer_handle:
         """A "READ" or a "WRITE" of the descriptors at these indices: lists, or integer arrays."""
+        writes = self._is_write(operation, backends, trace)
         with translated:
             local = local_xfer_side._for(self), _core.Integers(local_indices, 1)
             remote = remote_xfer_side._for(self), _core.Integers(remote_indices, 1)
-            request = self._core.plan(_is_write(operation), *local, *remote)
+            request = self._core.plan(writes, *local, *remote)
         return nixl_xfer_handle(self, request, notif_msg)
 
     def initialize_xfer(
@@ -235,19 +242,37 @@ class nixl_agent(Backends, Closing):
         trace: object = None,
     ) -> nixl_xfer_handle:
         """A "READ" or a "WRITE" of all these descriptors."""
+        writes = self._is_write(operation, backends, trace)
         local = self.prep_xfer_dlist(self.name, local_descs)._for(self)
         remote = self.prep_xfer_dlist(remote_agent, remote_descs)._for(self)
         with translated:
-            request = self._core.plan(_is_write(operation), local, None, remote, None)
+            request = self._core.plan(writes, local, None, remote, None)
         return nixl_xfer_handle(self, request, notif_msg)
 
+    def _is_write(self, operation: str, backends: Sequence[str], trace: object) -> bool:
+        if operation not in ("READ", "WRITE"):
+            raise UnknownOperation(f'the operation must be "READ" or "WRITE", not {operation!r}')
+        self._check_backends(backends)
+        if trace:
+            _cannot_trace()
+        return operation == "WRITE"
+
     def transfer(
-        self, handle: nixl_xfer_handle, notif_msg: str | bytes = b"", *, trace: object = None
+        self,
+        handle: nixl_xfer_handle,
+        notif_msg: str | bytes = b"",
+        monitor: nixl_completion_monitor | None = None,
+        trace: object = None,
     ) -> str:
         """Starts it, and says "PROC". Its notification is sent once every byte has landed."""
         message = notif_msg or handle._message
+        if trace:
+            _cannot_trace()
+        if monitor is not None and monitor._agent is not self:
+            raise nixlInvalidParamError("the monitor is another agent's")
+        watcher = None if monitor is None else monitor._core
         with translated:
-            self._core.post(handle._for(self), message or None)
+            self._core.post(handle._for(self), message or None, watcher, handle)
         handle._message = message
         return "PROC"
 
@@ -260,7 +285,9 @@ class nixl_agent(Backends, Closing):
             return "DONE" if request.check() else "PROC"
 
     def get_xfer_telemetry(self, handle: nixl_xfer_handle) -> nixlXferTelemetry:
-        """Of a transfer that is done."""
+        """Of a transfer that is done. It needs no `capture_telemetry`."""
+        if not self._has_telemetry:
+            raise nixlNoTelemetryError("NIXL_TELEMETRY_ENABLE has turned telemetry off")
         if self.check_xfer_state(handle) != "DONE":
             raise nixlNoTelemetryError("the transfer is still running")
         return nixlXferTelemetry(*handle._for(self).telemetry())
@@ -290,7 +317,10 @@ class nixl_agent(Backends, Closing):
         They are lost if it is replaced, or silent for ten minutes. The next call for that agent
         then raises, and sends nothing.
         """
-        with translated:
+        self._check_backends(None if backend is None else [backend])
+        if trace:
+            _cannot_trace()
+        with translated_as_a_loss:
             self._core.send(remote_agent_name, notif_msg)
 
     def fileno(self) -> int:
@@ -301,8 +331,20 @@ class nixl_agent(Backends, Closing):
         with translated:
             return self._core.descriptor()
 
+    def add_notif_monitor(self, monitor: nixl_notification_monitor, prefix: bytes) -> None:
+        """Those that arrive from now on, and begin so, go to it and not to `get_new_notifs`.
+
+        No prefix may begin with another, but for b"", which gets what the others leave.
+        """
+        monitor._add(self, bytes(prefix))
+
+    def remove_notif_monitor(self, monitor: nixl_notification_monitor, prefix: bytes) -> bool:
+        """False unless that monitor had that prefix."""
+        return monitor._remove(self, bytes(prefix))
+
     def get_new_notifs(self, backends: Sequence[str] = ()) -> Notifications:
         """Takes what has arrived, by its sender's name. A sender need not have been added."""
+        self._check_backends(backends)
         taken: Notifications = {}
         try:
             with translated:
@@ -314,6 +356,7 @@ class nixl_agent(Backends, Closing):
 
     def update_notifs(self, backends: Sequence[str] = ()) -> Notifications:
         """Adds what has arrived to `notifs`, and returns that."""
+        self._check_backends(backends)
         with translated:
             self._core.receive(self.notifs)
         return self.notifs
@@ -328,7 +371,7 @@ class nixl_agent(Backends, Closing):
         """Updates `notifs`, and removes that agent's first one with this tag, if it has one."""
         if isinstance(remote_agent_name, bytes):
             remote_agent_name = remote_agent_name.decode(errors="backslashreplace")
-        messages = self.update_notifs().get(remote_agent_name, [])
+        messages = self.update_notifs(backends).get(remote_agent_name, [])
         for place, message in enumerate(messages):
             has_tag = message.startswith(lookup_tag) if tag_is_prefix else lookup_tag in message
             # From here on there is no call, at which a signal handler or another thread could run.
@@ -338,7 +381,13 @@ class nixl_agent(Backends, Closing):
         return False
 
 
-def _is_write(operation: str) -> bool:
-    if operation not in ("READ", "WRITE"):
-        raise nixlInvalidParamError(f'the operation must be "READ" or "WRITE", not {operation!r}')
-    return operation == "WRITE"
+def _list_or_none(kind: type[_List], descs: Any, mem_type: str | None) -> _List | None:
+    try:
+        return kind._of(descs, mem_type)
+    except UnusableList as error:
+        log.error("These make no list of descriptors: %s", str(error))
+        return None
+
+
+def _cannot_trace() -> None:
+    unmet("trace", "it has no tracing backend")

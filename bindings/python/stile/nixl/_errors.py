@@ -9,7 +9,7 @@ class nixlNotPostedError(Exception):
     """The transfer has not been started."""
 
 
-class nixlInvalidParamError(Exception):
+class nixlInvalidParamError(ValueError):
     """An argument or a setting makes no sense."""
 
 
@@ -38,11 +38,11 @@ class nixlUnknownError(Exception):
 
 
 class nixlNotSupportedError(Exception):
-    """Stile moves DRAM and VRAM, and has no storage."""
+    """Stile moves DRAM and VRAM. It has no storage, device API or central store of metadata."""
 
 
-class nixlRemoteDisconnectError(Exception):
-    """The process that the transfer was for has been replaced."""
+class nixlRemoteDisconnectError(nixlBackendError):
+    """The process that the transfer was for is silent, or has ended or been replaced."""
 
 
 class nixlCancelledError(Exception):
@@ -50,7 +50,29 @@ class nixlCancelledError(Exception):
 
 
 class nixlNoTelemetryError(Exception):
-    """The transfer is still running."""
+    """The transfer is still running, or NIXL_TELEMETRY_ENABLE says no."""
+
+
+class _UnknownName(KeyError):
+    """NIXL looks names up in dictionaries, so its callers expect this."""
+
+    __str__ = Exception.__str__
+
+
+class UnknownOperation(nixlInvalidParamError, _UnknownName):
+    pass
+
+
+class UnknownBackend(nixlNotFoundError, _UnknownName):
+    pass
+
+
+class UnknownMemory(nixlNotSupportedError, _UnknownName):
+    pass
+
+
+class UnusableList(nixlInvalidParamError):
+    """Where NIXL's `get_reg_descs` and `get_xfer_descs` log an error and return None."""
 
 
 _BY_CODE: dict[str, type[Exception]] = {
@@ -76,6 +98,9 @@ class _Translation:
 
 
 translated = _Translation()
+translated_as_a_loss = _Translation(peer_failed=nixlRemoteDisconnectError)
 # A peer that is closing gives no tickets, which is no fault of the caller's.
-translated_as_an_outcome = _Translation(access_denied=nixlBackendError)
+translated_as_an_outcome = _Translation(
+    access_denied=nixlBackendError, peer_failed=nixlRemoteDisconnectError
+)
 translated_from_a_peer = _Translation(invalid_argument=nixlMismatchError)

@@ -47,6 +47,7 @@ class nixl_xfer_handle(_Handle[_core.NixlRequest]):
         """
         if (core := self._core) is not None:
             core.abort()
+            core.leave_monitor()
             self._core = None
 
 

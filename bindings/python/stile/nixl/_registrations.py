@@ -27,9 +27,10 @@ class Registrations:
 
     def add(self, descs: Descriptors, register: Callable[[_core.Integers], None]) -> None:
         """It keeps them first, so that an interrupt cannot leave freed memory registered."""
-        of_tensors = list(map(_owners, descs._tensors or (), _places(descs)))
-        for index, place in enumerate(_places(descs)):
-            owners = of_tensors[index] if of_tensors else []
+        places = list(_places(descs))
+        of_tensors = {at: _owners(tensor, places[at]) for at, tensor in descs._tensors.items()}
+        for index, place in enumerate(places):
+            owners = of_tensors.get(index, [])
             fresh = _Kept()
             kept = self.kept.setdefault(place, fresh)
             kept.times += 1

@@ -1,0 +1,66 @@
+// An agent's incoming messages, each of which goes to a monitor or else waits for receive().
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "nixl/backend.hpp"
+#include "nixl/notification_monitor.hpp"
+
+namespace stile::nixl {
+
+/// Any thread may use it. It has one of its own from the first subscription on.
+class Mailbox {
+ public:
+  explicit Mailbox(Backend& backend) : backend_(backend) {}
+  ~Mailbox() { close(); }
+
+  /// Appends those that no monitor wants.
+  void receive(Messages& messages);
+  /// Readable while there may be any.
+  [[nodiscard]] Result<int> descriptor();
+
+  /// For those that arrive from now on. The empty prefix gets what no other does. Otherwise no
+  /// prefix may begin with another: invalid_argument.
+  [[nodiscard]] Status subscribe(std::string prefix, std::shared_ptr<NotificationMonitor> monitor);
+  /// False unless that monitor had that prefix.
+  bool unsubscribe(std::string_view prefix, const NotificationMonitor& monitor);
+
+  /// Before the backend's node goes. Monitors get nothing more.
+  void close();
+
+ private:
+  using Subscriptions = std::map<std::string, std::shared_ptr<NotificationMonitor>, std::less<>>;
+
+  [[nodiscard]] Status open_descriptors();
+  void drop_closed_monitors();
+  [[nodiscard]] bool has_room() const;
+  void sort_arrivals();
+  [[nodiscard]] bool give_to_monitor(const Messages::value_type& message) const;
+  void run();
+
+  Backend& backend_;
+
+  std::mutex mutex_;
+  Subscriptions subscriptions_;
+  Messages unsorted_;  // From `sorted_` on. They stay here if memory runs out.
+  std::size_t sorted_ = 0;
+  Messages unclaimed_;
+  std::size_t unclaimed_bytes_ = 0;
+
+  // All or none.
+  int arrivals_ = -1;  // The backend's.
+  std::optional<Flag> has_unclaimed_;
+  std::optional<Flag> has_changed_;
+  os::File either_;  // Of the first two.
+
+  bool closed_ = false;
+  std::once_flag joined_;
+  std::thread thread_;
+};
+
+}  // namespace stile::nixl

@@ -1,0 +1,73 @@
+#include "nixl/peer_memory.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace stile::nixl {
+
+bool PeerMemory::add(const Metadata& metadata) {
+  // Some programs add it again before each transfer.
+  if (whole_ && whole_->edition == metadata.edition) return true;
+  const auto source = std::make_shared<Source>(
+      Source{metadata.edition, {metadata.others.begin(), metadata.others.end()}, metadata.windows});
+  for (const Registration& each : metadata.registrations)
+    source->living.insert(digest_of(each.key));
+  const Coverage listed(metadata.registrations);
+
+  std::vector<Entry> next;
+  std::unordered_set<RegionKey> kept;
+  std::vector<Registration> successors;                     // Made since this metadata.
+  std::map<const Source*, std::vector<Registration>> news;  // At its addresses.
+  for (const Entry& entry : entries_) {
+    const Registration& known = entry.registration;
+    const bool is_met = listed.meets(known);
+    if (entry.source->edition > source->edition) {
+      if (is_met) news[entry.source.get()].push_back(known);
+      if (is_met && !source->knows(known)) successors.push_back(known);
+    } else if ((is_met || !metadata.is_partial) && !source->knows(known)) {
+      continue;
+    } else if (const Registration* const same = listed.find(known.address, known.size_bytes);
+               same != nullptr && *same == known) {
+      continue;  // It gets the newer source below.
+    }
+    next.push_back(entry);
+    kept.insert(known.key);
+  }
+
+  std::vector<std::pair<const Source*, Coverage>> witnesses;
+  witnesses.reserve(news.size());
+  for (auto& [newer, memory] : news) witnesses.emplace_back(newer, std::move(memory));
+  const auto has_ended = [&](const Registration& each) {
+    if (whole_ && whole_->edition > source->edition && !whole_->knows(each)) return true;
+    return std::ranges::any_of(witnesses, [&](const auto& witness) {
+      return witness.second.meets(each) && !witness.first->knows(each);
+    });
+  };
+  const Coverage replaced(std::move(successors));
+  for (const Registration& each : metadata.registrations) {
+    if (has_ended(each)) {
+      if (replaced.meets(each)) return false;
+    } else if (kept.insert(each.key).second) {
+      next.push_back({each, source});
+    }
+  }
+  take(std::move(next));
+  if (!metadata.is_partial && (!whole_ || whole_->edition <= source->edition)) whole_ = source;
+  return true;
+}
+
+void PeerMemory::take(std::vector<Entry> entries) {
+  std::vector<Registration> registrations;
+  std::vector<FileWindow> windows;
+  std::unordered_set<const Source*> sources;
+  registrations.reserve(entries.size());
+  for (const auto& [registration, source] : entries) {
+    registrations.push_back(registration);
+    if (sources.insert(source.get()).second)
+      windows.insert(windows.end(), source->windows.begin(), source->windows.end());
+  }
+  coverage_ = std::make_shared<const Coverage>(std::move(registrations), std::move(windows));
+  entries_ = std::move(entries);
+}
+
+}  // namespace stile::nixl
