@@ -17,7 +17,7 @@ import tempfile
 from pathlib import Path
 
 LANES = [f"10.9.{lane}.1" for lane in range(4)]
-FAULTS = {"dropped": "drop", "reset": "reject with tcp reset"}
+FAULTS = {"dropped": "drop", "refused": "reject with tcp reset"}
 FAULT_LASTS_S = 0.3
 INSIDE = "--inside"
 

@@ -58,8 +58,9 @@ def test_partial_metadata_adds_up_in_any_order_and_opens_nothing_else(rank, orde
         assert reader.agent.add_remote_agent(parts[at]) == b"owner"
     assert all(read(reader, owner, each) for each in buffers[:3])
     assert not reader.agent.check_remote_metadata("owner", lists[3].trim())
+    piece = owner.get_reg_descs([(buffers[0].ctypes.data, 8, 0, "")], "DRAM")
     with pytest.raises(nixl.nixlNotFoundError):
-        owner.get_partial_agent_metadata(owner.get_reg_descs([(buffers[0].ctypes.data, 8, 0)], "DRAM"))
+        owner.get_partial_agent_metadata(piece)
 
 
 def test_partial_metadata_displaces_what_has_ended_at_its_addresses_and_keeps_what_lives(rank):

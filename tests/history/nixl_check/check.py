@@ -62,7 +62,7 @@ def a_read_is_refused_only_after_a_full_wait_with_no_success_since(
             for begin, end in transfers
             if end.code == "peer_failed" and 0 < begin.deadline <= end.at - begin.at + SLACK_S
         ]
-        successes = [(begin.at, end.at) for begin, end in transfers if end.code == "ok" and end.landed]
+        successes = [(b.at, e.at) for b, e in transfers if e.code == "ok" and e.landed]
         for begin, end in transfers:
             if begin.deadline > 0:
                 continue

@@ -86,7 +86,7 @@ class Backends:
             advice = "For storage, use NIXL itself with the STILE plugin."
             if meant in _NETWORK_BACKENDS:
                 advice = f"Did you mean {meant!r}?"
-            raise UnknownBackend(f"Stile stands in for network backends, and not {name!r}. {advice}")
+            raise UnknownBackend(f"Stile stands in for network backends, not {name!r}. {advice}")
 
     def get_backend_capabilities(self, backend: str) -> list[str]:
         """Transfers to other agents and to itself, notifications, and completion monitors."""

@@ -84,8 +84,8 @@ class Descriptors:
             return made
         if mem_type is None:
             raise UnusableList('descriptors need a mem_type: "DRAM" or "VRAM"')
-        if len(shape := getattr(descs, "shape", ())) == 2 and shape[1] != 3:
-            raise UnusableList(f"an array of descriptors needs 3 columns, not {shape[1]}")
+        if getattr(descs, "ndim", 0) == 2 and descs.shape[1] != 3:
+            raise UnusableList(f"an array of descriptors needs 3 columns, not {descs.shape[1]}")
         return cls(mem_type, descs)
 
     def getType(self) -> str:
@@ -152,7 +152,7 @@ class nixlRegDList(Descriptors):
         super().__init__(mem_type, descs)
         if isinstance(descs, (list, tuple)):
             infos = ((at, each[3]) for at, each in enumerate(descs) if len(each) > 3 and each[3])
-            self._infos = {at: info.encode() if isinstance(info, str) else info for at, info in infos}
+            self._infos = {at: it.encode() if isinstance(it, str) else it for at, it in infos}
 
     def trim(self) -> nixlXferDList:
         """The same descriptors, to transfer."""

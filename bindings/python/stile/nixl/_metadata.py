@@ -88,7 +88,7 @@ class Metadata(Backends):
 def _listener(host: str, port: int, label: str = "") -> str:
     if not host:
         raise nixlNotSupportedError(
-            "Stile has no central store of metadata: give the ip_addr and port of an agent that has "
+            "Stile has no central store of metadata: give the ip_addr and port of an agent with "
             "enable_listen_thread, or carry get_agent_metadata() yourself"
         )
     if label:

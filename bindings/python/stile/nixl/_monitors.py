@@ -17,7 +17,7 @@ def _seconds(timeout_ms: int) -> float | None:
 
 
 class nixl_completion_monitor(Owner):
-    """Has the handles that `agent.transfer(handle, monitor=...)` gave it, until a wait returns them.
+    """Has the handles that `transfer(handle, monitor=...)` gave it, until a wait returns them.
 
     To release a handle, or to start it again, takes it out.
     """

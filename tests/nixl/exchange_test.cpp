@@ -1,0 +1,128 @@
+// A listener's bounds, and the threads of exchanges and monitors under TSan.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include "nixl/completion_monitor.hpp"
+#include "nixl/exchanger.hpp"
+#include "nixl/listener.hpp"
+#include "nixl/mailbox.hpp"
+#include "nixl/packing.hpp"
+
+namespace stile::nixl {
+namespace {
+
+using namespace std::chrono_literals;
+using Verb = ExchangeCall::Verb;
+
+struct Party {
+  explicit Party(const std::string& name) : agent(Backend::start(node, name).value()) {}
+
+  [[nodiscard]] bool knows(std::string_view name) const {
+    return agent.backend().find_peer(name).has_value();
+  }
+
+  Node node = Node::start({}).value();
+  Agent agent;
+  Exchanger exchanger{node, agent};
+};
+
+class NixlListener : public testing::Test {
+ protected:
+  Errc call(std::uint64_t session, ExchangeCall header, std::string_view rest = {}) {
+    std::string request;
+    pack(request, header);
+    request += rest;
+    return listener->handle({client.node.address(), session}, std::as_bytes(std::span(request)))
+        .status;
+  }
+
+  Errc send_whole(const std::string& metadata) {
+    return call(0, {Verb::send, 0, static_cast<std::uint32_t>(metadata.size())}, metadata);
+  }
+
+  Party server{"server"};
+  Party client{"client"};
+  std::unique_ptr<Listener> listener = Listener::start(server.agent, {}, 0).value();
+  std::string port = fmt::format("127.0.0.1:{}", listener->port());
+};
+
+TEST_F(NixlListener, RefusesWhatIsMalformedTooLongOrAnothers) {
+  EXPECT_EQ(listener->handle({client.node.address()}, {}).status, Errc::invalid_argument);
+  EXPECT_EQ(call(1, {Verb{3}}), Errc::invalid_argument);
+  EXPECT_EQ(call(1, {Verb::send, 0, kMaxExchangedBytes + 1}, "x"), Errc::invalid_argument);
+  EXPECT_EQ(call(1, {Verb::send, UINT32_MAX, 8}, "xx"), Errc::invalid_argument);
+  EXPECT_EQ(call(1, {Verb::send, 4, 8}, "xx"), Errc::try_again);
+  EXPECT_EQ(call(1, {Verb::fetch, 0}), Errc::ok);
+  EXPECT_EQ(call(1, {Verb::fetch, UINT32_MAX}), Errc::try_again);
+  EXPECT_EQ(send_whole("nonsense"), Errc::invalid_argument);
+  Party other("other");
+  EXPECT_EQ(send_whole(other.agent.metadata().value()), Errc::invalid_argument);
+  EXPECT_FALSE(server.knows("other"));
+  EXPECT_EQ(send_whole(client.agent.metadata().value()), Errc::ok);
+  EXPECT_TRUE(server.knows("client"));
+}
+
+TEST_F(NixlListener, ForgetsTheOldestUnfinishedExchangeAtEitherBound) {
+  for (const std::uint32_t total : {std::uint32_t{kMaxExchangedBytes}, 8U}) {
+    const std::size_t most =
+        std::min(Listener::kMostUnfinished, Listener::kMostUnfinishedBytes / total);
+    for (std::size_t session = 0; session <= most; ++session)
+      ASSERT_EQ(call(session, {Verb::send, 0, total}, "x"), Errc::ok);
+    EXPECT_EQ(call(0, {Verb::send, 1, total}, "x"), Errc::try_again);
+    EXPECT_EQ(call(1, {Verb::send, 1, total}, "x"), Errc::ok);
+  }
+}
+
+TEST_F(NixlListener, ServesSeveralClientsWhileItsAgentRegisters) {
+  std::vector<std::jthread> threads;
+  for (const char* const name : {"a", "b", "c"}) {
+    threads.emplace_back([this, name] {
+      Party party(name);
+      EXPECT_TRUE(party.exchanger.fetch(port, "server"));
+      EXPECT_TRUE(party.exchanger.send(port, party.agent.metadata().value()));
+      while (!server.knows(name)) std::this_thread::sleep_for(1ms);
+      EXPECT_TRUE(party.knows("server"));
+      EXPECT_TRUE(party.exchanger.invalidate(port));
+      while (server.knows(name)) std::this_thread::sleep_for(1ms);
+    });
+  }
+  std::vector<char> pool(200);
+  std::vector<ByteRange> bytes;
+  for (const char& each : pool) {
+    bytes.push_back({reinterpret_cast<std::uintptr_t>(&each), 1});
+    EXPECT_TRUE(server.agent.register_memory({&bytes.back(), 1}));
+  }
+  threads.clear();
+  EXPECT_TRUE(server.agent.deregister_memory(bytes));
+}
+
+TEST(NixlMonitors, MissNoTransferAndNoNotification) {
+  Party sender("sender");
+  Party receiver("receiver");
+  ASSERT_TRUE(sender.agent.add_peer(receiver.agent.metadata().value()));
+  const PreparedList here = sender.agent.new_list("sender").value();
+  const PreparedList there = sender.agent.new_list("receiver").value();
+  const auto request =
+      std::make_shared<Request>(sender.agent.plan(Operation::write, {here}, {there}).value());
+
+  CompletionMonitor completions(sender.agent.backend());
+  pollfd ended{completions.descriptor().value(), POLLIN, 0};
+  Mailbox mailbox(receiver.agent.backend());
+  const auto notifications = std::make_shared<NotificationMonitor>(Flag::make().value());
+  ASSERT_TRUE(mailbox.subscribe("kv", notifications));
+  for (int round = 0; round < 200; ++round) {
+    const std::string text = fmt::format("kv{:{}}", round, round % 2 == 0 ? 1 : 9000);
+    ASSERT_TRUE(request->post(sender.agent.backend(), text));
+    completions.watch(request);
+    ASSERT_EQ(::poll(&ended, 1, 60'000), 1);
+    ASSERT_TRUE(completions.take().at(0).succeeded);
+    ASSERT_EQ(notifications->take(1min).value().at(0).text, text);
+  }
+  Messages rest;
+  mailbox.receive(rest);
+  EXPECT_TRUE(rest.empty());
+}
+
+}  // namespace
+}  // namespace stile::nixl
