@@ -86,6 +86,18 @@ TEST_F(LedgersTimed, ABufferInAFileTakesNoLongerToNoteForTheNumberBeforeIt) {
   EXPECT_LT(std::clock() - began, 5 * CLOCKS_PER_SEC);
 }
 
+TEST_F(Ledgers, AWritersOwnTicketsDoNotHideAnothersAtAnyDistance) {
+  for (std::size_t between = 0; between < 2 * Ledger::kRecent; ++between) {
+    const AddressRange page{100 * between, 100 * between + 100};
+    const std::uint64_t older = open(kAlice);
+    EXPECT_TRUE(write(open(kAlice), page));
+    EXPECT_TRUE(write(older, page));
+    EXPECT_TRUE(write(open(kBob), page));
+    for (std::size_t count = 0; count < between; ++count) open(kAlice);
+    EXPECT_FALSE(write(older, page)) << between;
+  }
+}
+
 TEST_F(Ledgers, ATicketThatIsClosedOrWasNeverGivenWritesNothing) {
   const std::uint64_t ticket = open(kAlice);
   EXPECT_FALSE(write(ticket + 1, {0, 8}));

@@ -112,7 +112,7 @@ std::uint64_t Ledger::take_number(std::uint64_t writer) {
   if (begins_run && !young_ && !(open_.empty() && copies_.empty())) begin_generation();
   std::uint64_t number = newest_.ticket + 1;
   if (static_cast<std::uint32_t>(number) == 0) ++number;
-  newest_ = {number, writer};
+  recent_[number % kRecent] = newest_ = {number, writer};
   if (begins_run) run_start_ = number;
   return number;
 }
@@ -172,6 +172,15 @@ void Ledger::enlist(Copy& copy) {
   // A standing ticket that is not copying will record nothing below the newest one given.
   copy.oldest_live_ = std::min(copying_.begin()->first, newest_given_.load());
   if (!unstamped_.empty()) copy.oldest_live_ = std::min(copy.oldest_live_, *unstamped_.begin());
+  copy.kin_from_ = newest_.ticket;
+  copy.kin_ = 0;
+  for (std::uint64_t age = 0; young_ && age < kRecent; ++age) {
+    const std::uint64_t number = newest_.ticket - age;
+    if (number < copy.oldest_live_) break;
+    const Author& author = recent_[number % kRecent];
+    if (author.ticket == number && author.writer == copy.author_.writer)
+      copy.kin_ |= std::uint64_t{1} << age;
+  }
   copy.has_chores_ =
       young_ && (young_->size >= kFewRanges || !young_->writers.contains(copy.author_.ticket));
   copy.is_open_.store(true, std::memory_order_relaxed);
@@ -219,9 +228,10 @@ bool Ledger::admit_if_uncontested(Copy& copy, AddressRange range) {
   const std::uint64_t own = copy.author_.ticket;
   const auto is_newer = [&](std::uint64_t other) { return other > copy.ticket_ && other != own; };
   const auto may_matter = [&](std::uint64_t other) {
-    return other != own && other >= copy.oldest_live_;
+    return other >= copy.oldest_live_ && !copy.is_writers_own(other);
   };
-  if (old_ && old_->ranges.any_ticket_in(range, is_newer)) return false;
+  if (old_ && old_->newest_ticket > copy.ticket_ && old_->ranges.any_ticket_in(range, is_newer))
+    return false;
   if (young_ && !young_->ranges.record_unless(range, own, may_matter, copy.uncounted_))
     return false;
   copy.ranges_.push_back(range);

@@ -9,6 +9,7 @@
 // The bytes that this process pulls into its own memory get one too.
 #pragma once
 
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <map>
@@ -57,15 +58,28 @@ class Ledger final : public CallHandler {
   /// In each of two generations. To stay within it, the oldest tickets are closed.
   static constexpr std::size_t kMaxRanges = 1 << 20;
 
+  /// A copy knows which of so many of the latest numbers are its own writer's.
+  static constexpr std::size_t kRecent = 64;
+
   /// The bytes that one thread may be writing under one ticket, from begin() to end().
   class Copy : public boost::intrusive::list_base_hook<> {
     friend class Ledger;
+
+    /// False may only mean that the number is too old or too new for it to know.
+    [[nodiscard]] bool is_writers_own(std::uint64_t number) const {
+      const std::uint64_t age = kin_from_ - number;
+      return number == author_.ticket || (age < kRecent && (kin_ >> age & 1U) != 0);
+    }
+
     std::uint64_t ticket_ = 0;
     Author author_;  // What its bytes are recorded under: that ticket, or a stamp.
     bool is_standing_ = false;
     FilePlaces::Stretch stretch_;
     std::uint64_t oldest_live_ =
-        0;                     // Nothing was being recorded below it as this began, nor will be.
+        0;  // Nothing was being recorded below it as this began, nor will be.
+    // Bit n says that the number n before `kin_from_` is its writer's.
+    std::uint64_t kin_ = 0;
+    std::uint64_t kin_from_ = 0;
     bool has_chores_ = false;  // Its first admission must take the ledger's lock.
     std::atomic<bool> is_open_{false};
 
@@ -151,6 +165,7 @@ class Ledger final : public CallHandler {
   boost::intrusive::list<Copy> copies_;
   std::map<std::uint64_t, std::size_t> copying_;  // How many of those each ticket has.
   Author newest_;                                 // A ticket or a stamp.
+  std::array<Author, kRecent> recent_{};          // Those, by their numbers' remainders.
   std::atomic<std::uint64_t> newest_given_{0};    // A ticket. It changes under the lock.
   FilePlaces files_;                              // It has a lock of its own.
   std::uint64_t exclusive_ = 0;
