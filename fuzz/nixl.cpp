@@ -1,6 +1,7 @@
 // What a NIXL agent takes from its peers: metadata, descriptors and notifications.
 #include "input.hpp"
 #include "nixl/descriptors.hpp"
+#include "nixl/peer_memory.hpp"
 
 namespace stile::fuzz {
 namespace {
@@ -54,6 +55,9 @@ void check_metadata(std::string_view bytes, Input input) {
   STILE_CHECK(again.name == metadata->name && again.registrations == metadata->registrations);
   STILE_CHECK(again.address.incarnation == metadata->address.incarnation);
   STILE_CHECK(again.address.incarnation != 0);
+  STILE_CHECK(again.is_partial == metadata->is_partial && again.others == metadata->others);
+  PeerMemory memory;
+  STILE_CHECK(memory.add(*metadata) && memory.add(again));
   check_lists(*metadata, input);
 }
 

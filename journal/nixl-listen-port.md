@@ -30,3 +30,7 @@ Parts come late and out of order, and registrations may overlap. To keep every r
 | **A part has digests of the keys of what overlaps it** | Chosen. The reader drops what the newer part does not vouch for |
 
 The mark and the digests go as one-byte registrations at addresses that no memory has, so an earlier release reads a part as whole metadata. tests/nixl/peer_memory_test.cpp checks the merge against random owners.
+
+## What failed
+
+The listener first advertised the agent's first lane. A peer that had dialled the host's second card then took that for the lane's address, and moved to its own first card. With `rp_filter = 1` nothing came back. It now advertises loopback, which no other host follows.

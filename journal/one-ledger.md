@@ -64,3 +64,25 @@ The table has the median and the range of five runs, in turn with d1fd20d7. All 
 An independent model also found three senders to the *same* bytes 2.5 to 3 times slower than before. Here two things show. Several senders of tiny pages get about 0.6 of their old rate, [as in Mooncake](tickets.md), since each page is recorded. And a write after a second idle takes one more round trip.
 
 At first an idle standing ticket made every page written since look contested, so each took the ledger's lock: 16, 24 and 28 ms for two senders of 1 KiB pages. Such a ticket can record nothing below the newest number, so it no longer counts. The gain is within this machine's noise.
+
+## A second look at the cost
+
+By `bench/python_nixl_senders.py`, with all processes on two cores of a machine whose load was 25 to 35 on 32. Each figure is the total MB/s: the median of three or five runs in turn, and their range.
+
+| | d1fd20d7 | With the ledger | And with what is kept below |
+|---|---|---|---|
+| One `WRITE` of 4 KiB, in µs | 265 (166 to 282) | 204 (189 to 284) | |
+| One `READ` of 4 KiB, in µs | 460 (403 to 475) | 463 (447 to 499) | |
+| One sender's `WRITE`s of 32 × 64 KiB | 1,501 (981 to 1,626) | 1,499 (1,285 to 1,567) | |
+| One reader's `READ`s of those | 1,167 (1,096 to 1,172) | 1,053 (797 to 1,256) | |
+| One sender, 512 × 64 KiB | 1,827 (1,445 to 2,239) | 2,066 (1,775 to 2,431) | |
+| Three senders, 32 × 64 KiB | 1,746 (1,340 to 2,878) | 1,876 (1,773 to 2,507) | |
+| Two senders, 8,192 × 1 KiB | 894 (825 to 1,086) | 602 (537 to 699) | 642 (610 to 766) |
+| Two senders, 8,192 × 256 bytes | 415 (334 to 473) | 245 (218 to 308) | 252 (213 to 326) |
+| Three senders to the same 32 × 64 KiB | 1,255 (1,125 to 1,847) | 804 (613 to 968) | 862 (625 to 1,095) |
+
+**Tiny pages.** Counters showed that 21% of the pages took the ledger's lock, half of them only because their own writer had lately written there, and that 95% of the searches of the old generation could find nothing newer. Both are now skipped. The gain is within the noise.
+A profile puts what is left, 12 to 17% of all CPU time, in two cache misses for each page: its granule, and then that granule's entries. To drop the prefetch of the page itself only moved time to the copier. Not built: to have the read's planner name later pages, so that those misses overlap.
+
+**The same bytes.** There 2.4 pages were admitted for each that was written. Having the loser stand aside for 4 or 16 times as long as its attempt took gave 820 and 942 against 789, and nothing for 32 MiB (1,083 and 1,002 against 1,072). It only makes the race unfair, so it was left out.
+To discard the older ticket's bytes and report success would be linearizable, but a record may cover more than was written, and a newer copy may fail half way. So racing writers still send much twice.

@@ -150,7 +150,7 @@ void Exchanger::run() {
   }
 }
 
-void Exchanger::issue_round(Destinations::value_type& each) {
+void Exchanger::issue_round(Destinations::value_type& each) try {
   auto& [listener, destination] = each;
   const Errand& errand = destination.errands.front();
   if (!destination.endpoint)
@@ -184,6 +184,9 @@ void Exchanger::issue_round(Destinations::value_type& each) {
   if (flushed) return;
   destination.endpoint.reset();
   try_again(each, flushed.error());
+} catch (const std::bad_alloc&) {
+  each.second.endpoint.reset();  // Or calls that it has taken would write the next round's results.
+  throw;
 }
 
 void Exchanger::handle_round(Destinations::value_type& each, Errc code) {

@@ -12,14 +12,16 @@ namespace {
 using Verb = ExchangeCall::Verb;
 
 /// Peers may know any address of the host, unless they could not reach the agent's lanes anyway.
+/// It advertises loopback, so that each keeps to the address that it knows, and to the card that
+/// reaches that.
 LaneConfig lane_beside(const Address& agent, std::uint16_t port) {
   const auto is_remote = [](const LaneAddress& lane) { return !lane.socket.is_loopback(); };
   const auto remote = std::ranges::find_if(agent.lanes, is_remote);
-  SocketAddress socket = (remote != agent.lanes.end() ? *remote : agent.lanes.front()).socket;
-  socket.port = port;
-  if (remote == agent.lanes.end()) return {.listen = socket.to_string()};
-  return {.listen = fmt::format("{}:{}", socket.is_ipv4() ? "0.0.0.0" : "[::]", port),
-          .advertise = socket.to_string()};
+  if (remote == agent.lanes.end())
+    return {.listen = SocketAddress{agent.lanes.front().socket.ip, port}.to_string()};
+  const bool is_ipv4 = remote->socket.is_ipv4();
+  return {.listen = fmt::format("{}:{}", is_ipv4 ? "0.0.0.0" : "[::]", port),
+          .advertise = is_ipv4 ? "127.0.0.1:0" : "[::1]:0"};
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ import pytest
 import stile
 from agents import PAGE
 from stile import nixl
-from support import MIB, eventually, noise, private_host, run_program
+from support import MIB, eventually, ip, noise, private_host, run_program
 
 
 def register(agent, memory):
@@ -178,3 +178,21 @@ def test_the_exit_waits_for_metadata_that_was_sent(listening):
     """
     run_program(program, stderr=r"(.*\[warning\] lane \d.*\n)*")
     assert server.check_remote_metadata("brief")
+
+
+def test_a_peer_keeps_to_whichever_of_the_hosts_addresses_it_knows(isolated, monkeypatch, tmp_path):
+    if not isolated:
+        return
+    hosts = "10.1.0.1", "192.168.0.1", "127.0.0.1"
+    ip("link set lo up")
+    for host in hosts[:2]:
+        ip(f"address add {host}/24 dev lo")
+    stile.ClusterKey.generate().save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    monkeypatch.setenv("STILE_HOST", hosts[0])
+    config = nixl.nixl_agent_config(True, True, 5555)
+    with nixl.nixl_agent("server", config), nixl.nixl_agent("client") as client:
+        for host in hosts:
+            client.fetch_remote_metadata("server", host, 5555)
+            eventually(lambda: client.remove_remote_agent("server"))
+            assert str(client.node.resolve(f"{host}:5555")).startswith(f"{host}:5555")
