@@ -184,7 +184,6 @@ def test_a_peer_keeps_to_whichever_of_the_hosts_addresses_it_knows(isolated, mon
     if not isolated:
         return
     hosts = "10.1.0.1", "192.168.0.1", "127.0.0.1"
-    ip("link set lo up")
     for host in hosts[:2]:
         ip(f"address add {host}/24 dev lo")
     stile.ClusterKey.generate().save(tmp_path / "key")
