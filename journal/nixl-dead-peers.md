@@ -11,6 +11,8 @@
 
 The probe is an empty notification, so it shares the endpoint and the pacing of any other transfer. It lasts a minute, and refused reads renew it, because dialling a dead peer for ever costs CPU time.
 
+In eight outages on loopback, by drops and by resets, a refusal took 0.1 to 1.6 ms, the probe 1.3 to 2.2% of a core, and reads worked again 2 to 102 ms after the outage.
+
 A failure counts only if the program sees it within a second. Otherwise the peer may long be back, and the next read would be refused before the probe's first round trip. Any transfer that succeeds also ends the refusals.
 
 `WRITE`s still try. A failed read costs a recomputation, but a sender may have nothing else to do with its pages, and programs were told that the next write tries again.

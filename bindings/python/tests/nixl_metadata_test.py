@@ -114,7 +114,7 @@ def test_metadata_of_any_length_is_fetched_sent_and_invalidated(rank, listening,
 
 
 def test_a_listener_that_starts_late_or_again_is_reached(rank, listening):
-    client, (first, at) = rank("client").agent, listening("server")
+    client, (first, at) = rank("client").agent, listening("server", 7000)
     client.send_local_metadata(*at)
     eventually(lambda: first.check_remote_metadata("client"))
     first.close()

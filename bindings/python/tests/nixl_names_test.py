@@ -67,7 +67,7 @@ def test_an_argument_with_no_effect_is_refused_or_logged_once(ranks, caplog):
             agent.create_backend("UCX", {"device_list": "mlx5_0", "num_threads": "8"})
             agent.send_notif("receiver", b"", trace={"traceparent": "00"})
         assert agent.get_xfer_descs(ranks[0].pages) is None
-    levels = [each.levelname for each in caplog.records]
+    levels = [each.levelname for each in caplog.records if each.name == "stile.nixl"]
     assert levels == ["WARNING", "INFO", "WARNING", "ERROR"]
     with pytest.raises(KeyError, match="Did you mean 'UCX'"):
         agent.get_new_notifs(["ucx"])

@@ -8,6 +8,7 @@ from support import run_program
 def test_a_node_uses_the_cores_that_the_process_had_before_and_no_others(monkeypatch):
     cores = sorted(os.sched_getaffinity(0))[-2:]
     monkeypatch.setenv("OMP_PROC_BIND", "true")
+    monkeypatch.setenv("OMP_PLACES", "threads")
     run_program(f"""
         import ctypes, os, pathlib, stile
         os.sched_setaffinity(0, {cores})
