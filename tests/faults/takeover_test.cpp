@@ -15,8 +15,14 @@ class Takeover : public PairTest {
     hand_off(block(kKiB, 1), kSlot);
     await("the put leaves, and is overdue", [&] {
       const Counters now = counters();
-      if (now.payload_bytes == before.payload_bytes) before = now;
-      return now.control_frames > before.control_frames;
+      if (now.payload_bytes == before.payload_bytes) {
+        before = now;
+        return false;
+      }
+      // On a busy machine the probes can leave ahead of the put. The fallback is dialled after
+      // them.
+      return now.control_frames > before.control_frames ||
+             state().lanes.back().state == LaneState::connecting;
     });
     must(endpoint.redirect(successor.address()));
     must(endpoint.reset(Tag{1}));

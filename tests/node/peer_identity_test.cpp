@@ -130,6 +130,26 @@ TEST_F(Pin, ANodeThatAnsweredBesideItsProcessDoesNotSucceedItOnThatLane) {
   EXPECT_EQ(dial("Q"), "a");
 }
 
+TEST_F(Pin, OneThatAnsweredBeforeItsProcessWasReadMayYetSucceedIt) {
+  bind();
+  state.dialled_at = state.now;
+  state.now += 1ms;
+  EXPECT_EQ(dial(".QP"), ".da");
+  identity.note_heard(kOld, state.dialled_at);
+  EXPECT_EQ(dial(".Q"), ".d");
+  EXPECT_TRUE(identity.has_candidate(state));
+}
+
+TEST_F(Pin, OneThatAnsweredBeforeItsProcessWasLastAskedDoesNot) {
+  bind();
+  state.dialled_at = state.now;
+  state.now += 1ms;
+  EXPECT_EQ(dial(".QP"), ".da");
+  identity.note_heard(kOld, state.now += 1ms);
+  EXPECT_EQ(dial(".Q"), ".d");
+  EXPECT_FALSE(identity.has_candidate(state));
+}
+
 TEST_F(Pin, NorDoesOneWithHostsOfItsOwnWhileTheOtherLanesAreSilent) {
   reset();
   state.now += 1h;

@@ -47,7 +47,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     /// Whom a dial asks for.
     [[nodiscard]] lanes::Sought sought(protocol::LaneId lane) const;
     /// A node has admitted a dial. If it is taken for the peer, its lanes are followed.
-    [[nodiscard]] bool meet(protocol::LaneId lane, const lanes::Answerer& answerer) const;
+    [[nodiscard]] bool meet(const protocol::OriginChannel& channel,
+                            const lanes::Answerer& answerer) const;
     /// As PeerIdentity's.
     void note_refusal(protocol::LaneId lane) const;
     /// Pairs the peer's lanes with our ports as they are now.
@@ -77,7 +78,10 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
                          LaneReply reply = LaneReply::refusal) const noexcept;
     void note_read(const protocol::OriginChannel& channel) const {
       outbound_.health_.observe(channel, outbound_.origin_.counters());
-      if (channel.is_up()) outbound_.identity_.note_heard(channel.proved, channel.heard.at());
+      if (channel.is_up()) {
+        outbound_.identity_.note_heard(
+            channel.proved, std::max(outbound_.origin_.proved_at(), channel.dial.greeted_at()));
+      }
       if (outbound_.turn_)
         outbound_.turn_->handle_read(
             channel, [&] { return EndpointTurn::card_of(peer_lanes().socket(channel.lane)); });

@@ -219,7 +219,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;
     moved_ = has_moved(origin);
-    if (moved_ || !origin.meet(channel_.lane, answerer)) return false;
+    if (moved_ || !origin.meet(channel_, answerer)) return false;
     if (const Instant greeted_at = channel_.dial.greeted_at();
         greeted_at != kNever && !origin->is_wide())
       context_.delays.observe(clock_now() - greeted_at, clock_now());

@@ -140,8 +140,10 @@ lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
   return peer_lanes().sought(lane, outbound_.wanted());
 }
 
-bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answerer) const {
+bool Outbound::Access::meet(const protocol::OriginChannel& channel,
+                            const lanes::Answerer& answerer) const {
   using Verdict = PeerIdentity::Verdict;
+  const protocol::LaneId lane = channel.lane;
   const protocol::Incarnation who{answerer.address.incarnation};
   const bool is_new = who != outbound_.identity_.pin();
   // Ranks that share a range get one another's old ports, so to have those succeeds nobody.
@@ -153,6 +155,7 @@ bool Outbound::Access::meet(protocol::LaneId lane, const lanes::Answerer& answer
           : peer_lanes().match(lane, answerer, who == outbound_.context_->incarnation);
   const bool is_relayed = answerer.recognition == lanes::Recognition::translated;
   PeerIdentity::Situation situation = outbound_.situation();
+  situation.dialled_at = channel.dial.began_at();
   situation.known_successor =
       peer().search().succession.successor_of(outbound_.identity_.pin(), situation.now);
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, situation, is_relayed);

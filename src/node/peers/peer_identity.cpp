@@ -18,7 +18,7 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
   const bool pin_is_wanted =
       situation.owner == Incarnation::unknown || (!has_met_ && !situation.is_resetting);
   if (who != situation.owner && (who != pin_ || !pin_is_wanted)) {
-    const Finding answer{who, lane, match, situation.now};
+    const Finding answer{.who = who, .lane = lane, .match = match, .at = situation.now};
     note(answer, situation);
     if (const Verdict verdict = decide(answer, situation); verdict != Verdict::accept)
       return verdict;
@@ -36,12 +36,12 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
       return Verdict::decline;
     is_presumed_ = is_presumed;
   }
-  accept(lane, who);
+  accept(lane, who, situation.dialled_at);
   return Verdict::accept;
 }
 
-void PeerIdentity::accept(LaneId lane, Incarnation who) {
-  note_bystanders(kNever);
+void PeerIdentity::accept(LaneId lane, Incarnation who, Instant dialled_at) {
+  note_bystanders(dialled_at);
   std::erase_if(bystanders_,
                 [&](const Finding& each) { return each.who == who || each.lane == lane; });
   if (std::exchange(pin_, who) != who) held_lanes_ = 0;
@@ -53,12 +53,17 @@ void PeerIdentity::accept(LaneId lane, Incarnation who) {
 }
 
 // A node that lists every lane is a standby, which is meant to run beside the process.
-void PeerIdentity::note_bystanders(Instant heard_at) {
+void PeerIdentity::note_bystanders(Instant alive_at) {
   for (const Finding& each : findings_) {
-    if (each.match == Match::none || each.match == Match::whole || each.at >= heard_at) continue;
-    std::erase_if(bystanders_, [&](const Finding& old) { return old.lane == each.lane; });
-    bystanders_.push_back(each);
+    if (each.match == Match::none || each.match == Match::whole) continue;
+    const auto old = std::ranges::find(bystanders_, each.lane, &Finding::lane);
+    if (old == bystanders_.end()) {
+      bystanders_.push_back(each);
+    } else if (old->who != each.who) {
+      *old = each;
+    }
   }
+  for (Finding& each : bystanders_) each.is_outlived |= each.at < alive_at;
 }
 
 // A lane that is silent may still lead to the process that is wanted.
@@ -71,7 +76,7 @@ bool PeerIdentity::may_succeed(Incarnation who, const Situation& situation) cons
     if (each.who != who) return false;
     const bool took_its_lane = (held_lanes_ >> raw(each.lane) & 1U) != 0;
     const auto is_same = [&](const Finding& old) {
-      return old.who == who && old.lane == each.lane;
+      return old.is_outlived && old.who == who && old.lane == each.lane;
     };
     if (std::ranges::any_of(bystanders_, is_same)) return took_its_lane && none_is_silent;
     return each.match != Match::foreign || took_its_lane || is_confirmed(each) || none_is_silent;

@@ -48,6 +48,7 @@ class PeerIdentity {
     Instant silent_since{};
     Duration excused_for{};  ///< By so much our own delays have put that off.
     Instant now{};
+    Instant dialled_at = kNever;  ///< When the dial that is being judged began.
 
     /// A restart cannot fail it, and only silence can.
     [[nodiscard]] bool takes_a_successor() const {
@@ -80,11 +81,12 @@ class PeerIdentity {
                               const Situation& situation, bool is_relayed = false);
   /// Nothing listens at that lane, or a node that does not answer to the address.
   void note_refusal(protocol::LaneId lane, const Situation& situation);
-  /// `who` was heard then, on a connection that had been accepted.
-  void note_heard(protocol::Incarnation who, Instant at) {
+  /// `who` has answered what was asked then, on a connection that had been accepted. When an answer
+  /// is read says nothing, since it may have waited for our thread while its process was stopped.
+  void note_heard(protocol::Incarnation who, Instant asked_at) {
     if (who != pin_) return;
     was_nowhere_ = false;
-    if (!findings_.empty()) note_bystanders(at);
+    if (!findings_.empty() || !bystanders_.empty()) note_bystanders(asked_at);
   }
   /// Lanes are dialled at other sockets from now on.
   void note_other_lanes() noexcept { findings_.clear(); }
@@ -112,12 +114,13 @@ class PeerIdentity {
     protocol::Incarnation who{};  // Unknown for a refusal.
     protocol::LaneId lane{};
     Match match = Match::none;
+    bool is_outlived = false;  // Of a bystander: the pinned process is known to have run since.
     Instant at{};
   };
 
   void note(const Finding& finding, const Situation& situation);
-  void note_bystanders(Instant heard_at);
-  void accept(protocol::LaneId lane, protocol::Incarnation who);
+  void note_bystanders(Instant alive_at);
+  void accept(protocol::LaneId lane, protocol::Incarnation who, Instant dialled_at);
   [[nodiscard]] bool may_succeed(protocol::Incarnation who, const Situation& situation) const;
   [[nodiscard]] bool is_on_every_lane(const Finding& answer, const Situation& situation) const;
   [[nodiscard]] Verdict decide(const Finding& answer, const Situation& situation) const;
