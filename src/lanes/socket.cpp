@@ -271,6 +271,9 @@ std::chrono::microseconds Socket::round_trip_deviation() const {
 
 std::optional<std::chrono::milliseconds> Socket::unacknowledged_for() const {
   const tcp_info info = info_of(fd());
+  // What comes while our own timeouts follow each other acknowledges nothing new. It is the peer's
+  // retransmissions, which an outage of one direction lets through.
+  if (info.tcpi_retransmits >= 2) return std::nullopt;
   int unsent_bytes = 0;
   if (info.tcpi_unacked == 0 &&
       (::ioctl(fd(), SIOCOUTQNSD, &unsent_bytes) != 0 || unsent_bytes > 0))

@@ -88,10 +88,10 @@ void Dialer::tend_freely(const Times& times) {
     }
   }
   choose_carriers(now);
+  // On a saturated node, to dial it again would add several long rounds to a failover.
+  if (is_saturated() || now - times.waiting_since >= kLapse) return;
   // An acknowledgement of other lanes' work may be on its way by the fallback.
-  if (now - fallback_needed_at_ >= kStableAfter && now - times.waiting_since < kLapse &&
-      release_fallbacks())
-    paths_.probe_all(now);
+  if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) paths_.probe_all(now);
 }
 
 bool Dialer::one_lane_will_do(const Times& times) const {
