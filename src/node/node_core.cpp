@@ -12,6 +12,7 @@
 #include "node/outbound/outbound.hpp"
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
+#include "os/openmp.hpp"
 #include "os/uncancellable.hpp"
 #include "values/text.hpp"
 
@@ -40,6 +41,9 @@ Status validate(const Config& config) {
   if (config.queue_depth == 0 || config.queue_depth > std::size_t{1} << 32U) {
     return fail(Errc::invalid_argument, "queue_depth must be from 1 to 2^32");
   }
+  if (std::max({config.dscp.urgent, config.dscp.normal, config.dscp.bulk}) > Dscp::kMost) {
+    return fail(Errc::invalid_argument, fmt::format("a DSCP may be {} at most", Dscp::kMost));
+  }
   if (config.busy_poll.count() < 0) {
     return fail(Errc::invalid_argument, "busy_poll may not be negative");
   }
@@ -49,7 +53,7 @@ Status validate(const Config& config) {
 /// Each lane's cores, as they were given, or else those near its card.
 Result<std::vector<Scheduler::Lane>> cores_of_lanes(const Config& config,
                                                     std::span<const ports::Port> ports) {
-  const os::Cores allowed = os::Cores::allowed();
+  const os::Cores allowed = os::unbound_cores();
   std::vector<Scheduler::Lane> lanes;
   for (const LaneConfig& lane : config.lanes) {
     os::Cores cores;
@@ -81,7 +85,7 @@ std::size_t count_sets(std::span<const Scheduler::Lane> lanes) {
 
 /// One for each core, as long as their descriptors, three each, are under a tenth of all.
 std::size_t affordable_threads() {
-  return std::min({os::Cores::allowed().size(), os::core_quota().value_or(kMaxThreads),
+  return std::min({os::unbound_cores().size(), os::core_quota().value_or(kMaxThreads),
                    os::descriptor_limit() / 32});
 }
 
@@ -158,6 +162,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
+  context.dscp = config.dscp;
   const char* const admission = ::secure_getenv("STILE_ADMISSION");
   context.holds_work = admission != nullptr && std::string_view(admission) == "1";
   context.queue_depth = config.queue_depth;
