@@ -265,11 +265,13 @@ void InboundConnection::refuse(std::string_view reason) {
 InboundConnection::Step InboundConnection::read(Turn& turn) {
   std::span<const MutableBytes> slices;
   Duration expires{};
+  bool is_payload = false;
   {
     const auto target = access();
     target->set_short_of_memory(session_->budget().is_short_for_answers());
     slices = target->begin_read(*channel_, clock_now());
     expires = target->read_expires(*channel_);
+    is_payload = channel_->payload_slices > 0;
     note_channel(target);
   }
   if (slices.empty()) return Step::unwanted;
@@ -278,8 +280,12 @@ InboundConnection::Step InboundConnection::read(Turn& turn) {
   // Not under the lock, which another lane may hold in another region's slow page.
   channel_->pins.release();
   turn.bytes += count;
-  if (wanted >= kLongCopyBytes) turn.bulk_bytes += count;
   const Instant now = clock_now();
+  // A block may come a piece to a bundle, as on a fallback that is new to it. Among small work on a
+  // full thread, it would wait for everyone's batches after every few pieces.
+  const bool is_piecemeal =
+      is_payload && turn.bytes >= kLongCopyBytes && waited(now) >= protocol::kSlowestTick;
+  if (wanted >= kLongCopyBytes || is_piecemeal) turn.bulk_bytes += count;
 
   untold_ = Untold::read;
   untold_bytes_ = static_cast<std::uint32_t>(count);
