@@ -228,7 +228,10 @@ class Origin {
   /// The process last met has answered something that was asked then, or later.
   [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
   /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
-  void handle_siblings_proof(Instant asked_at) { clock_.handle_siblings_proof(asked_at); }
+  void handle_siblings_proof(Instant asked_at) {
+    clock_.handle_siblings_proof(asked_at);
+    if (!clock_.is_yet_to_ask()) dialer_.target_lag().handle_overtaken(asked_at - clock_.since());
+  }
   /// Just before handle_timeout(). It asks only once the two seconds are over.
   void heed_deep_queues(TcpStateOf state_of, Instant now) {
     if (is_waiting() && now >= clock_.expires_at())

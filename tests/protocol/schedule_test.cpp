@@ -323,6 +323,18 @@ TEST_F(ATargetThatLags, IsGivenNoMoreTimeForThatToTakeAConnection) {
   EXPECT_THAT(ends, SizeIs(3 + 4));
 }
 
+TEST_F(ATargetThatLags, IsGivenNoTimeForThatOnceItHasAnsweredASiblingThatAskedLater) {
+  learn_of(400ms);
+  const Instant began = now;
+  probes_within(300ms);
+  origin.handle_siblings_proof(began + 150ms);
+  advance(kSlowestTick);
+  EXPECT_EQ(dials(3), 0U);
+  origin.handle_siblings_proof(began + 250ms);
+  advance(kSlowestTick);
+  EXPECT_EQ(dials(3), 1U);
+}
+
 TEST_F(ATargetThatLags, IsTakenForPromptAgainAfterAPause) {
   learn_of(500ms);
   advance(5s);
