@@ -109,7 +109,7 @@ One gate of seven had passed, each time for other tests. So the untimed tests we
 |---|---|---|
 | `Replay.BlocksOfEverySize...`, under TSan | A relieved I/O thread was not joined until its node stopped, so a process that just exits had leaked it | The watchdog joins it |
 | `Sealer.AWriteCanStopAtEveryByte...` | It yielded in a loop that does its own work, which took minutes on a shared core | It does not yield |
-| `Takeover.APutInDoubt...` | It waited for a probe that had left before it looked | It counts from before the put left |
+| `Takeover.APutInDoubt...` | It waited for a probe that had left before it looked | It counts from before the put left. The probes can also leave ahead of the put, so a fallback that has been dialled will do too. That passed 480 crowded runs |
 | `RunningOutOfMemory.*`, under TSan | 80 s of its 180 on a quiet machine | Three parts, which together fail every allocation |
 
 A gate and other work found four more:

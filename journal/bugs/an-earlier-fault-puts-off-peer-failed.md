@@ -12,6 +12,8 @@
 2. A sibling's handshake ended just as the outage began, having waited for TCP to repeat its SYN. Its time stood for the round trip of a lane that this endpoint had never measured. So dials that never connected were waited for, for over twice that long.
 
 **Fixes.** A queue is deep only if the round trip exceeds its own deviation. One late sample adds an eighth of itself to the mean and a quarter to the deviation, and it takes six in a row to turn that round.
+That was not enough: the rule still fired in two runs of five, probably for a young connection whose first sample was a repeated SYN-ACK. And TCP's "last acknowledgement" is any segment of the peer's,
+so its retransmissions count in an outage of one direction. A connection that has timed out twice in a row is now not asked. The rule then fired in none of 14 such outages.
 A sibling's news goes by the least round trip that the kernel has measured, and speaks for a dial that has not connected only while it is fresh.
 
-**Tests.** `ADeepQueue.IsNotShownByOneLateAcknowledgement` and `OnASaturatedThread.AnothersSlowHandshake...`, in tests/protocol.
+**Tests.** `ADeepQueue.IsNotShownByOneLateAcknowledgement` and `OnASaturatedThread.AnothersSlowHandshake...`, in tests/protocol. Only the history tests the two timeouts.

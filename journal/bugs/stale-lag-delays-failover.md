@@ -1,6 +1,6 @@
 # After a target had lagged, work stood still for 1.65 s on a silent fabric
 
-**Status:** open. A fix was undone.
+**Status:** fixed in part: where the target answers another endpoint of the same node.
 
 **Found by** an independent model that tested the protocol. It came with [one dial schedule](../one-dial-schedule.md).
 
@@ -11,4 +11,6 @@
 **What was tried.** After a pause as long as that lag, it counted for at most 128 ms, and the adds took 0.4 s.
 But [a starved receiver](senders-dial-a-starved-receiver-to-death.md) then failed 84 and 1,410 blocks and resets in two runs, against 0 and 1 without, which is worse.
 
-**Test.** `ATargetThatLags.KnownIssueAFailoverTakesOverASecond` in tests/protocol/schedule_test.cpp.
+**Fix.** The lag is forgotten once the target has answered a sibling that asked 100 ms later, and half that lag later. Its thread has then been past this endpoint's question. The starved receiver's senders have no siblings, and nor has a lone endpoint, which still waits.
+
+**Test.** `ATargetThatLags.IsGivenNoTimeForThat...`, and `ATargetThatLags.KnownIssueAFailoverTakesOverASecond` in tests/protocol/schedule_test.cpp.

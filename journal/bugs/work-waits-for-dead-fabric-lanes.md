@@ -20,7 +20,7 @@ We saw this in one traced run of five, in 14 endpoints. The gate's own run was n
 | A full socket took 1,448 more bytes, which acquitted its lane and began the wait again | Not if its bytes have been overdue for 100 ms. What was due stays due |
 | A connection that was queued before its endpoint became overdue waited out the small line | It moves at the next sifting |
 | An endpoint went on hoping for its own lane, or dropped its dial of the fallback, for answers that were older than the silence | It follows its siblings to the fallback once it is overdue |
-| The fallback was released in the very silence that needed it | Not while work is overdue |
+| The fallback was released in the very silence that needed it | Not while work is overdue, or the node saturated |
 
 **Measured** on eight cores of a busy machine: how long each of the crowd's endpoints stood still in each silence, in ms. With no fault the longest is 260 to 350.
 
@@ -29,10 +29,15 @@ We saw this in one traced run of five, in 14 endpoints. The gate's own run was n
 | Before | 3 | 334 to 357 | 514 to 577 | 636 to 690 |
 | The first row, and what was due stays due | 1 | 372 | 631 | 695 |
 | All six rows | 1 | 258 | 1,201 | 1,448 |
-| And the grace | 2 | 231 to 244 | 462 to 469 | 548 to 668 |
+| And the grace | 7 | 224 to 244 | 397 to 503 | 529 to 668 |
 
 The first row gains nothing alone, since the others then take its place. The remaining five were not measured apart. The last of them keeps fallbacks open for longer, and so may have made the long grace likelier.
 
-**What is left.** The longest waits are now blocks that other nodes send to the saturated one. They reach the fallback in 15 ms, and then get one connection's share of the bulk line, which has a fifth of the thread while the crowd is overdue.
+**Work for the saturated node** then had the longest waits, for two reasons:
+
+- A block reached the fallback in 25 ms, but came a piece to a bundle. The target took that for small work, and read a few pieces in each round of 100 ms: 723 ms in all. A turn that has waited, and has read much payload, now counts as bulk.
+- A sender that had been told of a lag of 200 ms dialled its fallback after 617 ms, though the target was answering its siblings. It now [forgets that lag](stale-lag-delays-failover.md).
+
+**What is left.** The worst failover costs about 300 ms more than the longest wait with no fault. A tick that finds its endpoint nearly overdue waits out the small line, and each later step waits about 25 ms.
 
 **Tests.** `ASilentFabric.*` and two of `OnASaturatedThread.*`, in tests/protocol. Each fails without the fix. The history is unchanged.

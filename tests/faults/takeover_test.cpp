@@ -22,7 +22,7 @@ class Takeover : public PairTest {
       // On a busy machine the probes can leave ahead of the put. The fallback is dialled after
       // them.
       return now.control_frames > before.control_frames ||
-             state().lanes.back().state == LaneState::connecting;
+             state().lanes.back().state != LaneState::idle;
     });
     must(endpoint.redirect(successor.address()));
     must(endpoint.reset(Tag{1}));
