@@ -48,6 +48,11 @@ std::string port_of(unsigned node, unsigned card) {
   return fmt::format("port{}-{}", card, node);
 }
 
+std::string plug_line(unsigned node, unsigned card, bool connected) {
+  return fmt::format("link set {} {}\n", port_of(node, card),
+                     connected ? fmt::format("master switch{}", card) : "nomaster");
+}
+
 // Reads the script from memory, so that there is no file to leave behind.
 int start_program(const std::string& program, const std::string& script, pid_t& pid) {
   const int input = memfd_create("script", MFD_CLOEXEC);
@@ -253,11 +258,12 @@ void Network::limit_segments(unsigned card, unsigned segments) const {
 
 void Network::set_reachable(unsigned node, bool reachable) const {
   std::string script;
-  for (unsigned card = 0; card < links_.size(); ++card) {
-    script += fmt::format("link set {} {}\n", port_of(node, card),
-                          reachable ? fmt::format("master switch{}", card) : "nomaster");
-  }
+  for (unsigned card = 0; card < links_.size(); ++card) script += plug_line(node, card, reachable);
   switches_.run("ip", script);
+}
+
+void Network::plug(unsigned node, unsigned card, bool connected) const {
+  switches_.run("ip", plug_line(node, card, connected));
 }
 
 Network::Meters Network::meters() const {

@@ -52,6 +52,8 @@ class Network {
   void mend(unsigned card) const;
   /// While it is not, the switches silently lose all that it sends or is sent.
   void set_reachable(unsigned node, bool reachable) const;
+  /// The same for one card, which is not told.
+  void plug(unsigned node, unsigned card, bool connected) const;
 
   /// Of all the machines, so far.
   struct Meters {

@@ -106,6 +106,10 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
         ->needs("--lane-mbit")
         ->excludes("--loss-percent", "--delay-ms");
   }
+  if (scenario.run == run_cut || scenario.run == run_card) add_check_flag(command, size.check);
+  if (scenario.run == run_cut)
+    command.add_flag("--own-cores", size.own_cores, "Keep each node to one half of the cores");
+  if (scenario.run == run_card) command.add_flag("--cold", size.cold, "A new endpoint each train");
   if (scenario.peers) {
     command.add_option("--nodes", size.peers, scenario.peers)->check(CLI::Range(1, 2000));
   }
@@ -117,7 +121,8 @@ void add_scenario(CLI::App& parent, const Scenario& scenario) {
   if (scenario.operations) {
     command.add_option("--seed", size.seed);
     command.add_option("--operations", size.operations, scenario.operations)
-        ->check(CLI::Range(2, scenario.run == run_kill ? 5000 : 100'000));
+        ->check(CLI::Range(scenario.run == run_card ? 1 : 2,
+                           scenario.run == run_kill ? 5000 : 100'000));
   }
   command.add_option("--rounds", size.rounds, "Of each variant")->check(CLI::Range(1, 100'000));
   if (size.seconds > 0) {
@@ -189,6 +194,21 @@ void add_star_scenarios(CLI::App& scenario_command) {
                 .run = run_neighbour,
                 .size = {.rounds = 21, .block_bytes = 2 << 20, .link = {1000, 20}},
                 .link = "The rate of the slow peer's link"});
+  add_scenario(scenario_command,
+               {.name = "cut",
+                .description = "A card goes silent under a stream of fenced blocks (needs root)",
+                .run = run_cut,
+                .size = {.rounds = 12, .seconds = 0.6, .block_bytes = 2 << 20}});
+  add_scenario(
+      scenario_command,
+      {.name = "card",
+       .description = "Short trains while a card is dead, slow, lossy or flapping (needs root)",
+       .run = run_card,
+       .size =
+           {.peers = 4, .seconds = 5, .operations = 1, .block_bytes = 2 << 20, .link = {2000, 5}},
+       .peers = "That get the trains in turn",
+       .operations = "Blocks in a train",
+       .link = "The rate of each card"});
 }
 
 }  // namespace stile::bench

@@ -40,6 +40,7 @@ struct Size {
   Check check = Check::full;
   Link link{};
   bool loopback = false;
+  bool cold = false;  ///< Each train has a new endpoint.
 };
 
 /// A figure, and what it should be. A miss is reported, and is no failure.
@@ -67,5 +68,7 @@ struct Findings {
 [[nodiscard]] Findings run_lanes(const Size& size);
 [[nodiscard]] Findings run_pull(const Size& size);
 [[nodiscard]] Findings run_neighbour(const Size& size);
+[[nodiscard]] Findings run_cut(const Size& size);
+[[nodiscard]] Findings run_card(const Size& size);
 
 }  // namespace stile::bench::star

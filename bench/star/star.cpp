@@ -1,6 +1,7 @@
 #include "bench/star/star.hpp"
 
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -100,6 +101,16 @@ Tallies run_star(const replay::Placement& placement, const std::function<void(Me
     if (!child.join()) throw std::runtime_error("a node did not end cleanly");
   }
   return tallies;
+}
+
+void keep_to_half_of_the_cores(bool upper) {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return;
+  const int half = CPU_COUNT(&cores) / 2;
+  for (int core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && (seen++ >= half) != upper) CPU_CLR(core, &cores);
+  }
+  sched_setaffinity(0, sizeof cores, &cores);
 }
 
 double peak_rss_mib() {

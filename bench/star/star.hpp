@@ -54,6 +54,8 @@ class Member {
                                const std::function<void(Member&)>& part,
                                const std::function<void(NodeId)>& before_node_starts = {});
 
+/// For the calling process, before its node starts.
+void keep_to_half_of_the_cores(bool upper);
 [[nodiscard]] double peak_rss_mib();
 
 }  // namespace stile::bench::star

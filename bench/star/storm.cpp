@@ -1,6 +1,5 @@
 // Hundreds of peers fence as fast as they may, at a node that also carries bulk
 // traffic at half its capacity: first into that node, then out of it.
-#include <sched.h>
 #include <unistd.h>
 
 #include <array>
@@ -212,17 +211,6 @@ class Part {
   std::deque<Outbox> storm_;
 };
 
-// In a cluster the storm's peers would not take the hub's cores.
-void keep_to_half_of_the_cores(bool upper) {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return;
-  const int half = CPU_COUNT(&cores) / 2;
-  for (int core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && (seen++ >= half) != upper) CPU_CLR(core, &cores);
-  }
-  sched_setaffinity(0, sizeof cores, &cores);
-}
-
 void judge(const Size& size, const Direction& direction, Findings& findings) {
   const Tally& run = findings.tallies.at(direction.run);
   const Tally& control = findings.tallies.at(direction.control);
@@ -261,6 +249,7 @@ Findings run_storm(const Size& size) {
         1 + kBulkPeers + size.peers, size.settings,
         [&](Member& member) { Part(member, size, direction).run(); },
         [&](NodeId id) {
+          // In a cluster the storm's peers would not take the hub's cores.
           if (size.own_cores) keep_to_half_of_the_cores(id > kBulkPeers);
         }));
     judge(size, direction, findings);

@@ -119,6 +119,19 @@ TEST_F(ShapedLinks, TheNeighbourScenarioTimesEachFaultAloneAndBesideABacklog) {
   EXPECT_LE(result["backlog"]["per_s"], 50e6 / 8 / 65'536 + 2);
 }
 
+TEST_F(ShapedLinks, TheCutAndCardScenariosTimeEveryTroubleAndFindNothingWrong) {
+  Finished finished =
+      bench("scenario cut --rounds 2 --seconds 0.1 --block-bytes 65536 --json out.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  EXPECT_EQ(read_json("out.json")["cut"]["pause_us"]["n"], 2);
+
+  finished = bench("scenario card --nodes 2 --seconds 0.2 --block-bytes 65536 --json out.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json result = read_json("out.json");
+  for (const char* trouble : {"dead", "slow", "lossy", "flapping"})
+    EXPECT_GE(result[trouble]["train_us"]["affected"]["n"], 1) << trouble;
+}
+
 TEST_F(ShapedLinks, WhatIsMissingIsNamed) {
   add_trains(0, 1, 0s, 50ms);
   write_workload("");
