@@ -3,6 +3,7 @@
 
 #include "protocol/debts.hpp"
 #include "protocol/dialer/queue_gauge.hpp"
+#include "protocol/multipath/port_records.hpp"
 #include "protocol/search/peer_search.hpp"
 #include "sim/deadline_checker.hpp"
 #include "sim/descriptors.hpp"
@@ -18,6 +19,7 @@ struct Machine {
   const LocalClock clock;
   protocol::Debts debts;
   protocol::QueueGauge queue;
+  protocol::PortRecords port_records;
   std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
 
   // Only a throng uses these.

@@ -494,7 +494,11 @@ void OriginNode::submit() {
   if (in_throng_) seeker().set_ration(machine_.descriptors.ration());
   if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
   heed_queue();
-  attempt([&] { origin_.handle_issued(clock_.now()); });
+  attempt([&] {
+    for (std::uint8_t lane = 0; !origin_.is_waiting() && lane < world_.scenario.lanes(); ++lane)
+      origin_.heed_record(protocol::LaneId{lane}, machine_.port_records.read({lane}, now()), now());
+    origin_.handle_issued(clock_.now());
+  });
   follow_up();
 }
 
@@ -619,6 +623,8 @@ void OriginNode::follow_up() {
     }
     static_cast<Outbound*>(channel->driver)->call();
   }
+  while (const auto found = origin_.poll_finding())
+    machine_.port_records.note({protocol::raw(found->first)}, found->second, now());
   follow_hold();
   if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));

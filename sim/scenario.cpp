@@ -343,6 +343,8 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::gridlock || weather == Weather::assault)
     draw_faults_for_links(scenario, random);
   if (weather == Weather::port || weather == Weather::rails) plan_lane_faults(scenario, random);
+  if (weather == Weather::cut) plan_cut(scenario, random);
+  if (weather == Weather::card) plan_bad_card(scenario, random);
   if (weather == Weather::pull) plan_pulls(scenario, random);
   if (weather == Weather::crawl || weather == Weather::creep) plan_crawl(scenario, random);
   if (scenario.links) {

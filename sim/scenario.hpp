@@ -54,13 +54,15 @@ enum class Weather : std::uint8_t {
   crush,     ///< A throng that has only one thread, and a slow one.
   creep,     ///< A crawl at a third of the rate, or less.
   movers,    ///< Any weather that slices may have, and some lanes carry payload by reference.
+  cut,       ///< Over links, a lane goes silent under a fenced train on twelve connections.
+  card,      ///< Over links, lone blocks meet a lane that is slow or lossy, or flaps.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
      "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
      "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices",
-     "slices",   "throng",   "crush",   "creep",    "movers"});
+     "slices",   "throng",   "crush",   "creep",    "movers",    "cut",      "card"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.

@@ -34,15 +34,16 @@ struct Row {
     return std::chrono::duration<double>(statistic(score.times)) / statistic(score.control_times);
   }
   [[nodiscard]] std::string describe(const Score& score) const {
-    return fmt::format("{} is {} ms, {:.2f} times the {} ms {} (at most {})", measured,
-                       statistic(score.times) / 1ms, ratio(score),
-                       statistic(score.control_times) / 1ms, control, bound);
+    return fmt::format("{} is {:.1f} ms, {:.2f} times the {:.1f} ms {} (at most {})", measured,
+                       statistic(score.times) / 1.0ms, ratio(score),
+                       statistic(score.control_times) / 1.0ms, control, bound);
   }
 };
 
 constexpr auto kRows = std::to_array<Row>({
     {Weather::port, "failover", p99, "a train's p99", "with the lanes absent", 1.3},
     {Weather::rails, "failover", p99, "a train's p99", "with the lanes absent", 1.3},
+    {Weather::card, "slow-lane", p99, "a train's p99", "with the lane dead", 1.1},
     {Weather::pull, "thrift", mean, "the mean round", "that the link needs", 1.15},
 });
 

@@ -12,6 +12,9 @@ constexpr Duration kLongestStorm = 5s;
 constexpr Duration kTimeToDrain = 120s;
 /// However much work there is, none of that time may be spent standing still.
 constexpr Duration kLongestStandstill = 2s;
+/// In cut weather.
+constexpr Duration kLongestPause = 5ms;
+constexpr Duration kSpellAfterACut = 20ms;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 /// One seed in so many has a takeover or a crawl after its own weather, another has calls,
@@ -29,6 +32,7 @@ class Simulation {
         handicap && handicap->dead) {
       fail_port(handicap->lane, handicap->after);
     }
+    if (scenario.weather == Weather::cut) check_failover();
     for (const LaneFault& fault : scenario.lane_faults) {
       run_until(fault.due);
       cluster_.strike(fault);
@@ -88,6 +92,19 @@ class Simulation {
   void fail_port(std::size_t lane, Duration after) {
     run_until(after);
     cluster_.fail_port(lane, kLongestStorm);
+  }
+
+  // The lane has just been cut. Copies take no time here, so what they would cost is judged apart.
+  void check_failover() {
+    const std::uint64_t staged_before = cluster_.holder().staged_bytes();
+    for (const Instant end = world_.now() + kSpellAfterACut; world_.now() < end;) {
+      const Instant moved_at = world_.progress_at;
+      if (!step()) return;
+      world_.require(world_.now() - moved_at <= kLongestPause, Checker::failover,
+                     "a cut lane has stopped a wide train for over {} ms", kLongestPause / 1ms);
+    }
+    const std::uint64_t staged = cluster_.holder().staged_bytes() - staged_before;
+    world_.require(staged == 0, Checker::failover, "a failover had {} bytes staged", staged);
   }
 
   // Faults are counted in steps and not in time, so they fall where the action is:
@@ -237,6 +254,13 @@ void compare_with_absent_lanes(Scenario scenario, const Random& random, bool tra
   if (!outcome.violation) outcome.score = {outcome.train_times, std::move(absent)};
 }
 
+void compare_with_dead_card(Scenario scenario, const Random& random, bool trace, Outcome& outcome) {
+  scenario.lane_faults.clear();
+  scenario.links->handicap->dead = true;
+  std::vector<Duration> dead = repeat(scenario, random, trace, outcome);
+  if (!outcome.violation) outcome.score = {outcome.train_times, std::move(dead)};
+}
+
 // A round is over when its last get is.
 void compare_with_link(const Scenario& scenario, Outcome& outcome) {
   const Duration needed(scenario.origins * kPulledBlocks * kBlockBytes * (1s / 1ns) /
@@ -265,6 +289,8 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
       compare_with_dead_lane(scenario, random, choices.trace, outcome);
     } else if (scenario.weather == Weather::pull) {
       compare_with_link(scenario, outcome);
+    } else if (scenario.weather == Weather::card) {
+      compare_with_dead_card(scenario, random, choices.trace, outcome);
     } else if (!scenario.lane_faults.empty()) {
       compare_with_absent_lanes(scenario, random, choices.trace, outcome);
     }

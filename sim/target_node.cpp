@@ -524,6 +524,12 @@ void TargetNode::sever_a_connection() {
   if (!open.empty()) open[world_.random.below(open.size())]->sever();
 }
 
+std::uint64_t TargetNode::staged_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& each : sessions_) bytes += each ? each->counters().staged_bytes : 0;
+  return bytes;
+}
+
 void TargetNode::shut_down() {
   memory.check_against_shadow();
   // An idle origin has confirmed its loans, unless that was lost.

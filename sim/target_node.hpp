@@ -41,6 +41,8 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   /// Resets any one connection that is still open, at both ends.
   void sever_a_connection();
 
+  [[nodiscard]] std::uint64_t staged_bytes() const;
+
   /// Ends the sessions, and checks that they leave nothing behind.
   void shut_down();
 

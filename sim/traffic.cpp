@@ -58,7 +58,8 @@ Links& draw_star(Scenario& scenario, Random& random, std::size_t peers, std::uin
   scenario.latencies.assign(scenario.lanes(), 50us);
   scenario.origins = peers;
   scenario.hosts = random.pick<std::size_t>({1, peers});
-  links.per_lane = scenario.weather == Weather::rails;
+  links.per_lane = scenario.weather == Weather::rails || scenario.weather == Weather::cut ||
+                   scenario.weather == Weather::card;
   if (!links.per_lane) scenario.routes.fill(1);
   links.target_bytes_per_second = links.origin_bytes_per_second = from_mbit(mbit);
   links.queue = 20ms;
@@ -214,6 +215,38 @@ void plan_lane_faults(Scenario& scenario, Random& random) {
     fault.lane = random.below(scenario.lanes() - 1);
     fault.due = scenario.trains[at * kTrainsPerFault + random.below(kTrainsPerFault / 3)].due;
     fault.due += Duration(random.below(1ms / 1ns));
+  }
+}
+
+void plan_cut(Scenario& scenario, Random& random) {
+  Links& links = draw_star(scenario, random, 1, 50'000);
+  scenario.tuning.streams = 4;
+  scenario.release_odds = scenario.short_delay_odds = 0;
+  scenario.trains = {{.blocks = 500}};
+  size_buffers(scenario);
+  links.handicap = {.lane = random.below(3), .after = random.spread(25ms, 35ms), .dead = true};
+}
+
+void plan_bad_card(Scenario& scenario, Random& random) {
+  constexpr Duration kSpan = 4s;
+  constexpr Duration kApart = 10ms;
+  Links& links = draw_star(scenario, random, 4, 2000);
+  links.queue = 5ms;
+  links.shortest_timeout = 20ms;
+  scenario.hosts = 1;
+  for (Duration due{}; due < kSpan; due += kApart)
+    scenario.trains.push_back({.origin = due / kApart % scenario.origins, .due = due, .blocks = 1});
+  size_buffers(scenario);
+
+  Handicap& handicap = links.handicap.emplace();
+  handicap = {.lane = random.below(3), .after = random.spread(100ms, 200ms)};
+  if (random.one_in(3)) {
+    handicap.slowdown = 10;
+  } else if (random.one_in(2)) {
+    handicap.loss_odds = 50;
+  } else {
+    for (Duration due = handicap.after; due < kSpan; due += 300ms)
+      scenario.lane_faults.push_back({LaneFault::Action::drop, 100ms, handicap.lane, due});
   }
 }
 

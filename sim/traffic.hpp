@@ -90,6 +90,10 @@ void plan_crawl(Scenario& scenario, Random& random);
 void plan_uneven_lanes(Scenario& scenario, Random& random);
 /// One node's part in `stile-bench scenario fleet`: short trains at random times, and lane faults.
 void plan_lane_faults(Scenario& scenario, Random& random);
+/// As `stile-bench scenario cut`.
+void plan_cut(Scenario& scenario, Random& random);
+/// As `stile-bench scenario card`, with the four endpoints on one machine.
+void plan_bad_card(Scenario& scenario, Random& random);
 /// One node's part in an exchange where twelve all read from each other.
 void plan_pulls(Scenario& scenario, Random& random);
 

@@ -15,6 +15,7 @@ PROTOCOL = HERE.parents[1] / "src" / "protocol"
 FIRST_BATCH_SEEDS = 100
 MOST_SEEDS = 400_000
 SLOW_WEATHERS = {"congested", "uneven", "unruly", "gridlock", "port", "rails", "pull", "throng"}
+SLOW_WEATHERS |= {"cut", "card"}
 MOST_SLOW_SEEDS = 6000
 
 

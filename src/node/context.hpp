@@ -29,6 +29,7 @@
 #include "protocol/admission/admission.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/incast.hpp"
+#include "protocol/multipath/port_records.hpp"
 #include "protocol/tuning.hpp"
 
 namespace stile::node {
@@ -67,6 +68,7 @@ struct Context {
   protocol::Admission admission;
   SpareDials spare_dials;
   AnswerDelays delays;
+  protocol::PortRecords port_records;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Incast, kMaxLanes> incasts;
   Roster roster;

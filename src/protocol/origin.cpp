@@ -166,6 +166,7 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
+    probation_.handle_work(now);
     pace_lanes(now);
     set_deadline(now);
     tend_lanes(now);
@@ -282,8 +283,9 @@ void Origin::ask_again(Instant now) {
 }
 
 Dialer::Times Origin::times(Instant now, Duration late) const {
-  return {
-      .now = now, .waiting_since = stuck_since(), .probe_timeout = probe_timeout(), .late = late};
+  // While streams carry, waits at the target are kept out of the round trips.
+  const Duration timeout = std::max(probe_timeout(), streams_.are_starved() ? kFabricGrace : 0ns);
+  return {.now = now, .waiting_since = stuck_since(), .probe_timeout = timeout, .late = late};
 }
 
 // While a lane that works has been asked nothing, or none works and none has been dialled, the
@@ -305,6 +307,7 @@ void Origin::excuse_delay_in_asking(Instant now) {
 
 void Origin::tend_lanes(Instant now, Duration late) {
   if (is_set_aside()) return;
+  choose_bench(now);
   ++questions_;  // Heartbeats come by the clock, while work waits.
   if (is_in_grace(now)) return;
   if (grace_ > 0ns && !has_channels() && !dialer_.needs_every_lane()) dialer_.narrow();
@@ -353,6 +356,7 @@ void Origin::follow_up(OriginChannel* running) {
   if (queue_.waiting()) {
     if (queue_.cut_end() < queue_.floor()) queue_.clear_the_way(in_use());
     invite_lanes(running);
+    invite_to_trial();
     if (is_set_aside() && deadline_ != kNever) stand_still();
   } else {
     deadline_ = kNever;
@@ -407,6 +411,7 @@ void Origin::trim() {
   if (idle()) {
     dialer_.trim();
     streams_.close_all();
+    probation_.trim();
     paths_.trim();
     room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
   }

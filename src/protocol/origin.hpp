@@ -27,6 +27,7 @@
 #include "protocol/lease.hpp"
 #include "protocol/multipath/extra_streams.hpp"
 #include "protocol/multipath/loss_detector.hpp"
+#include "protocol/multipath/probation.hpp"
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
@@ -170,6 +171,11 @@ class Origin {
   void handle_news(LaneId lane, const PortNews& news, Instant now) {
     dialer_.handle_news(lane, news, now);
   }
+
+  // origin_probation.cpp: what the node's endpoints tell each other of their lanes.
+  /// For each lane, just before handle_issued(), unless it is_waiting().
+  void heed_record(LaneId lane, const LaneRecord& record, Instant now);
+  [[nodiscard]] std::optional<std::pair<LaneId, LaneFinding>> poll_finding();
 
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
@@ -376,6 +382,7 @@ class Origin {
   void head_for(const Operation& next);
   [[nodiscard]] Range next_run();
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
+  [[nodiscard]] bool would_clog(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
@@ -409,6 +416,12 @@ class Origin {
   [[nodiscard]] std::size_t bytes_to_allot(Sequence next) const;
   [[nodiscard]] std::size_t least_share() const;
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
+
+  // origin_probation.cpp: the bench, and trials.
+  void choose_bench(Instant now);
+  [[nodiscard]] Range puts_to_copy(std::size_t most_bytes) const;
+  void invite_to_trial();
+  [[nodiscard]] bool compose_trial(OriginChannel& channel, Instant now);
 
   // origin_write.cpp: what a connection writes next.
   void compose(OriginChannel& channel, Instant now);
@@ -455,6 +468,7 @@ class Origin {
   SilenceClock clock_;
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
+  Probation probation_{paths_, tuning_};
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
   Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};

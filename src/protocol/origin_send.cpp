@@ -32,6 +32,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
       !credit_.covers(operation.length))
     return false;
   if (queue_.unlanded().get < operation.barrier) return false;
+  if (!paths_.extra_streams().empty() && would_clog(sequence, channel)) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
   // A get may be retransmitted until its reply is here, and must not read newer data.
@@ -39,6 +40,20 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   if (tuning_.send_ahead && queue_.floor() >= cautious_until_) return true;
   // The weak fence: a connection keeps its own bytes in order.
   return !operation.is_bulk() && carries_all_earlier_work(channel);
+}
+
+// An early put stays in its socket, and hides all behind it until the target has staged it. With
+// extra streams that would be tens of megabytes. So they take the early puts, and each lane's own
+// connection takes the probes and the retransmissions (journal/a-clear-connection.md).
+bool Origin::would_clog(Sequence sequence, const OriginChannel& channel) const {
+  const bool retransmit = sequence < unsent_;
+  if (channel.is_extra()) return retransmit;
+  const Operation& operation = queue_[sequence];
+  if (!operation.is_bulk() || operation.barrier <= queue_.floor()) return false;
+  // On a long path, to wait for each block's turn would cost more than staging does.
+  if (retransmit && paths_.min_rtt() >= tuning_.park_for) return false;
+  STILE_RARE_IF(paths_.is_kept_clear(channel), "streams: a lane's own connection is kept clear");
+  return paths_.is_kept_clear(channel);
 }
 
 bool Origin::carries_all_earlier_work(const OriginChannel& channel) const {

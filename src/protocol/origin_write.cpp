@@ -54,6 +54,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     return paths_.hang_up(channel);
   }
   if (channel.lender != nullptr && compose_mover_message(channel)) return;
+  if (compose_trial(channel, now)) return;
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
     channel.output.frames().append_value(

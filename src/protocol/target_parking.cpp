@@ -5,6 +5,19 @@
 #include "protocol/target.hpp"
 
 namespace stile::protocol {
+namespace {
+
+/// Far more than a failover takes. Only an older origin may need the staging that follows.
+constexpr int kParksWhileClear = 20;
+
+// Then, whichever lane has died, probes and retransmissions have a way past the parked streams.
+bool two_lanes_are_clear(const std::vector<std::unique_ptr<TargetChannel>>& channels) {
+  return std::ranges::count_if(channels, [](const auto& each) {
+           return each->is_open() && each->hello.stream == 0 && !each->is_waiting();
+         }) >= 2;
+}
+
+}  // namespace
 
 // Of those that have yet to be met.
 Sequence Target::next_awaited_barrier() const {
@@ -20,7 +33,9 @@ void Target::time_parking(TargetChannel& channel, Instant now) {
   const bool parked = channel.wait == Wait::barrier;
   channel.queued =
       parked && extra_streams() > 0 && channel.awaited_barrier() > next_awaited_barrier();
-  channel.parked_until = parked ? std::min(channel.parked_until, now + tuning_.park_for) : kNever;
+  const bool can_wait = parked && channel.hello.stream != 0 && two_lanes_are_clear(channels_);
+  const Duration park_for = tuning_.park_for * (can_wait ? kParksWhileClear : 1);
+  channel.parked_until = parked ? std::min(channel.parked_until, now + park_for) : kNever;
 }
 
 // To wake a thread takes about as long as to land a share. This way the two overlap.

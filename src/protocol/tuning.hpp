@@ -61,6 +61,8 @@ inline constexpr int kClockTolerance = 1024;
 inline constexpr int kLagFactor = 8;
 /// The same, for one that needs longer than kLongestTimeout for a piece.
 inline constexpr int kCrawlFactor = 2;
+/// A lane that is so many times slower than any other gains less than its trials cost.
+inline constexpr int kPoorFactor = 6;
 /// No path is waited for longer. It outlasts one retransmission timeout of TCP's.
 inline constexpr Duration kLongestTimeout = 300ms;
 /// Time for TCP to retransmit twice.

@@ -299,6 +299,33 @@ TEST_P(StalledStreams, DoNotKeepTheFallbackFromTheWorkWhenTheWholeFabricStalls) 
   finish();
 }
 
+/// Four connections on each lane, and a target that keeps up with them.
+class TwelveStreams : public testing::Test, public CoreBoundRig {
+ protected:
+  TwelveStreams() : CoreBoundRig(16, 4) {
+    core_rate = Rate(60'000'000);
+    depth = 32;
+    train(300ms);
+  }
+};
+
+TEST_F(TwelveStreams, LeaveEachLanesOwnConnectionClearOfEarlyPuts) {
+  ASSERT_THAT(streams(), Each(4));
+  const auto is_parked = [](const TargetEnd& end) {
+    return !end.is_closed() && end.channel->hello.stream == 0 && end.channel->is_waiting();
+  };
+  EXPECT_FALSE(train_until([&] { return std::ranges::any_of(to.ends, is_parked); }, 50ms));
+  finish();
+}
+
+TEST_F(TwelveStreams, FailOverWithNothingStagedAndOneVerdictForTheLane) {
+  const std::uint64_t staged_bytes = to.target.counters().staged_bytes;
+  EXPECT_LE(gap_after_stalling({1}), 5ms);
+  EXPECT_EQ(to.target.counters().staged_bytes, staged_bytes);
+  EXPECT_THAT(streams(), ElementsAre(4, 1, 4));
+  finish();
+}
+
 /// Three on each lane, where the load would open or keep none: both ends are starved, and the
 /// target has one core.
 class SetStreams : public testing::Test, public CoreBoundRig {

@@ -126,6 +126,7 @@ void Outbound::start_work(Instant now) {
     // One that is connected has measured its own peer.
     origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
     heed_queue(now);
+    heed_port_records(now);
     seeker().begin_to_wait(now);
   }
   origin_.handle_issued(now);
@@ -381,6 +382,7 @@ Outbound::Access::~Access() {
   if (resumable || (outbound_.attending_ && origin.failure())) outbound_.wake(&signals);
   if (outbound_.held_back_ && !outbound_.is_full()) outbound_.wake(&signals);
   if (outbound_.closing_ && !origin.has_channels()) outbound_.wake(&signals);
+  outbound_.share_findings();
   outbound_.publish_outcomes();
   // The caller's doorbell is only sure to exist until close() has returned.
   const bool completed = outbound_.completed_;

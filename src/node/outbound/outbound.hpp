@@ -201,6 +201,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   /// In the present silence. A sibling's older connection then proves nothing.
   [[nodiscard]] bool has_been_denied() const;
   void confer(Instant now);
+  // outbound_ports.cpp.
+  void heed_port_records(Instant now);
+  void share_findings() noexcept;
   /// Whose work it has, if that is known.
   [[nodiscard]] protocol::Incarnation owner() const;
   /// That process, or else the pinned one.

@@ -300,7 +300,7 @@ Path* Dialer::best_lane(Kind kind, const Test& test) const {
   const std::span<Path> lanes = paths_.lanes();
   const auto demerits = [&](const Path& lane) {
     const Instant tried_at = kind == Kind::fallback ? lane.lost_work_at : Instant{};
-    return std::tuple(!is_of(kind, lane), tried_at, lane.poor_spells == 2);
+    return std::tuple(!is_of(kind, lane), tried_at, lane.benched || lane.poor_spells == 2);
   };
   Path* best = nullptr;
   for (std::size_t step = 0; step < lanes.size(); ++step) {

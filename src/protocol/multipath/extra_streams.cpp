@@ -92,7 +92,7 @@ bool ExtraStreams::open(Instant now) {
   };
   const Path* chosen = nullptr;
   for (const Path& lane : paths_.lanes()) {
-    if (lane.fallback || !lane.works() || !qualifies(lane)) continue;
+    if (lane.fallback || !paths_.carries(lane) || !qualifies(lane)) continue;
     if (chosen == nullptr || streams_of(lane) < streams_of(*chosen)) chosen = &lane;
   }
   if (chosen == nullptr) return false;
@@ -126,6 +126,14 @@ void ExtraStreams::close_spent() {
       STILE_RARE_IF(stream.current->is_silent(), "streams: a silent one is closed");
       paths_.hang_up(*stream.current);
     }
+  }
+}
+
+void ExtraStreams::close_those_of(LaneId lane) {
+  for (Path& stream : paths_.extra_streams()) {
+    if (stream.current == nullptr || stream.current->lane != lane) continue;
+    STILE_RARE("streams: one goes with its lane");
+    paths_.hang_up(*stream.current);
   }
 }
 

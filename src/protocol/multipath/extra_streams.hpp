@@ -26,12 +26,19 @@ class ExtraStreams {
   void observe_progress(std::size_t bytes, Instant now);
   /// Those that are silent, or are no longer wanted and have finished their work.
   void close_spent();
+  /// A lane's verdict is that of all its streams.
+  void close_those_of(LaneId lane);
   void close_those_of_gone_lanes();
   void close_all();
 
   [[nodiscard]] bool carry() const {
     return std::ranges::any_of(paths_.extra_streams(),
                                [&](const Path& each) { return paths_.carries(each); });
+  }
+  /// Their number was set, so they stay though an end is short of cores.
+  [[nodiscard]] bool are_starved() const {
+    return tuning_.streams > 0 && std::min(own_spare_threads_, target_spare_threads_) < 0 &&
+           carry();
   }
   /// How many streams carry for each lane that does, rounded down, and at least 1.
   [[nodiscard]] std::size_t per_lane() const {

@@ -41,7 +41,8 @@ bool LossDetector::is_late(const Path& path, const wire::LaneReport& entry) cons
   if (since >= reported_at_) return false;
   const bool has_stopped = 1us * entry.quiet_us >= kLapse;
   return std::ranges::any_of(paths_.all(), [&](const Path& sibling) {
-    const bool would_take = paths_.carries(sibling) || (sibling.fallback && sibling.works());
+    const bool would_take =
+        paths_.carries(sibling) || ((sibling.fallback || sibling.benched) && sibling.works());
     if (&sibling == &path || !would_take) return false;
     const bool is_spare = has_stopped && sibling.fallback && sibling.current->is_idle();
     const Duration wait = std::min(timeout(path, sibling), is_spare ? kLapse : kLongestTimeout);
@@ -115,10 +116,11 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
 void LossDetector::hedge(OriginChannel& channel, Instant now) {
   STILE_RARE("lanes: lane silenced");
   Path& path = paths_[channel];
-  path.lost_work_at = now;
+  path.lost_work_at = paths_[channel.lane].lost_work_at = now;
   if (!channel.flights.empty()) {
     path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
-    backoff_ = std::min(2 * backoff_, kMostBackoff);
+    // An extra stream is closed, so it cannot lose work again.
+    if (!channel.is_extra()) backoff_ = std::min(2 * backoff_, kMostBackoff);
     path.rtt.forget_minimum();  // A path that has become longer looks just like this.
   }
   channel.suspicion.confirm();
@@ -186,9 +188,8 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
   }
 }
 
-// A lane's streams stall together, but their timeouts differ a little. Were they hedged one by one,
-// each hedge would double the wait for the next. So it is for all the lanes of a fabric that has
-// stalled as a whole, or the work would try each of them before the fallback.
+// A lane's verdict is that of its own connection, and takes its streams too. Of a fabric that has
+// stalled as a whole all lanes are judged at once, or the work would try each before the fallback.
 bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
                                     const wire::Report& report) const {
   if (!path.works()) return false;
@@ -206,8 +207,10 @@ bool LossDetector::shares_the_fault(const Path& path, const OriginChannel& late,
       return each.fallback || !each.works() || stands_still(each);
     });
   }
-  return lagging_since(*path.current, entry_for(*path.current, report)) <=
-         lagging_since(late, entry_for(late, report));
+  // Nothing has come by that lane, not even the answer to a probe.
+  return !path.current->is_extra() &&
+         lagging_since(*path.current, entry_for(*path.current, report)) <=
+             reported_at_ - path.rtt.minimum() - tuning_.retransmit_after;
 }
 
 void LossDetector::handle_answer(OriginChannel& channel, Instant now) {
@@ -293,9 +296,7 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
 // their turn at a fence, and for one of its rarer reports. A target says so itself when it is busy.
 // As jitter, those waits would only put off every failover.
 void LossDetector::observe_rtt(Path& path, Duration sample, bool behind_puts) {
-  // Streams that were set stay though an end is starved, which only its slow answers then show.
-  const bool has_cores = is_wide() && tuning_.streams == 0;
-  if (behind_puts && has_cores && !path[Direction::out].is_measured() && path.rtt.minimum() > 0ns)
+  if (behind_puts && is_wide() && !path[Direction::out].is_measured() && path.rtt.minimum() > 0ns)
     sample = std::min(sample, 2 * path.rtt.minimum() + tuning_.retransmit_after);
   paths_.observe_rtt(path, sample);
 }
@@ -313,6 +314,10 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
   }
   channel.progress.note_arrived(arrived);
   if (!channel.sends_in_vain()) credit(path, Direction::out, delivered, advanced_at);
+  // A probe on the lane's own connection waits in the same queues as its streams' puts.
+  if (OriginChannel* const own = paths_[channel.lane].current;
+      channel.is_extra() && delivered > 0 && own != nullptr && own->flights.empty())
+    own->delivery.excuse_until(std::max(own->delivery.kept_pace_at(), advanced_at));
   // A path that goes far faster than the incast is not behind the same queue.
   const bool apart = path[Direction::out].proven().time_for(tuning_.piece_bytes) < kTrickleTime / 4;
   path.pacer.set_pacing_delay(apart ? 0ms : 1ms * entry.pacing_delay_ms);
@@ -344,6 +349,10 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());
     if (!channel.is_silent()) estimator.rest(elapsed, now);
+    channel.delivery.fall_short(elapsed -
+                                paths_.others_rate(channel).time_for(kPoorFactor * delivered));
+  } else if (due <= arrived) {
+    channel.delivery.clear_shortfall();
   }
 }
 

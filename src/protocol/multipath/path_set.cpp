@@ -99,6 +99,35 @@ void PathSet::probe_all(Instant now) {
   }
 }
 
+// One that is still being dialled will do. Probation does not wait long for it.
+bool PathSet::has_a_stand_in() const {
+  return std::ranges::any_of(lanes(), [](const Path& lane) {
+    if (lane.benched || lane.fallback || lane.current == nullptr) return false;
+    return lane.is_up() ? lane.works() : !lane.redials.have_failed();
+  });
+}
+
+// With a single extra stream, a lane would gain nothing by it.
+bool PathSet::is_kept_clear(const OriginChannel& channel) const {
+  const auto is_of_its_lane = [&](const Path& stream) {
+    return carries(stream) && stream.current->lane == channel.lane;
+  };
+  return !channel.is_extra() && std::ranges::count_if(extra_streams(), is_of_its_lane) >= 2;
+}
+
+Rate PathSet::others_rate(const OriginChannel& channel) const {
+  std::array<std::uint64_t, kMaxLanes> best{};
+  for (const Path& path : paths_) {
+    if (!path.works() || path.fallback || path.current->lane == channel.lane) continue;
+    if (channel.route != 0 && path.current->route == channel.route) return Rate(0);
+    if (path[Direction::out].proven() == Rate(0)) continue;
+    std::uint64_t& of_lane = best.at(raw(path.current->lane));
+    of_lane = std::max(of_lane, path[Direction::out].proven().bytes_per_second());
+  }
+  // Zero wraps round to the top.
+  return Rate(std::ranges::min(best, {}, [](std::uint64_t rate) { return rate - 1; }));
+}
+
 // Paths that pass only small packets keep being acquitted, and would pass the work among them.
 PathSet::Mask PathSet::least_lately_tried(const Mask& able, Instant since) const {
   Instant first = kNever;

@@ -43,6 +43,9 @@ struct Path {
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
+  // Probation's.
+  bool benched = false;  ///< It carries only if no other fabric lane will.
+  bool fails_trials = false;
 
   RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }
@@ -116,6 +119,7 @@ class PathSet {
   [[nodiscard]] bool carries(const Path& path) const {
     if (!path.works()) return false;
     if (only_lane_ && (*this)[*only_lane_].works()) return &path == &(*this)[*only_lane_];
+    if (path.benched && has_a_stand_in()) return false;
     if (!path.current->is_extra()) return !path.fallback || fallback_carries_;
     return extra_streams_carry_ && !path.gone && carries((*this)[path.current->lane]);
   }
@@ -133,6 +137,11 @@ class PathSet {
   [[nodiscard]] std::size_t carrying_lanes() const {
     return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
   }
+  /// It is a lane's own connection, and the lane's extra streams take its early puts.
+  [[nodiscard]] bool is_kept_clear(const OriginChannel& channel) const;
+  /// What the slowest of the other fabric lanes has proved for puts. Zero if none has, or if one
+  /// crosses the same links.
+  [[nodiscard]] Rate others_rate(const OriginChannel& channel) const;
   /// Those of `able` that have lost no work `since` then, or else the one that was first.
   [[nodiscard]] Mask least_lately_tried(const Mask& able, Instant since) const;
 
@@ -141,6 +150,8 @@ class PathSet {
   [[nodiscard]] Duration min_rtt() const { return min_rtt_ == Duration::max() ? 0ns : min_rtt_; }
 
  private:
+  [[nodiscard]] bool has_a_stand_in() const;
+
   std::vector<Path> paths_;  // It has a place for every channel, closed ones too.
   std::vector<std::unique_ptr<OriginChannel>> channels_;
   std::vector<OriginChannel*> wakeups_;  // It has room for them all.

@@ -54,7 +54,8 @@ void SlowLaneAlarm::observe_block(PathSet& paths, const Striper& striper, std::s
     if (shunned && lane.poor_spells < 2 && striper.detour(lane) > 0ns &&
         !lane.rtt.is_minimum_sure())
       paths.probe(*lane.current, now);
-    const bool poor = !lane.works() || (shunned && is_to_blame(lane, paths, striper));
+    const bool poor =
+        !lane.works() || lane.fails_trials || (shunned && is_to_blame(lane, paths, striper));
     lane.poor_lead += poor ? 1 : -1;
     if (!spell_ends) continue;
     OriginChannel& channel = *lane.current;
