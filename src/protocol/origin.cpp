@@ -166,7 +166,7 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
-    probation_.handle_work(now);
+    probation().handle_work(now);
     pace_lanes(now);
     set_deadline(now);
     tend_lanes(now);
@@ -411,7 +411,7 @@ void Origin::trim() {
   if (idle()) {
     dialer_.trim();
     streams_.close_all();
-    probation_.trim();
+    probation().trim();
     paths_.trim();
     room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
   }

@@ -418,6 +418,7 @@ class Origin {
   [[nodiscard]] std::size_t bundle_limit(const OriginChannel& channel, Sequence next) const;
 
   // origin_probation.cpp: the bench, and trials.
+  [[nodiscard]] Probation probation() { return {paths_, tuning_, probation_}; }
   void choose_bench(Instant now);
   [[nodiscard]] Range puts_to_copy(std::size_t most_bytes) const;
   void invite_to_trial();
@@ -468,7 +469,7 @@ class Origin {
   SilenceClock clock_;
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
-  Probation probation_{paths_, tuning_};
+  Probation::State probation_;
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
   Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};

@@ -5,15 +5,15 @@
 namespace stile::protocol {
 
 void Origin::heed_record(LaneId lane, const LaneRecord& record, Instant now) {
-  if (raw(lane) < paths_.lanes().size() && is_at_work()) probation_.adopt(lane, record, now);
+  if (raw(lane) < paths_.lanes().size() && is_at_work()) probation().adopt(lane, record, now);
 }
 
 std::optional<std::pair<LaneId, LaneFinding>> Origin::poll_finding() {
-  return probation_.poll_finding();
+  return probation().poll_finding();
 }
 
 void Origin::choose_bench(Instant now) {
-  probation_.choose_bench(way_, is_waiting() ? now - stuck_since() : 0ns, now);
+  probation().choose_bench(way_, is_waiting() ? now - stuck_since() : 0ns, now);
 }
 
 // Some that have left, and whose turn has come. An early one would only be parked.
@@ -32,14 +32,14 @@ Range Origin::puts_to_copy(std::size_t most_bytes) const {
 }
 
 void Origin::invite_to_trial() {
-  OriginChannel* const channel = probation_.due_for_trial();
+  OriginChannel* const channel = probation().due_for_trial();
   if (channel != nullptr && !puts_to_copy(1).empty()) paths_.wake(*channel);
 }
 
 // It is no flight: it takes nothing of the window, and is not sent again if it is lost.
 bool Origin::compose_trial(OriginChannel& channel, Instant now) {
-  if (&channel != probation_.due_for_trial()) return false;
-  const Range puts = puts_to_copy(probation_.trial_bytes(channel));
+  if (&channel != probation().due_for_trial()) return false;
+  const Range puts = puts_to_copy(probation().trial_bytes(channel));
   if (puts.empty()) return false;
   STILE_RARE("probation: a lane is tried with copies");
   channel.output.begin_bundle(/*retransmit=*/true, /*lend=*/false);
@@ -62,7 +62,7 @@ bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   paths_[channel].sent_bytes += bytes;
   counters_.reissued_bytes += bytes;
   counters_.reissued_operations += puts.size();
-  probation_.begin_trial(channel, bytes, now);
+  probation().begin_trial(channel, bytes, now);
   return true;
 }
 

@@ -47,7 +47,7 @@ void Origin::end_read(OriginChannel& channel, std::size_t count, Instant now) {
 
 void Origin::hedge(OriginChannel& channel, Instant now) {
   if (!channel.flights.empty()) ++counters_.hedges;
-  probation_.handle_hedge(channel, now);
+  probation().handle_hedge(channel, now);
   detector_.hedge(channel, now);
   if (!channel.is_extra()) streams_.close_those_of(channel.lane);
   choose_bench(now);
@@ -120,7 +120,7 @@ void Origin::take_frames(OriginChannel& channel, Instant now) {
   choose_bench(now);
   follow_up(&channel);
   if (queue_.waiting()) return;
-  probation_.handle_idle(probe_timeout(), now);
+  probation().handle_idle(probe_timeout(), now);
   dialer_.handle_idle(now);
   confirm_loans(now);
 }
@@ -200,7 +200,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   }
   channel.arrivals = SilenceClock::Arrivals(now);
   dialer_.handle_welcome(channel, *welcome, now);
-  if (channel.is_up()) probation_.handle_answer(channel, now);
+  if (channel.is_up()) probation().handle_answer(channel, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting() &&
       grace_ == 0ns)
@@ -259,8 +259,8 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   clock_.handle_round_trip(probed_at);
   clock_.handle_report(report.clock, ack.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
-  probation_.handle_report(now);
-  if (report.answers_probe) probation_.handle_answer(channel, now);
+  probation().handle_report(now);
+  if (report.answers_probe) probation().handle_answer(channel, now);
   if (report.answers_probe) dialer_.choose_carriers(now);
   // A trial begins with a probe. On long lanes, the next would be due when that is answered.
   if (queue_.waiting() || !report.answers_probe) begin_trials(paths_, tuning_, Direction::out, now);

@@ -13,7 +13,7 @@ Total& grown_to(std::vector<Total>& totals, std::size_t lane) {
 
 std::uint64_t Partners::uncounted_bytes(const protocol::Origin& origin, std::size_t lane) const {
   return origin.sent_bytes(protocol::LaneId{static_cast<std::uint8_t>(lane)}) -
-         (lane < counted_.size() ? counted_[lane].of_lane : 0);
+         (counted_ ? counted_->at(lane).of_lane : 0);
 }
 
 void Partners::update(std::span<const ports::Partner> pairing, const protocol::Origin& origin) {
@@ -23,9 +23,9 @@ void Partners::update(std::span<const ports::Partner> pairing, const protocol::O
     const std::uint64_t bytes =
         lane.partner && lane.partner != pairing[at] ? uncounted_bytes(origin, at) : 0;
     if (bytes > 0) {
-      grown_to(counted_, std::max<std::size_t>(at, *lane.partner));
-      counted_[*lane.partner].of_own_lane += bytes;
-      counted_[at].of_lane += bytes;
+      if (!counted_) counted_ = std::make_unique<decltype(counted_)::element_type>();
+      counted_->at(*lane.partner).of_own_lane += bytes;
+      counted_->at(at).of_lane += bytes;
     }
     lane.partner = pairing[at];
   }
@@ -41,8 +41,8 @@ std::bitset<kMaxLanes + 1> Partners::in_use() const {
 
 void Partners::add_sent_bytes(const protocol::Origin& origin,
                               std::vector<LaneTotals>& totals) const {
-  for (std::size_t own = 0; own < counted_.size(); ++own) {
-    if (const std::uint64_t bytes = counted_[own].of_own_lane)
+  for (std::size_t own = 0; counted_ && own < counted_->size(); ++own) {
+    if (const std::uint64_t bytes = counted_->at(own).of_own_lane)
       grown_to(totals, own).sent_bytes += bytes;
   }
   for (std::size_t at = 0; at < lanes_.size(); ++at) {

@@ -2,8 +2,10 @@
 // numbers its lanes as its peer does; faults, logs and totals go by our numbers.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -54,7 +56,7 @@ class Partners {
                                               std::size_t lane) const;
 
   std::vector<Lane> lanes_;
-  std::vector<Counted> counted_;  // By either number. Usually empty.
+  std::unique_ptr<std::array<Counted, kMaxLanes + 1>> counted_;  // By either number. Usually null.
 };
 
 }  // namespace stile::node

@@ -15,11 +15,7 @@ class DeliveryTimes {
   [[nodiscard]] Instant kept_pace_at() const { return kept_pace_at_; }
   /// When the latest thing that it has delivered had left.
   [[nodiscard]] Instant latest_sent_at() const { return latest_sent_at_; }
-  /// While bytes have waited for it: how much longer they took than at a poor lane's rate.
-  [[nodiscard]] Duration shortfall() const { return shortfall_; }
 
-  void fall_short(Duration by) { shortfall_ = std::max(shortfall_ + by, Duration::zero()); }
-  void clear_shortfall() { shortfall_ = {}; }
   void note_reply(Instant now) { advanced_at_ = now; }
   /// A report says that the target had bytes from it then.
   void note_arrival(Instant at) { advanced_at_ = std::max(advanced_at_, at); }
@@ -41,7 +37,6 @@ class DeliveryTimes {
   Instant drained_at_{};
   Instant kept_pace_at_{};
   Instant latest_sent_at_{};
-  Duration shortfall_{};
 };
 
 }  // namespace stile::protocol

@@ -349,10 +349,9 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
     STILE_RARE("lanes: a lane shows its rate");
     estimator.observe_behind(delivered, elapsed, memory_bytes());
     if (!channel.is_silent()) estimator.rest(elapsed, now);
-    channel.delivery.fall_short(elapsed -
-                                paths_.others_rate(channel).time_for(kPoorFactor * delivered));
+    estimator.fall_short(elapsed - paths_.others_rate(channel).time_for(kPoorFactor * delivered));
   } else if (due <= arrived) {
-    channel.delivery.clear_shortfall();
+    estimator.clear_shortfall();
   }
 }
 

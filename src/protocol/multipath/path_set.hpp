@@ -39,13 +39,12 @@ struct Path {
 
   Generation generation = Generation::none;  ///< The last one dialled.
   [[no_unique_address]] Redials redials{};
-  std::uint8_t poor_spells = 0;  ///< In a row, as the SlowLaneAlarm has counted them.
+  std::uint8_t poor_spells : 2 = 0;  ///< In a row, as the SlowLaneAlarm has counted them.
+  bool benched : 1 = false;  ///< By Probation. It carries only if no other fabric lane will.
+  bool fails_trials : 1 = false;
   bool fallback = false;
   /// The peer no longer has this lane, or this extra stream is no longer wanted.
   bool gone = false;
-  // Probation's.
-  bool benched = false;  ///< It carries only if no other fabric lane will.
-  bool fails_trials = false;
 
   RateEstimator& operator[](Direction way) { return rates[raw(way)]; }
   const RateEstimator& operator[](Direction way) const { return rates[raw(way)]; }

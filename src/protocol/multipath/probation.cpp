@@ -66,12 +66,13 @@ void Probation::handle_hedge(const OriginChannel& channel, Instant now) {
 // It has fallen short by more than its part of a block could have saved.
 void Probation::handle_report(Instant now) {
   for (Path& path : paths_.all()) {
-    if (!path.works() || path.current->delivery.shortfall() == 0ns) continue;
-    OriginChannel& channel = *path.current;
+    RateEstimator& estimator = path[Direction::out];
+    if (!path.works() || estimator.shortfall() == 0ns) continue;
+    const OriginChannel& channel = *path.current;
     const Duration most = paths_.others_rate(channel).time_for(2 * tuning_.bundle_bytes) +
                           path.rtt.minimum() + 2 * tuning_.retransmit_after;
-    if (channel.delivery.shortfall() <= most) continue;
-    channel.delivery.clear_shortfall();
+    if (estimator.shortfall() <= most) continue;
+    estimator.clear_shortfall();
     if (is_own_fault(channel, now))
       note(channel.lane, {.kind = Kind::slow, .since = channel.owed_since()}, now);
   }

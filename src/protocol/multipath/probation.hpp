@@ -18,8 +18,21 @@
 namespace stile::protocol {
 
 class Probation {
+  struct Records;
+
  public:
-  Probation(PathSet& paths, const Tuning& tuning) : paths_(paths), tuning_(tuning) {}
+  /// All that an endpoint keeps of it. A node has thousands that are idle.
+  class State {
+    friend class Probation;
+    std::unique_ptr<Records> records_;
+    Instant work_began_at_{};
+  };
+
+  Probation(PathSet& paths, const Tuning& tuning, State& state)
+      : paths_(paths),
+        tuning_(tuning),
+        records_(state.records_),
+        work_began_at_(state.work_began_at_) {}
 
   /// What the node knows of that lane, which includes what poll_finding() has told it. Just before
   /// work begins to wait.
@@ -75,8 +88,8 @@ class Probation {
 
   PathSet& paths_;
   const Tuning& tuning_;
-  std::unique_ptr<Records> records_;
-  Instant work_began_at_{};
+  std::unique_ptr<Records>& records_;
+  Instant& work_began_at_;
 };
 
 }  // namespace stile::protocol

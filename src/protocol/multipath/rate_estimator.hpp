@@ -56,6 +56,13 @@ class RateEstimator {
                       : std::max(rate_, mean_with(bytes, time, memory_bytes));
   }
 
+  /// While bytes have waited for it: how much longer they took than at a poor lane's rate.
+  [[nodiscard]] Duration shortfall() const { return shortfall_; }
+  void fall_short(Duration by) {
+    shortfall_ = std::chrono::floor<Span>(std::clamp<Duration>(shortfall_ + by, {}, Span::max()));
+  }
+  void clear_shortfall() { shortfall_ = {}; }
+
   void observe_at_most(Rate rate) { rate_ = std::min(rate_, rate); }
 
   void presume_fast() { rate_ = kFastestLane; }
@@ -85,6 +92,7 @@ class RateEstimator {
   }
 
  private:
+  using Span = std::chrono::duration<std::uint16_t, std::ratio<1, 100'000>>;
   static constexpr int kLead = 6;
 
   [[nodiscard]] Rate mean_with(std::size_t bytes, Duration time, std::size_t memory_bytes) const {
@@ -96,7 +104,8 @@ class RateEstimator {
   Rate proven_{0};
   Instant trial_at_{};
   bool on_trial_ = false;
-  std::int8_t lead_ = 0;                // Of reads that found plenty, over the others.
+  std::int8_t lead_ = 0;  // Of reads that found plenty, over the others.
+  Span shortfall_{};
   std::uint32_t queued_kib_per_s_ = 0;  // What it delivered when bytes last waited for it.
 };
 

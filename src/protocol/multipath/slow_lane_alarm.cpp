@@ -66,7 +66,7 @@ void SlowLaneAlarm::observe_block(PathSet& paths, const Striper& striper, std::s
       // One that loses packets looks sound between losses. Only work clears its name.
       if (2 * spell_bytes(lane) >= even_bytes || lane.poor_spells < 2) lane.poor_spells = 0;
     } else if (alive) {
-      lane.poor_spells = std::min<std::uint8_t>(lane.poor_spells + 1, 2);
+      lane.poor_spells = lane.poor_spells == 0 ? 1 : 2;
     }
     const bool slow = lane.poor_spells == 2 && alive;
     STILE_RARE_IF(slow, "lanes: a lane is called slow");
