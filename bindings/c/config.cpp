@@ -102,6 +102,10 @@ stile_status stile_config_set_max_queue_pairs(stile_config* config, size_t queue
   return set(config, &Config::max_queue_pairs, queue_pairs);
 }
 
+stile_status stile_config_set_movers(stile_config* config, bool movers) {
+  return set(config, &Config::movers, movers);
+}
+
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key) {
   return guard({config}, [&] {
     config->config.key_file.clear();

@@ -115,6 +115,7 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
   if (setting.key == "key_file") return read_key(setting, directory, config);
   if (setting.key == "insecure") return setting.read(config.insecure);
   if (setting.key == "encrypt") return setting.read(config.encrypt);
+  if (setting.key == "movers") return setting.read(config.movers);
   if (setting.key == "ports") return setting.read(config.ports);
   if (setting.key == "cards") return setting.read(config.cards);
   if (setting.key == "io_threads") return setting.read_count(config.io_threads);
@@ -129,7 +130,7 @@ Status read_setting(const Setting& setting, const std::filesystem::path& directo
     return setting.value.is_table() ? Status{} : setting.must_be("a table");
   return setting.unknown(
       "key_file, insecure, encrypt, io_threads, busy_poll_us, streams, zero_copy, queue_depth, "
-      "max_connections, max_queue_pairs, ports, cards, [[lane]], [agent] and [mooncake]");
+      "max_connections, max_queue_pairs, movers, ports, cards, [[lane]], [agent] and [mooncake]");
 }
 
 Result<Config> parse_over(std::string_view toml, const std::filesystem::path& directory,

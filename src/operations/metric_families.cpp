@@ -44,6 +44,8 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::hedges, "Times that a lane's work was sent again while its connection lived."},
     {&Counters::hedges_refused, nullptr},
     {&Counters::streams_opened, "Extra connections that were opened to put more cores on a train."},
+    {&Counters::referenced_bytes, "Payload offered for a peer to read from this node's memory."},
+    {&Counters::pulled_bytes, "Payload that this node read from a peer's memory."},
 });
 static_assert(std::ranges::equal(kCounterHelp, kCounterFields, {}, &CounterHelp::member,
                                  &CounterField::member),

@@ -42,6 +42,7 @@ TEST(null_in_place_of_an_object_or_a_text_is_refused) {
   NEEDS(stile_config_set_encrypt, NULL, true);
   NEEDS(stile_config_set_lane_rdma, NULL, 0, "auto");
   NEEDS(stile_config_set_max_queue_pairs, NULL, 1);
+  NEEDS(stile_config_set_movers, NULL, false);
   NEEDS(stile_config_set_ports, NULL, "");
   NEEDS(stile_config_set_cards, NULL, "");
   NEEDS(stile_config_set_key_file, NULL, "key");

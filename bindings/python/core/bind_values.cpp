@@ -80,6 +80,7 @@ void bind_config(py::module_& module) {
       .def_readwrite("queue_depth", &Config::queue_depth)
       .def_readwrite("max_connections", &Config::max_connections)
       .def_readwrite("max_queue_pairs", &Config::max_queue_pairs)
+      .def_readwrite("movers", &Config::movers)
       .def_property(
           "key",
           [](const Config& self) {

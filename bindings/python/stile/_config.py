@@ -23,6 +23,7 @@ _PLAIN_SETTINGS = (
     "queue_depth",
     "max_connections",
     "max_queue_pairs",
+    "movers",
     "ports",
     "cards",
 )
@@ -103,6 +104,9 @@ class Config:
     outstanding, besides one batch that is longer than that. With a key, fallback lanes beyond
     loopback are encrypted; with `encrypt`, all lanes are.
 
+    With `movers`, a peer of the same user on this host reads long puts and gets straight from this
+    process's memory.
+
     Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
 
     A `key_file` has a key on each line. The node dials with the first, accepts them all, and
@@ -122,6 +126,7 @@ class Config:
     queue_depth: int = _DEFAULTS.queue_depth
     max_connections: int = _DEFAULTS.max_connections
     max_queue_pairs: int = _DEFAULTS.max_queue_pairs
+    movers: bool = _DEFAULTS.movers
     ports: str = ""
     cards: str = ""
 

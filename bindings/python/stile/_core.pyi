@@ -75,6 +75,7 @@ class Config(metaclass=_Bound):
     queue_depth: int
     max_connections: int
     max_queue_pairs: int
+    movers: bool
     def __init__(self) -> None: ...
     def note_key_is_from_file(self) -> None: ...
     @staticmethod

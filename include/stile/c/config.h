@@ -50,6 +50,9 @@ stile_status stile_config_set_lane_cores(stile_config* config, size_t lane, cons
 stile_status stile_config_set_lane_rdma(stile_config* config, size_t lane, const char* device);
 /// Beyond so many RDMA connections, further ones use TCP.
 stile_status stile_config_set_max_queue_pairs(stile_config* config, size_t queue_pairs);
+/// Whether a peer on this host may read payload straight from this process's memory
+/// (docs/same-host.md). By default it may.
+stile_status stile_config_set_movers(stile_config* config, bool movers);
 
 /// It takes the place of any key file. NULL removes both.
 stile_status stile_config_set_key(stile_config* config, const stile_cluster_key* key);
