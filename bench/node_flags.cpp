@@ -20,6 +20,9 @@ void add_node_flags(CLI::App& command, Config& settings) {
           "--no-key", [&settings] { settings.key.reset(); },
           "For comparison: no cluster key, so checksums in place of signatures")
       ->excludes(key);
+  settings.movers = false;
+  command.add_flag("--movers", settings.movers,
+                   "Let nodes on one host read each other's memory, and not send by their lanes");
   command.add_flag("--encrypt", settings.encrypt, "Encrypt every lane")->excludes("--no-key");
   command
       .add_option("--streams", settings.streams,

@@ -82,6 +82,7 @@ Info find_stile(const Workload& workload) {
   std::string settings =
       fmt::format("io_threads = {}\nbusy_poll_us = {}\nstreams = {}\n", workload.threads,
                   workload.busy_poll ? 10'000 : 0, workload.settings.streams);
+  if (!workload.settings.movers) settings += "movers = false\n";
   if (workload.settings.encrypt) settings += "encrypt = true\n";
   if (const auto& key = workload.settings.key) {
     const std::string digits = fmt::format("{:02x}", fmt::join(key->bytes, ""));

@@ -141,6 +141,16 @@ IoResult FaultySocket::read(std::span<const MutableBytes> into) {
   return got;
 }
 
+// One that does not fit in what a fault lets pass uses that up, as the start of its bytes would.
+bool FaultySocket::admit_pull(std::size_t bytes) {
+  if (service() != 0 || received_.severed) return false;
+  const std::size_t passed = std::min(bytes, received_.allowance());
+  received_.passed(passed);
+  if (received_.shut()) deaf_ = true;
+  if (passed < bytes && received_.dropping()) sever(received_);
+  return passed == bytes;
+}
+
 IoResult FaultySocket::receive(std::span<const MutableBytes> into, std::size_t limit) {
   if (!carrier_) return socket_.read(into, limit);
   const IoResult got = carrier_->read(into, limit);

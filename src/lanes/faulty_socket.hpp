@@ -52,6 +52,10 @@ class FaultySocket {
   [[nodiscard]] IoResult read(std::span<const MutableBytes> into);
   [[nodiscard]] IoResult write(std::span<const Bytes> from, Sending how = Sending::copy);
 
+  [[nodiscard]] bool has_faults() const { return sent_.faulty() || received_.faulty(); }
+  /// For payload that a mover is to bring in beside the socket. False if a fault is in its way.
+  [[nodiscard]] bool admit_pull(std::size_t bytes);
+
   /// Narrows or widens what the user wants to what there is any point in. The result is
   /// for the socket; a carrier is told the rest.
   [[nodiscard]] Interest filter(Interest wanted) const;

@@ -22,6 +22,7 @@ constexpr char kAcceptorLabel = 'A';
 constexpr char kVoucherLabel = 'V';
 constexpr char kSecretLabel = 'S';
 constexpr char kRecordsLabel = 'K';
+constexpr char kMoversLabel = 'M';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
 
@@ -158,6 +159,17 @@ void Handshake::offer(LinkKind kind) {
   Share& share = our_share();
   share.offer.link_kinds |= bit_of(kind);
   share.checksum = checksum_of(share);
+}
+
+void Handshake::offer_movers() {
+  Share& share = our_share();
+  share.offer.features |= kMovers;
+  share.checksum = checksum_of(share);
+}
+
+std::optional<Handshake::Mac> Handshake::mover_binding() const {
+  if ((terms_.features & kMovers) == 0) return std::nullopt;
+  return hmac(secret_, {bytes_of(kMoversLabel), bytes_of(reply_.response.mac)});
 }
 
 void Handshake::set_link(const LinkParameters& parameters) {
@@ -347,7 +359,8 @@ Answerer Handshake::answerer() const {
           .outgrown = verdict_->outgrown != 0,
           .has_claim = reply_.response.claim != kNoName,
           .absent_lanes = verdict_->absent_lanes,
-          .is_port_chosen = verdict_->is_port_chosen != 0};
+          .is_port_chosen = verdict_->is_port_chosen != 0,
+          .mover_binding = mover_binding()};
 }
 
 // HKDF's first step, with the cluster key for its salt. Both nonces make it this connection's

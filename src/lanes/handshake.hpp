@@ -67,6 +67,7 @@ struct Answerer {
   unsigned absent_lanes = 0;  ///< A bit for each whose IP address is not on its machine.
   /// The port that was dialled was chosen for it, so it is there by chance and by nobody's wish.
   bool is_port_chosen = false;
+  std::optional<std::array<std::uint8_t, 32>> mover_binding{};  ///< As the Handshake's.
 };
 
 class Handshake {
@@ -157,6 +158,8 @@ class Handshake {
   /// Before any byte has moved. If both ends offer it, the handshake stops to await its parameters:
   /// an acceptor's only once the dialler has shown the key, and peer_link() is known.
   void offer(LinkKind kind);
+  /// Likewise, for this connection alone.
+  void offer_movers();
   [[nodiscard]] bool awaits_link() const { return step_ == Step::link; }
   void set_link(const LinkParameters& parameters);
 
@@ -201,6 +204,9 @@ class Handshake {
   }
   /// Once admitted: the other end has proved that this is its own.
   [[nodiscard]] const PublicKey& peer_key() const { return their_share().key; }
+
+  /// Once admitted, if both ends have offered movers: a secret that only they have.
+  [[nodiscard]] std::optional<Mac> mover_binding() const;
 
   /// For an acceptor: the dialler's opening was made by someone who has the cluster key.
   [[nodiscard]] bool vouched_for() const { return vouched_for_; }

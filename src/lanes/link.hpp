@@ -27,6 +27,8 @@ class Link {
   /// Before the first service(): if the other end offers the same kind, and both can set it up,
   /// a carrier from this port moves the bytes. The arguments are as for CarrierPort::open().
   void offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wake wake);
+  /// Likewise, as the Handshake's.
+  void offer_movers() { handshake_->offer_movers(); }
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
@@ -112,11 +114,13 @@ class Link {
   [[nodiscard]] const PublicKey& dialler_key() const { return handshake_->peer_key(); }
   [[nodiscard]] Address dialler_address() const { return handshake_->dialler_address(); }
   [[nodiscard]] std::uint64_t features() const { return handshake_->terms().features; }
+  [[nodiscard]] auto mover_binding() const { return handshake_->mover_binding(); }
   void forget_dialler_key() { keeps_dialler_key_ = false; }
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   void identify(const Path& path) { stream_.identify(path); }
   [[nodiscard]] bool take_release() { return stream_.take_release(); }
+  [[nodiscard]] bool admit_pull(std::size_t bytes) { return stream_.admit_pull(bytes); }
   [[nodiscard]] const FaultySocket& stream() const { return stream_; }
 
  private:

@@ -206,6 +206,10 @@ Result<Socket> Socket::listen_also_on(const std::string& device) const {
   });
 }
 
+void Socket::hang_up() const {
+  ::shutdown(fd(), SHUT_RDWR);
+}
+
 void Socket::stop_listening() const {
   if (descriptor_) ::shutdown(fd(), SHUT_RDWR);
 }

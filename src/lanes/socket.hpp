@@ -49,6 +49,8 @@ class Socket {
   [[nodiscard]] Result<Socket> listen_also_on(const std::string& device) const;
   /// Frees a listener's port at once. Closing does not, while a new child process has a copy.
   void stop_listening() const;
+  /// Tells the other end that it is over, ahead of closing it.
+  void hang_up() const;
   /// Another descriptor for the same socket.
   [[nodiscard]] Result<Socket> duplicate() const;
   /// Returns before the connection is made; a read tells how that went. With a `device`,

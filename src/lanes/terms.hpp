@@ -41,7 +41,8 @@ inline constexpr std::uint64_t kTellsChosenPorts = 1U << 2U;
 
 /// A feature: the origin understands a welcome that has wire::kPutOffUnwelcomed.
 inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
-/// Payload may go by reference (protocol/pulls.hpp). No node offers it yet.
+/// Payload may go by reference (protocol/pulls.hpp). It is offered where a mover may reach the
+/// peer.
 inline constexpr std::uint64_t kMovers = 1U << 1U;
 
 struct Offer {

@@ -1,5 +1,6 @@
 // Reads a peer's memory into ours, for one connection (docs/internals/movers.md). A mover knows no
-// protocol, and no call blocks. Its calls must not overlap.
+// protocol, and no call blocks. Its calls must not overlap, but for close() and stage(): a
+// revocation makes those, from any thread and at any time.
 //
 // It has one way to fail: it closes, and its connection with it. Every mover keeps three promises,
 // which tests/movers holds it to:
@@ -35,7 +36,7 @@ class Mover {
     open,  ///< The peer's mover can read what this one lends, and is open by the time it is told.
     closing,
     closed,
-    stuck,  ///< It cannot close, like a device that has hung.
+    stuck,  ///< Its device has kept it `closing` for two seconds. It may close yet.
   };
 
   virtual ~Mover() = default;
@@ -52,13 +53,13 @@ class Mover {
 
   /// How much more it would start now. It is not zero while it is open and has no pull.
   [[nodiscard]] virtual std::size_t window_bytes() const = 0;
-  /// Only while it is open. The reads may be made in any order, and stay valid until the pull has
+  /// Only once it has opened. The reads may be made in any order, and stay valid until the pull has
   /// ended. A mover that can keep a deadline writes nothing after `expires`, by CLOCK_BOOTTIME.
   virtual void start(PullId id, std::span<const Read> reads, Duration expires) = 0;
   /// Gives how many pulls have ended, in any order. A mover that copies by itself does so here.
   [[nodiscard]] virtual std::size_t poll(std::span<EndedPull> ended) = 0;
 
-  /// poll() need not tell of the pulls that this ends.
+  /// It goes on to `closed` with no other call. poll() need not tell of the pulls that this ends.
   virtual void close() noexcept = 0;
 };
 

@@ -15,13 +15,13 @@
 namespace stile::movers {
 namespace {
 
-using Role = SameHostMover::Role;
-
 constexpr std::size_t kMostSlices = 256;
+/// Shorter ones cost more to pin than to send (journal/same-host-mover.md).
+constexpr std::size_t kLeastSliceBytes = 32 << 10;
 
 // A pid that came by the wire could be any process's. So each end has an abstract socket, whose
 // name only this connection's two ends can have, and the other asks the kernel who owns it.
-sockaddr_un socket_name(const SameHostMover::Binding& binding, Role owner) {
+sockaddr_un socket_name(const Binding& binding, Role owner) {
   constexpr std::string_view kPrefix = "stile-mover-";
   std::array<std::uint8_t, 16> digest{};
   const auto role = static_cast<std::uint8_t>(owner);
@@ -70,20 +70,21 @@ bool land(Duration expires, Bytes from, std::byte* to) {
 /// What one system call reads.
 class SameHostMover::Batch {
  public:
-  Batch(pid_t peer, const Guard& guard, Duration expires, std::byte* scratch)
-      : peer_(peer), guard_(guard), expires_(expires), scratch_(scratch) {}
+  Batch(SameHostMover& mover, Duration expires, std::byte* scratch)
+      : mover_(mover), expires_(expires), scratch_(scratch) {}
 
   /// False if this, or anything before it, has failed.
   [[nodiscard]] bool add(const Read& read) {
     const Place from{std::bit_cast<std::byte*>(read.from.address), read.to.size(),
                      read.from.stride};
     for (std::size_t position = 0; position < from.size();) {
-      if ((count_ == kMostSlices || size_bytes_ == kScratchBytes) && !flush()) return false;
+      const bool is_full = sources_.is_full() || destinations_.is_full();
+      if ((is_full || size_bytes_ == kScratchBytes) && !flush()) return false;
       const MutableBytes source = from.slice_at(position);
       const MutableBytes to = read.to.slice_at(position);
       const std::size_t size = std::min({source.size(), to.size(), kScratchBytes - size_bytes_});
-      sources_.at(count_) = {source.data(), size};
-      destinations_.at(count_++) = to.data();
+      sources_.add(source.data(), size);
+      destinations_.add(to.data(), size);
       size_bytes_ += size;
       position += size;
     }
@@ -92,38 +93,72 @@ class SameHostMover::Batch {
 
   /// With nothing added, it only looks at the guard.
   [[nodiscard]] bool flush() {
-    const std::size_t count = std::exchange(count_, 0);
-    const std::size_t size_bytes = std::exchange(size_bytes_, 0);
-    std::uint64_t guard = 0;
-    const std::array into{iovec{scratch_, size_bytes}, iovec{&guard, sizeof guard}};
-    sources_.at(count) = {std::bit_cast<void*>(guard_.address), sizeof guard};
-    const ssize_t got =
-        ::process_vm_readv(peer_, into.data(), into.size(), sources_.data(), count + 1, 0);
-    if (got != static_cast<ssize_t>(size_bytes + sizeof guard) || guard != guard_.value)
-      return false;
-
-    bool ok = true;
-    const std::byte* from = scratch_;
-    for (std::size_t at = 0; ok && at < count; from += sources_.at(at++).iov_len)
-      ok = land(expires_, {from, sources_.at(at).iov_len}, destinations_.at(at));
-    std::atomic_thread_fence(std::memory_order_seq_cst);
+    const bool ok = fetch() && land_all();
+    sources_.count = destinations_.count = size_bytes_ = 0;
     return ok;
   }
 
  private:
-  const pid_t peer_;
-  const Guard guard_;
+  /// The kernel pins each by itself, so neighbours are made one.
+  struct Slices {
+    std::array<iovec, kMostSlices + 1> all;  // The last is for the guard.
+    std::size_t count = 0;
+
+    [[nodiscard]] bool is_full() const { return count == kMostSlices; }
+    void add(std::byte* start, std::size_t size) {
+      iovec* const last = count > 0 ? &all.at(count - 1) : nullptr;
+      const auto address = [](void* pointer) { return std::bit_cast<std::uintptr_t>(pointer); };
+      if (last != nullptr && address(last->iov_base) + last->iov_len == address(start)) {
+        last->iov_len += size;
+      } else {
+        all.at(count++) = {start, size};
+      }
+    }
+  };
+
+  [[nodiscard]] bool fetch() {
+    std::uint64_t guard = 0;
+    const std::array into{iovec{scratch_, size_bytes_}, iovec{&guard, sizeof guard}};
+    sources_.all.at(sources_.count) = {std::bit_cast<void*>(mover_.peers_guard_.address),
+                                       sizeof guard};
+    const ssize_t got = ::process_vm_readv(mover_.peer_, into.data(), into.size(),
+                                           sources_.all.data(), sources_.count + 1, 0);
+    return got == static_cast<ssize_t>(size_bytes_ + sizeof guard) &&
+           guard == mover_.peers_guard_.value;
+  }
+
+  // Closing waits only for this, and not for a fetch, which may be waiting for a page of the
+  // peer's.
+  [[nodiscard]] bool land_all() {
+    mover_.is_landing_ = true;
+    bool ok = mover_.guard_ != 0;
+    const std::byte* from = scratch_;
+    for (const iovec& to : std::span(destinations_.all).first(destinations_.count)) {
+      ok = ok && land(expires_, {from, to.iov_len}, static_cast<std::byte*>(to.iov_base));
+      from += to.iov_len;
+    }
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    mover_.is_landing_ = false;
+    return ok;
+  }
+
+  SameHostMover& mover_;
   const Duration expires_;
   std::byte* const scratch_;
-  std::array<iovec, kMostSlices + 1> sources_{};
-  std::array<std::byte*, kMostSlices> destinations_{};
-  std::size_t count_ = 0;
+  Slices sources_{};
+  Slices destinations_{};
   std::size_t size_bytes_ = 0;
 };
 
-SameHostMover::SameHostMover(Role role, const Binding& binding, ScratchOwner& scratch_owner)
-    : role_(role), binding_(binding), scratch_owner_(scratch_owner), guard_(draw_guard()) {
+SameHostMover::SameHostMover(Role role, const Binding& binding, Owner& owner)
+    : role_(role), binding_(binding), owner_(owner), guard_(draw_guard()) {
   if (role == Role::dialler) offer();
+}
+
+// A landing that is slow has met a slow page, which is waited for as under any other copy.
+Mover::Stage SameHostMover::stage() const {
+  if (guard_ != 0) return has_met_ ? Stage::open : Stage::joining;
+  return is_landing_ ? Stage::closing : Stage::closed;
 }
 
 // Without the socket the peer will decline, which costs only speed.
@@ -143,7 +178,7 @@ bool SameHostMover::meet(const Guard& peers) {
   if (peers.value == 0) return false;
   peer_ = owner_of(socket_name(binding_, role_ == Role::dialler ? Role::listener : Role::dialler));
   peers_guard_ = peers;
-  return peer_ != 0 && Batch(peer_, peers, Duration::max(), nullptr).flush();
+  return peer_ != 0 && Batch(*this, Duration::max(), nullptr).flush();
 }
 
 Bytes SameHostMover::take_message() {
@@ -159,25 +194,25 @@ Status SameHostMover::handle_message(Bytes message) {
   Guard peers;
   if (message.size() != sizeof peers || ++messages_heard_ > (role_ == Role::dialler ? 1 : 2))
     return fail(Errc::invalid_argument, "the peer's mover sent a message that makes no sense");
-  if (stage_ == Stage::closed) return {};
+  if (guard_ == 0) return {};
   std::memcpy(&peers, message.data(), sizeof peers);
   socket_ = {};
   if (messages_heard_ > 1) return {};
   unsent_ = Guard();
   if (!meet(peers)) return {};
-  stage_ = Stage::open;
+  has_met_ = true;
   if (role_ == Role::listener) offer();
   return {};
 }
 
 std::optional<Reference> SameHostMover::lend(const Place& source) {
-  if (stage_ != Stage::open) return std::nullopt;
+  if (stage() != Stage::open) return std::nullopt;
   return Reference{.address = std::bit_cast<std::uint64_t>(source.start), .stride = source.stride};
 }
 
-// It copies on its caller's thread, so a second pull would only queue.
+// It copies on its caller's thread, which has others to serve.
 std::size_t SameHostMover::window_bytes() const {
-  return stage_ == Stage::open && jobs_.empty() ? 4 * kScratchBytes : 0;
+  return stage() == Stage::open && jobs_.empty() ? 4 * kScratchBytes : 0;
 }
 
 void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expires) {
@@ -185,23 +220,27 @@ void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expir
 }
 
 std::size_t SameHostMover::poll(std::span<EndedPull> ended) {
-  if (jobs_.empty() || ended.empty()) return 0;
-  const Job job = jobs_.front();
-  Batch batch(peer_, peers_guard_, job.expires, scratch_owner_.scratch().data());
-  const bool ok =
-      std::ranges::all_of(job.reads, [&](const Read& each) { return batch.add(each); }) &&
-      batch.flush();
-  jobs_.pop_front();
-  ended.front() = {job.id, ok};
-  return 1;
+  std::size_t count = 0;
+  for (; count < ended.size() && !jobs_.empty(); jobs_.erase(jobs_.begin())) {
+    const Job& job = jobs_.front();
+    Batch batch(*this, job.expires, owner_.scratch().data());
+    const auto add = [&](const Read& each) { return batch.add(each); };
+    ended[count++] = {job.id, guard_ != 0 && std::ranges::all_of(job.reads, add) && batch.flush()};
+  }
+  return count;
 }
 
 void SameHostMover::close() noexcept {
   guard_.exchange(0);  // A full barrier: no later write to a source is seen before it.
-  stage_ = Stage::closed;
-  jobs_.clear();
-  unsent_.reset();
-  socket_ = {};
+}
+
+bool SameHost::suits(const Place& place) const {
+  static const std::size_t least = getenv("LEAST") ? atoi(getenv("LEAST")) : kLeastSliceBytes;
+  return (place.stride ? place.stride.slice_bytes : place.size()) >= least;
+}
+
+std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
+  return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner);
 }
 
 }  // namespace stile::movers

@@ -6,12 +6,11 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <atomic>
 #include <cstdint>
-#include <deque>
+#include <vector>
 
-#include "movers/mover.hpp"
+#include "movers/kind.hpp"
 #include "os/file.hpp"
 
 namespace stile::movers {
@@ -19,29 +18,13 @@ namespace stile::movers {
 /// If either end cannot read the other, the dialler stays `joining`, and so keeps to bytes.
 class SameHostMover final : public Mover {
  public:
-  enum class Role : std::uint8_t { dialler, listener };
-  /// The same at both ends of one connection. Nobody can make it the same for another.
-  using Binding = std::array<std::uint8_t, 32>;
-
-  /// It stays in a core's cache.
-  static constexpr std::size_t kScratchBytes = 256 << 10;
-  /// A node has thousands of movers, and only those that are inside poll() need a buffer.
-  class ScratchOwner {
-   public:
-    /// The calling thread's, until poll() returns.
-    [[nodiscard]] virtual std::span<std::byte, kScratchBytes> scratch() = 0;
-
-   protected:
-    ~ScratchOwner() = default;
-  };
-
   /// The dialler's has its first message at once.
-  SameHostMover(Role role, const Binding& binding, ScratchOwner& scratch_owner);
+  SameHostMover(Role role, const Binding& binding, Owner& owner);
   SameHostMover(const SameHostMover&) = delete;
   SameHostMover& operator=(const SameHostMover&) = delete;
   ~SameHostMover() override { close(); }
 
-  [[nodiscard]] Stage stage() const override { return stage_; }
+  [[nodiscard]] Stage stage() const override;
   [[nodiscard]] Bytes take_message() override;
   [[nodiscard]] Status handle_message(Bytes message) override;
   [[nodiscard]] std::optional<Reference> lend(const Place& source) override;
@@ -68,16 +51,30 @@ class SameHostMover final : public Mover {
 
   const Role role_;
   const Binding binding_;
-  ScratchOwner& scratch_owner_;
-  Stage stage_ = Stage::joining;
+  Owner& owner_;
+  std::atomic<bool> has_met_{false};
+  // It is closed when the guard is zero. A landing is announced before the guard is looked at, so
+  // either it does not begin, or stage() sees it.
   std::atomic<std::uint64_t> guard_;
+  std::atomic<bool> is_landing_{false};
   os::File socket_;  // Until the peer has asked the kernel whose it is.
   std::optional<Guard> unsent_;
   Guard sent_;
   unsigned messages_heard_ = 0;
   pid_t peer_ = 0;
   Guard peers_guard_;
-  std::deque<Job> jobs_;
+  std::vector<Job> jobs_;
+};
+
+class SameHost final : public Kind {
+ public:
+  [[nodiscard]] Number number() const override { return Number::same_host; }
+  [[nodiscard]] bool reaches(unsigned /*lane*/, bool may_share_host) const override {
+    return may_share_host;
+  }
+  [[nodiscard]] bool reaches_devices() const override { return false; }
+  [[nodiscard]] bool suits(const Place& place) const override;
+  [[nodiscard]] std::unique_ptr<Mover> make(const Setting& setting) const override;
 };
 
 }  // namespace stile::movers

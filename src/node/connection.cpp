@@ -6,9 +6,14 @@
 #include <cmath>
 #include <utility>
 
+#include "node/movers/mover_driver.hpp"
 #include "protocol/wire.hpp"
 
 namespace stile::node {
+
+Connection::Connection(Context& context) : context_(context) {}
+
+Connection::~Connection() = default;
 
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
@@ -43,10 +48,11 @@ Task::Next Connection::run(std::uint32_t events) {
       if (now >= trim_at_) {
         trim();
         link_->trim();
+        if (mover_) mover_->trim();
         trim_at_ = kNever;
         next.move = Move::home;
       }
-      next.at = std::min(interest.until, trim_at_);
+      next.at = std::min({interest.until, turn.pulls_due, trim_at_});
       return next;
     }
   }
@@ -60,14 +66,46 @@ Task::Next Connection::handle_no_memory() noexcept {
 }
 
 Task::Next Connection::hang_up() {
-  hanging_up_ = detached_ = true;
+  hanging_up_ = true;
+  if (!close_mover()) return {.at = clock_now() + std::chrono::milliseconds(1)};
+  detached_ = true;
   try {
     detach();
   } catch (const HeldUp&) {
     detached_ = false;
     throw;
   }
+  mover_.reset();
   return linger(0);
+}
+
+// The channel keeps its buffers and pins until this is true. Its work moves on meanwhile.
+bool Connection::close_mover() {
+  const MoverDriver::Stage stage = mover_ ? mover_->close() : MoverDriver::Stage::closed;
+  if (stage == MoverDriver::Stage::closed) return true;
+  if (stage == told_stage_) return false;
+  unwatch();
+  if (!link_->stream().must_linger()) link_->stream().socket().hang_up();
+  handle_closing_mover(stage == MoverDriver::Stage::stuck);
+  told_stage_ = stage;
+  return false;
+}
+
+const movers::Kind* Connection::mover_kind(const SocketAddress& remote) const {
+  const bool may_share_host = remote.is_loopback() || context_.ports.states()->host.has(remote);
+  return context_.movers.kind_for(link_->stream().path().lane, may_share_host);
+}
+
+void Connection::offer_movers(const SocketAddress& remote) {
+  if (mover_kind(remote) != nullptr) link_->offer_movers();
+}
+
+bool Connection::adopt_mover(const SocketAddress& remote, movers::Role role,
+                             const movers::Binding& binding) {
+  const movers::Kind* const kind = mover_kind(remote);
+  if (kind != nullptr)
+    mover_ = std::make_unique<MoverDriver>(context_, *this, *link_, *kind, role, binding);
+  return kind != nullptr;
 }
 
 void Connection::offer_rdma() {

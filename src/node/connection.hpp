@@ -2,6 +2,7 @@
 // memory back when it is idle, and hanging up.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "lanes/link.hpp"
@@ -10,8 +11,12 @@
 
 namespace stile::node {
 
+class MoverDriver;
+
 class Connection : public Task {
  public:
+  ~Connection() override;
+
   Next run(std::uint32_t events) final;
   /// The link may be in the middle of anything, so it is given up.
   Next handle_no_memory() noexcept final;
@@ -33,6 +38,7 @@ class Connection : public Task {
     bool must_knock = false;  ///< At the peer's fallbacks, once no lock is held.
     std::size_t bytes = 0;    ///< Read and written.
     lanes::Interest interest{};
+    Instant pulls_due = kNever;
     // As in Task::Next.
     Move move = Move::stay;
     bool extra = false;
@@ -40,7 +46,7 @@ class Connection : public Task {
     std::size_t bulk_bytes = 0;
   };
 
-  explicit Connection(Context& context) : context_(context) {}
+  explicit Connection(Context& context);
 
   /// Moves what bytes it can. If there is no link yet, it makes one, ends, or waits to be woken.
   virtual Turn take_turn(std::uint32_t events) = 0;
@@ -49,12 +55,19 @@ class Connection : public Task {
   /// Called once, when the link has failed, memory has run out or a turn has said that it
   /// is over. Even if it throws, it has let go of everything. But after HeldUp it is called again.
   virtual void detach() = 0;
+  /// Ahead of detach(), if that has to wait for the mover. Again if the mover then gets stuck.
+  virtual void handle_closing_mover(bool is_stuck) = 0;
   virtual void trim() = 0;
   /// It was given up before it had connected, so its handshake is not to begin.
   [[nodiscard]] virtual bool is_cancelled() { return false; }
 
   /// For a new link, if its lane has RDMA.
   void offer_rdma();
+  /// Likewise, if any kind may reach that address.
+  void offer_movers(const SocketAddress& remote);
+  /// If both ends have. A port's change may have left it with no kind since, and then it is false.
+  [[nodiscard]] bool adopt_mover(const SocketAddress& remote, movers::Role role,
+                                 const movers::Binding& binding);
 
   /// Counts and tells that the link has failed for damage. With no lock held.
   void report_damage(LaneChange where) const;
@@ -70,17 +83,21 @@ class Connection : public Task {
 
   Context& context_;
   std::optional<lanes::Link> link_;
-  std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
+  std::optional<Spell> spell_;          ///< Empty if the link crosses no port of ours.
+  std::unique_ptr<MoverDriver> mover_;  ///< From an agreement on movers until detach().
 
  private:
   [[nodiscard]] bool await(const lanes::Interest& interest);
   [[nodiscard]] bool may_return_to_rdma();
+  [[nodiscard]] const movers::Kind* mover_kind(const SocketAddress& remote) const;
+  [[nodiscard]] bool close_mover();
   Next hang_up();
   Next linger(std::uint32_t events);
 
   bool hanging_up_ = false;
   bool detached_ = false;
   bool ran_out_of_memory_ = false;
+  movers::Mover::Stage told_stage_ = movers::Mover::Stage::open;
   Instant trim_at_ = kNever;
 };
 

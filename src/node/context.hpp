@@ -16,6 +16,7 @@
 #include "node/inbound/staging_area.hpp"
 #include "node/inbound/sweeper.hpp"
 #include "node/lane_news.hpp"
+#include "node/movers/movers.hpp"
 #include "node/peers/answer_delays.hpp"
 #include "node/peers/herald.hpp"
 #include "node/peers/peers.hpp"
@@ -59,6 +60,7 @@ struct Context {
   std::shared_ptr<Services> services = std::make_shared<Services>();
   std::shared_ptr<NotificationQueue> notifications = std::make_shared<NotificationQueue>();
   Devices devices;
+  Movers movers;
   lanes::FaultTable faults;
   LaneNews news;
   Peers peers;

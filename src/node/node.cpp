@@ -237,6 +237,7 @@ Snapshot Node::snapshot() const {
   context.roster.describe(snapshot);
   context.rdma.describe(snapshot);  // After the lanes' bytes, so that it has counted them all.
   snapshot.counters.allocation_failures = context.scheduler.allocation_failures();
+  context.movers.describe(snapshot.counters);
   context.news.describe(snapshot);
   core_->tally->describe(snapshot);
   return snapshot;

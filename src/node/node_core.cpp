@@ -158,6 +158,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
+  context.movers.start(config);
   const char* const admission = ::secure_getenv("STILE_ADMISSION");
   context.holds_work = admission != nullptr && std::string_view(admission) == "1";
   context.queue_depth = config.queue_depth;
@@ -198,6 +199,7 @@ NodeCore::~NodeCore() {
   // Closing an endpoint may have to wait for a thread to finish a write.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->devices.mute();
+  context->regions->recalls().stop_waking();
   context->rdma.stop_waking();
   context->scheduler.stop();
   context->rdma.clear();

@@ -119,6 +119,8 @@ class EndpointQueue {
   /// A hung device may yet finish a copy, so no reset that has not completed may say ok. True if
   /// the endpoint must now fail.
   [[nodiscard]] bool spoil_resets();
+  /// Whatever has failed from there on gives device_failed. It may be none.
+  void blame_device_from(Sequence first);
 
   // What the target says.
   void acknowledge(Range applied);

@@ -99,6 +99,13 @@ bool EndpointQueue::spoil_resets() {
   return first != Sequence::none;
 }
 
+void EndpointQueue::blame_device_from(Sequence first) {
+  for (Sequence at = std::max(first, head()); at < cut_end(); ++at) {
+    Errc& outcome = operations_[raw(at)].outcome;
+    if (outcome != Errc::ok) outcome = Errc::device_failed;
+  }
+}
+
 void Origin::handle_hung_get() noexcept {
   if (!queue_.spoil_resets()) return;
   if (!failure_) fail({.code = Errc::device_failed}, Errc::device_failed);

@@ -363,7 +363,8 @@ Sequence Origin::in_use() const {
   Sequence oldest = Sequence::none;
   for (const auto& each : paths_.channels()) {
     oldest = std::min(oldest, each->in_use.oldest());
-    if (each->references) oldest = std::min(oldest, each->references->in_use());
+    if (each->references && !each->references->is_stuck)
+      oldest = std::min(oldest, each->references->in_use());
   }
   return oldest;
 }

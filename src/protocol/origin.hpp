@@ -193,6 +193,7 @@ class Origin {
   [[nodiscard]] Instant pulls_due(const OriginChannel& channel) const;
   /// Its work goes to other lanes now, though handle_closed() has to wait for the mover.
   void handle_broken(OriginChannel& channel, Instant now);
+  void handle_stuck(OriginChannel& channel);
 
   /// Ahead of an end_read() of zero: bytes are arriving, though the driver has none to show yet.
   void handle_activity(OriginChannel& channel, Instant now);
@@ -434,6 +435,7 @@ class Origin {
   [[nodiscard]] bool compose_mover_message(OriginChannel& channel);
   [[nodiscard]] bool handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body);
   void recall_lent_puts();
+  [[nodiscard]] bool has_stuck_mover() const;
   void forget_references(const OriginReferences& references, Instant now);
   void ask_anew_for(Sequence get);
   void extend_doubt(Incarnation process, Instant now);

@@ -128,6 +128,26 @@ void Origin::handle_broken(OriginChannel& channel, Instant now) {
   follow_up();
 }
 
+// As for a GPU that has hung: only device_failed says that a buffer may yet be touched, and no
+// reset succeeds until the mover has closed.
+void Origin::handle_stuck(OriginChannel& channel) {
+  if (!channel.references) return;
+  OriginReferences& references = *channel.references;
+  const bool has_work = references.lent.has_any_from(queue_.floor()) || !references.pulls.empty();
+  if (!has_work && references.in_use() == Sequence::none) return;
+  queue_.blame_device_from(references.in_use());
+  if ((queue_.spoil_resets() || has_work) && !failure_)
+    fail({.code = Errc::device_failed}, Errc::device_failed);
+  references.is_stuck = true;
+  follow_up();
+}
+
+bool Origin::has_stuck_mover() const {
+  return std::ranges::any_of(paths_.channels(), [](const auto& each) {
+    return each->references && each->references->is_stuck;
+  });
+}
+
 void Origin::recall_lent_puts() {
   for (const auto& each : paths_.channels()) {
     if (each->references) each->references->lent.recall_from(queue_.floor());

@@ -176,6 +176,10 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
     fail({.code = Errc::device_failed, .hung_put = true}, Errc::device_failed);
     return true;
   }
+  if (queue_.is_resetting() && has_stuck_mover() && queue_.spoil_resets()) {
+    fail({.code = Errc::device_failed}, Errc::device_failed);
+    return true;
+  }
   last_met_ = incarnation_ = welcome->incarnation;
   channel.welcomed = true;
   check_owner();

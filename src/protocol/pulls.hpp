@@ -1,11 +1,12 @@
 // Payload by reference (docs/internals/movers.md): a put, or the reply to a get, says where its
 // bytes are, and the end that owns the destination pulls them. This is what both ends share.
 //
-// A driver that gives a channel a Lender owes it three things:
+// A driver that gives a channel a Lender owes it four things:
 //   - It asks poll_pull() until there is none, after every wakeup, read, copy and end_pull(), and
 //     at the channel's pulls_due(). It first passes on every pull that has ended.
 //   - It calls handle_broken() as soon as the connection or the mover has failed.
 //   - It calls handle_closed() only once the mover has closed. That ends the remaining pulls.
+//   - It calls handle_stuck() if the mover's device has kept it from closing for two seconds.
 #pragma once
 
 #include <algorithm>
@@ -37,6 +38,10 @@ class Lender {
   /// False if it is malformed.
   [[nodiscard]] virtual bool handle_message(Bytes message) = 0;
 
+  /// At a target, for the pin of a pull or a loan. A driver that revokes without the lock keeps it,
+  /// and gives a stand-in. It may let go of the real one once the mover has closed.
+  [[nodiscard]] virtual RegionPin keep(RegionPin pin) { return pin; }
+
  protected:
   ~Lender() = default;
 };
@@ -59,6 +64,9 @@ struct Pull {
 /// The pulls of one channel that are under way, and whether they are getting anywhere.
 class Pulls {
  public:
+  /// They are searched for each duplicate.
+  static constexpr std::size_t kMost = 16;
+
   [[nodiscard]] bool empty() const { return under_way_.empty(); }
   [[nodiscard]] bool is_full() const { return under_way_.size() >= kMost; }
   [[nodiscard]] const std::list<Pull>& all() const { return under_way_; }
@@ -77,9 +85,6 @@ class Pulls {
   void trim() { spare_.clear(); }
 
  private:
-  /// They are searched for each duplicate.
-  static constexpr std::size_t kMost = 16;
-
   std::list<Pull> under_way_;
   std::list<Pull> spare_;  // So that a steady stream allocates nothing.
   Instant moved_at_{};
@@ -94,6 +99,7 @@ inline constexpr Duration kContestedPullTimeout = std::chrono::milliseconds(1);
 class JoinBackoff {
  public:
   [[nodiscard]] bool allows_joining(Instant now) const { return now >= retry_at_; }
+  [[nodiscard]] Instant retry_at() const { return retry_at_; }
   /// A connection whose mover began to join at `joined_at` has ended while work waited.
   void handle_lost(Instant joined_at, Instant now);
 

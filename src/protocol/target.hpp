@@ -114,8 +114,8 @@ class Target {
   /// Regions::take_buffer() may have another answer now.
   void handle_free_buffer() noexcept;
   [[nodiscard]] bool has_landings() const { return landings_ && !landings_->empty(); }
-  /// A put may land although its landing has ended. To destroy the Target would hide that.
-  [[nodiscard]] bool has_hung_put() noexcept { return landings_ && landings_->has_hung_put(); }
+  /// A put may land although it has failed. To destroy the Target would hide that.
+  [[nodiscard]] bool has_hung_put() noexcept;
 
   // For a channel that has a lender, as pulls.hpp says. Not between a begin_ call and its end_
   // call.
@@ -123,6 +123,7 @@ class Target {
   [[nodiscard]] Pull* poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant now);
   void end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now);
   void handle_broken(TargetChannel& channel) noexcept;
+  void handle_stuck(TargetChannel& channel, Instant now);
   /// The region is being revoked. Pulls and loans that pin it soon end, or their channels close.
   void recall(const RegionView& region, Instant now) noexcept;
 

@@ -167,6 +167,7 @@ struct TargetChannel {
   [[nodiscard]] bool uses_regions() const {
     return !writing.empty() || copying || (references && references->uses_regions());
   }
+  [[nodiscard]] bool has_stuck_mover() const { return references && references->is_stuck; }
   /// When Target::poll_pull() is to be called, if nothing happens sooner.
   [[nodiscard]] Instant pulls_due() const {
     return references ? references->due(round_trip) : kNever;

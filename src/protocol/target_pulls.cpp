@@ -85,7 +85,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
     }
     if (to.device != pull->device) break;
     if (pull->pins.empty() || !channel.pins.has_pinned(*pull->pins.back()))
-      pull->pins.push_back(channel.pins.hand_over());
+      pull->pins.push_back(host_.sockets.lender(channel)->keep(channel.pins.hand_over()));
     pull->add(next->source, put.place_at(to.at));
   }
   if (!took_any) return nullptr;
@@ -117,6 +117,27 @@ void Target::end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now) 
 
 void Target::handle_broken(TargetChannel& channel) noexcept {
   close(channel);
+}
+
+// As after a landing that has hung: the puts fail, and so does every reset until the mover closes.
+void Target::handle_stuck(TargetChannel& channel, Instant now) {
+  if (!channel.references) return;
+  channel.references->is_stuck = true;
+  for (const Pull& pull : channel.references->pulls.all()) {
+    for (Sequence at = pull.operations.begin; at < pull.operations.end; ++at) {
+      if (channel.hello.era != era_ || at >= rejected_ || applied_.contains(at)) continue;
+      soft_ ? refuse_softly(at, Errc::device_failed) : stop_at(at, Errc::device_failed);
+    }
+  }
+  volunteer_news(now - kHeartbeat);
+  wake_all();
+}
+
+bool Target::has_hung_put() noexcept {
+  const auto is_hung = [](const auto& each) {
+    return each->has_stuck_mover() && !each->references->pulls.empty();
+  };
+  return (landings_ && landings_->has_hung_put()) || std::ranges::any_of(channels_, is_hung);
 }
 
 bool Target::is_being_pulled(Sequence put) const {
@@ -156,10 +177,10 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
   const Resolved from = channel.pins.resolve(get);
   if (from.error != Errc::ok) return false;
   RegionPin pin(host_.regions.pin(get.descriptor.key), Unpin{&host_.regions});
-  const auto source =
-      pin ? host_.sockets.lender(channel)->lend(get.place_at(from.at)) : std::nullopt;
+  Lender& lender = *host_.sockets.lender(channel);
+  const auto source = pin ? lender.lend(get.place_at(from.at)) : std::nullopt;
   if (!source) return false;
-  channel.references->loans.add(get.sequence, std::move(pin));
+  channel.references->loans.add(get.sequence, lender.keep(std::move(pin)));
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get.sequence, .by_reference = 1}, sizeof *source);
   channel.output.append_value(*source);

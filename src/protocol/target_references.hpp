@@ -94,6 +94,7 @@ class TargetReferences {
   WaitingPuts waiting;
   Pulls pulls;
   Loans loans;
+  bool is_stuck = false;  ///< Its mover cannot close, and nothing waits for that any longer.
 
  private:
   [[nodiscard]] bool owes_recalled() const;

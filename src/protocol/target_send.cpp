@@ -49,7 +49,7 @@ bool Target::earlier_era_uses_regions() const {
   STILE_RARE_IF(landings_ && landings_->has_disowned(), "target: welcome waits for a landing");
   if (landings_ && landings_->has_disowned()) return true;
   return std::any_of(channels_.begin(), channels_.end(), [&](const auto& channel) {
-    return channel->hello.era < era_ && channel->uses_regions();
+    return channel->hello.era < era_ && channel->uses_regions() && !channel->has_stuck_mover();
   });
 }
 

@@ -12,21 +12,20 @@ namespace stile::movers {
 namespace {
 
 using Stage = Mover::Stage;
-using Role = SameHostMover::Role;
 using Buffer = std::vector<std::byte>;
 
 constexpr std::size_t kPageBytes = 32 << 10;
 constexpr std::size_t kBlockBytes = 2 << 20;
 
-struct OneScratch final : SameHostMover::ScratchOwner {
-  std::span<std::byte, SameHostMover::kScratchBytes> scratch() override { return bytes; }
-  std::array<std::byte, SameHostMover::kScratchBytes> bytes{};
+struct OneScratch final : Owner {
+  std::span<std::byte, kScratchBytes> scratch() override { return bytes; }
+  std::array<std::byte, kScratchBytes> bytes{};
 };
 OneScratch scratch_owner;
 
 /// A kind of mover makes the two ends of one connection.
-struct SameHost {
-  SameHost() { randombytes_buf(binding.data(), binding.size()); }
+struct OnOneHost {
+  OnOneHost() { randombytes_buf(binding.data(), binding.size()); }
   [[nodiscard]] std::unique_ptr<Mover> dialler() const {
     return std::make_unique<SameHostMover>(Role::dialler, binding, scratch_owner);
   }
@@ -34,10 +33,10 @@ struct SameHost {
     return std::make_unique<SameHostMover>(Role::listener, binding, scratch_owner);
   }
 
-  SameHostMover::Binding binding{};
+  Binding binding{};
 };
 
-template <typename Kind>
+template <typename Ends>
 struct Joined {
   Joined() { lender.join(*mover); }
 
@@ -65,15 +64,15 @@ struct Joined {
   [[nodiscard]] bool has(std::byte value) const { return std::ranges::count(memory, value) > 0; }
   [[nodiscard]] bool is_blank() const { return memory == Buffer(kBlockBytes); }
 
-  Kind kind;
+  Ends kind;
   LendingProcess lender{[this] { return kind.listener(); }};
   std::unique_ptr<Mover> mover = kind.dialler();
   Buffer memory = Buffer(kBlockBytes);
 };
 
-template <typename Kind>
+template <typename Ends>
 class AnyMover : public testing::Test {};
-using Kinds = testing::Types<SameHost>;
+using Kinds = testing::Types<OnOneHost>;
 TYPED_TEST_SUITE(AnyMover, Kinds, );
 
 TYPED_TEST(AnyMover, LendsNothingUntilItIsOpen) {
@@ -169,14 +168,14 @@ TYPED_TEST(AnyMover, RefusesAMessageThatMakesNoSense) {
 }
 
 TEST(SameHostMover, WritesNothingOnceThePullHasExpired) {
-  Joined<SameHost> pair;
+  Joined<OnOneHost> pair;
   EXPECT_FALSE(pair.pull(pair.whole_block(), os::boot_time()));
   EXPECT_TRUE(pair.is_blank());
 }
 
 TEST(SameHostMover, IsNotOpenedByTheMessagesOfAnotherConnection) {
-  const SameHost ours;
-  const SameHost another;
+  const OnOneHost ours;
+  const OnOneHost another;
   const auto dialler = another.dialler();
   const auto listener = ours.listener();
   EXPECT_TRUE(listener->handle_message(dialler->take_message()));
@@ -186,7 +185,7 @@ TEST(SameHostMover, IsNotOpenedByTheMessagesOfAnotherConnection) {
 }
 
 TEST(SameHostMover, NorByItsOwnMessageComingBack) {
-  const auto dialler = SameHost().dialler();
+  const auto dialler = OnOneHost().dialler();
   const Bytes said = dialler->take_message();
   EXPECT_TRUE(dialler->handle_message(Buffer(said.begin(), said.end())));
   EXPECT_EQ(dialler->stage(), Stage::joining);

@@ -2,6 +2,7 @@ add_executable(stile-test-peer peer_main.cpp)
 target_link_libraries(stile-test-peer PRIVATE stile::stile)
 
 add_library(stile_test_support STATIC blocks.cpp forwarder.cpp handoffs.cpp pair.cpp paths.cpp peer_process.cpp program.cpp)
+target_sources(stile_test_support INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/lanes_only.cpp)
 target_include_directories(stile_test_support PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(stile_test_support PUBLIC stile::stile GTest::gtest)
 target_compile_definitions(stile_test_support

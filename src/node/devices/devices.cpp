@@ -8,6 +8,7 @@ namespace stile::node {
 Result<std::shared_ptr<CopyPump>> Devices::pump(int ordinal, Side side, Scheduler& scheduler) {
   const std::lock_guard lock(mutex_);
   if (stopping_) return fail(Errc::closed);
+  has_met_any_ = true;
   std::shared_ptr<CopyPump>& known = pumps_[{ordinal, side}];
   if (known) return known;
   auto pump = std::make_shared<CopyPump>(*memory::Driver::of_process(), ordinal);

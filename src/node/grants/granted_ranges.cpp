@@ -37,13 +37,14 @@ Errc GrantedRanges::admit(ByteRange request, ByteRange piece) {
 
 bool GrantedRanges::try_revoke() {
   if (pins_.revoke()) region().table().grants().remove(key);
+  if (pins_.is_pinned()) region().table().recalls().recall(*this);
   if (!pins_.is_pinned()) free_ranges();
   return drained_;
 }
 
 void GrantedRanges::revoke() {
   if (try_revoke()) return;
-  pins_.await_unpinned();
+  pins_.await_unpinned([this] { region().table().recalls().recall(*this); });
   free_ranges();
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lanes/prefetch.hpp"
+#include "node/movers/mover_driver.hpp"
 #include "os/boot_time.hpp"
 #include "os/page_faults.hpp"
 #include "protocol/dialer/target_lag.hpp"
@@ -66,6 +67,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
                 lanes::Path{.lane = lane}, lanes::Sought(),
                 std::shared_ptr<const ports::Host>(own, &own->host));
   offer_rdma();
+  offer_movers(remote_);
   link_->gather_writes();
   set_lane(lane);
   if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
@@ -99,6 +101,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   for (int round = 0; round < kRoundsPerTurn; ++round) {
     woken_ = false;
     got = read(turn);
+    if (mover_ && !pull(turn)) return {.over = true};
     // After a pause the first bytes earn a heartbeat. If the rest is here too, one packet will do.
     if (round == 0 && got == Step::all && turn.bulk_bytes == 0 &&
         began - channel_->acknowledged_at >= protocol::kHeartbeat) {
@@ -172,6 +175,8 @@ bool InboundConnection::receive_hello() {
     }
     if (const auto busy = session_->plead_busy(*hello, link_->features(), was_held_up))
       return put_off(*busy);
+    const auto binding = link_->mover_binding();
+    if (binding && !adopt_mover(remote_, movers::Role::listener, *binding)) return false;
     attach(*hello);
     hello_.reset();
     link_->forget_dialler_key();
@@ -417,8 +422,10 @@ void InboundConnection::detach() {
     if (admitted_ && channel_->hello.stream == 0) {
       if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
+      if (mover_ && !mover_->failure().empty())
+        target.health().note_broken(lane_, mover_->failure());
       if (is_cut_off()) target.health().note_broken(lane_, kCutOff);
-      const bool by_us = channel_->is_closed() || bringing_news_;
+      const bool by_us = channel_->is_closed() || bringing_news_ || (mover_ && !mover_->is_sound());
       target.health().note_closed(lane_, channel_->hello, by_us, now);
     }
     STILE_CHECK(!channel_->reading || ran_out_of_memory());

@@ -30,6 +30,9 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool turn_away() { return !turned_away_.exchange(true); }
   /// From any thread that holds the session's lock.
   [[nodiscard]] std::size_t unread_bytes() const { return link_->unread_bytes(); }
+  /// Likewise, as in protocol::Sockets.
+  [[nodiscard]] protocol::Lender* lender() const;
+  [[nodiscard]] bool has_ended_pulls() const;
 
  private:
   struct HelloFrame {
@@ -45,6 +48,7 @@ class InboundConnection final : public Connection {
   Turn take_turn(std::uint32_t events) override;
   void resume() override;
   void detach() override;
+  void handle_closing_mover(bool is_stuck) override;
   void trim() override;
 
   [[nodiscard]] bool receive_hello();
@@ -62,6 +66,7 @@ class InboundConnection final : public Connection {
   void end_read(const Session::Access& target, Instant now);
   void note_channel(const Session::Access& target);
   void fill_replies(std::span<protocol::Copy> copies);
+  [[nodiscard]] bool pull(Turn& turn);
   [[nodiscard]] bool write(Turn& turn);
   bool charge_for_output(std::size_t capacity);
   void trim_channel();

@@ -110,6 +110,14 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
   return static_cast<const InboundConnection*>(channel.driver)->thread()->is_stuck(clock_now());
 }
 
+protocol::Lender* Session::lender(const protocol::TargetChannel& channel) {
+  return static_cast<const InboundConnection*>(channel.driver)->lender();
+}
+
+bool Session::has_ended_pulls(const protocol::TargetChannel& channel) {
+  return static_cast<const InboundConnection*>(channel.driver)->has_ended_pulls();
+}
+
 protocol::Incast* Session::incast(const protocol::TargetChannel& channel) {
   const auto* connection = static_cast<const InboundConnection*>(channel.driver);
   return connection != nullptr ? &connection->incast() : nullptr;

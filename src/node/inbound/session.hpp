@@ -110,6 +110,8 @@ class Session final : public std::enable_shared_from_this<Session>,
 
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
+  protocol::Lender* lender(const protocol::TargetChannel& channel) override;
+  bool has_ended_pulls(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "lanes/streaming_copier.hpp"
+#include "node/movers/mover_driver.hpp"
 #include "values/check.hpp"
 
 namespace stile::node {
@@ -26,12 +27,16 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     woken_ = false;
     MutableBytes for_replies;
     const Step wrote = write(turn, for_replies);
+    // A read that finds nothing can condemn a lane, so it must not overlook a pull that has ended.
+    if (mover_ && mover_->awaits_thread() && for_replies.empty() && !pull(turn))
+      return {.over = true};
     // Most of a train's streams bring no acknowledgement, and looking takes the lock twice.
     const bool quiet = events == 0 && sound_ && link_->unread_bytes() == 0;
     const Step got = wrote == Step::closed ? wrote
                      : quiet               ? Step::nothing
                                            : read(turn, for_replies);
     if (got == Step::closed || link_->failure()) return {.over = true};
+    if (mover_ && !pull(turn)) return {.over = true};
     turn.moved_bytes |= wrote != Step::nothing || got != Step::nothing;
     turn.again = wrote == Step::all || got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
@@ -168,6 +173,8 @@ void OutboundConnection::detach() {
     origin.note_lane_error(channel_.lane, kOutOfMemory);
   } else if (is_cut_off()) {
     origin.note_lane_error(channel_.lane, kCutOff, LaneReply::none);
+  } else if (mover_ && !mover_->failure().empty()) {
+    origin.note_lane_error(channel_.lane, mover_->failure(), LaneReply::hang_up);
   } else if (link_ && link_->failure()) {
     origin.note_lane_error(channel_.lane, link_->failure()->message(), reply_in(*link_));
     if (link_->was_refused() && !channel_.is_closed() && !has_moved(origin))
@@ -176,6 +183,8 @@ void OutboundConnection::detach() {
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
   }
   const Instant now = clock_now();
+  if (mover_ && origin->is_waiting() && !origin->is_resetting() && !channel_.is_extra())
+    mover_->back_off(now);
   if (!moved_) origin.note_closing(channel_, now);
   STILE_CHECK(channel_.in_use.oldest() == protocol::Sequence::none || ran_out_of_memory());
   origin->handle_closed(channel_, now);

@@ -38,6 +38,7 @@ class OutboundConnection final : public Connection {
 
   Turn take_turn(std::uint32_t events) override;
   void detach() override;
+  void handle_closing_mover(bool is_stuck) override;
   void trim() override;
   bool is_cancelled() override;
 
@@ -62,6 +63,7 @@ class OutboundConnection final : public Connection {
   void note_heard(const Outbound::Access& origin, bool is_answer, Instant silent_since,
                   Instant now);
   void land_replies();
+  [[nodiscard]] bool pull(Turn& turn);
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
   }

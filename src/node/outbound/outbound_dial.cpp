@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "node/movers/mover_driver.hpp"
 #include "node/outbound/outbound_connection.hpp"
 
 namespace stile::node {
@@ -120,6 +121,7 @@ bool OutboundConnection::dial() {
   link_.emplace(lanes::Handshake::Role::dialler, std::move(*socket), context_.editions.current(),
                 context_.faults, path, sought);
   offer_rdma();
+  offer_movers(dialled_);
   link_->gather_writes();
   has_link_ = true;
   link_->service();
@@ -210,6 +212,8 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
 // Only now may it be known which of whose lanes this is. False if it is not the peer's.
 bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   context_.cap->answered(claim_);
+  const auto& binding = answerer.mover_binding;
+  if (binding && !adopt_mover(dialled_, movers::Role::dialler, *binding)) return false;
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
@@ -223,6 +227,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     if (const Instant greeted_at = channel_.dial.greeted_at();
         greeted_at != kNever && !origin->is_wide())
       context_.delays.observe(clock_now() - greeted_at, clock_now());
+    channel_.lender = mover_.get();
     channel_.proved = protocol::Incarnation{answerer.address.incarnation};
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer_lanes().name()};
   }

@@ -30,11 +30,13 @@ class Pins {
   [[nodiscard]] bool is_pinned() const { return count_ != 0; }
 
   /// A pin lasts for one non-blocking system call or until a sleeper has woken, never across a
-  /// wait for bytes.
-  void await_unpinned() const {
+  /// wait for bytes. Only a mover's could, and `recall` ends those (mover_pins.hpp).
+  template <typename Recall>
+  void await_unpinned(const Recall& recall) const {
     if (!is_pinned()) return;
     const os::Uncancellable uncancellable;
-    while (is_pinned()) std::this_thread::sleep_for(std::chrono::microseconds(10));
+    for (recall(); is_pinned(); recall())
+      std::this_thread::sleep_for(std::chrono::microseconds(10));
   }
 
  private:

@@ -26,18 +26,21 @@ protocol::RegionView* pin_as(RegionKey key, const std::shared_ptr<Registration>&
   return region->pin() ? region.get() : nullptr;
 }
 
+}  // namespace
+
 Registration& registration_of(protocol::RegionView& view) {
   if (view.gate == nullptr) return static_cast<Registration&>(view);
   return static_cast<GatedView&>(view).region();
 }
-
-}  // namespace
 
 bool Registration::is_ticketed_as(RegionKey other) const {
   return ledger_ && stem_of(other) == stem_of(key);
 }
 
 Status Registration::is_quiet() const {
+  if (table_->recalls().is_in_doubt(*this))
+    return fail(Errc::device_failed,
+                "a card that was given this memory has hung, and may use it yet");
   return pump_ ? pump_->is_quiet() : Status();
 }
 
@@ -92,7 +95,7 @@ void RegionTable::revoke(Registration& region) {
   region.pins_.revoke();
   lock.unlock();
   if (first) region.unpin(true);
-  region.pins_.await_unpinned();
+  region.pins_.await_unpinned([&] { recalls_.recall(region); });
 }
 
 // The lock keeps the regions from being destroyed meanwhile. The I/O threads have ended, and a
@@ -100,7 +103,8 @@ void RegionTable::revoke(Registration& region) {
 void RegionTable::clear() {
   const std::lock_guard lock(mutex_);
   for (const auto& [key, region] : regions_) region->announce_revocation();
-  for (const auto& [key, region] : regions_) region->pins_.await_unpinned();
+  for (const auto& each : regions_)
+    each.second->pins_.await_unpinned([&] { recalls_.recall(*each.second); });
   regions_.clear();
   listeners_.clear();
   size_ = 0;

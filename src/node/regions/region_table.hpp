@@ -11,6 +11,7 @@
 
 #include "node/calls/issued_keys.hpp"
 #include "node/grants/grant_table.hpp"
+#include "node/regions/mover_pins.hpp"
 #include "node/regions/pins.hpp"
 #include "protocol/target_memory.hpp"
 #include "stile/doorbell.hpp"
@@ -93,6 +94,8 @@ class GatedView : public protocol::RegionView, public protocol::AccessCheck {
   const std::shared_ptr<Registration> region_;
 };
 
+[[nodiscard]] Registration& registration_of(protocol::RegionView& view);
+
 class RegionTable {
  public:
   /// Keys below this are never drawn, and are left for the node's own use.
@@ -125,6 +128,7 @@ class RegionTable {
 
   /// The key may have a ticket in it.
   [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
+  [[nodiscard]] Recalls& recalls() { return recalls_; }
   [[nodiscard]] GrantTable& grants() { return grants_; }
   [[nodiscard]] const GrantTable& grants() const { return grants_; }
 
@@ -160,6 +164,7 @@ class RegionTable {
   std::atomic<std::size_t> size_{0};
   GrantTable grants_;
   IssuedKeys issued_keys_;
+  Recalls recalls_;
 };
 
 /// One session's way to the regions, under that session's lock. To unpin with nothing signalled

@@ -69,6 +69,7 @@ struct OriginReferences {
   LentPuts lent;
   BorrowedReplies replies;
   Pulls pulls;
+  bool is_stuck = false;  ///< Its mover cannot close, and no completion waits for that any longer.
 };
 
 }  // namespace stile::protocol

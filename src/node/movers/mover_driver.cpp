@@ -1,0 +1,194 @@
+#include "node/movers/mover_driver.hpp"
+
+#include <array>
+#include <bit>
+#include <utility>
+
+namespace stile::node {
+namespace {
+
+using Number = movers::Kind::Number;
+using movers::Role;
+
+/// No kind has so many messages on their way at once.
+constexpr std::size_t kMostMessages = 4;
+
+}  // namespace
+
+MoverDriver::MoverDriver(Context& context, Task& connection, lanes::Link& link,
+                         const movers::Kind& kind, Role role, const movers::Binding& binding)
+    : context_(context),
+      connection_(connection),
+      link_(link),
+      kind_(kind),
+      binding_(binding),
+      role_(role) {}
+
+MoverDriver::~MoverDriver() {
+  if (pins_) pins_->stop_waking();
+  if (mover_) mover_->close();
+}
+
+// An origin cannot tell that a region is on a GPU, so a target that has one must not join at all.
+bool MoverDriver::is_of_use() const {
+  return kind_.reaches_devices() || !context_.devices.has_met_any();
+}
+
+// An injected fault counts bytes, so what it is to act on stays in the stream.
+bool MoverDriver::wants(const Place& place) {
+  if (has_declined_ || !kind_.suits(place) || !is_of_use() || link_.stream().has_faults())
+    return false;
+  wants_to_join_ = !mover_;
+  return has_opened_;
+}
+
+std::optional<Reference> MoverDriver::lend(const Place& source) {
+  const std::optional<Reference> reference = wants(source) ? mover_->lend(source) : std::nullopt;
+  if (reference) context_.movers.count_referenced(source.size());
+  return reference;
+}
+
+bool MoverDriver::will_pull(const Place& destination) {
+  return wants(destination);
+}
+
+protocol::RegionPin MoverDriver::keep(protocol::RegionPin pin) {
+  return pins_->keep(std::move(pin));
+}
+
+Bytes MoverDriver::take_message() {
+  return std::exchange(is_taken_, true) ? Bytes() : Bytes(outbox_);
+}
+
+bool MoverDriver::handle_message(Bytes message) {
+  if (message.empty() || message.size() > protocol::wire::kMaxMoverBytes) return false;
+  if (inbox_.size() >= kMostMessages || (role_ == Role::dialler && !mover_)) return false;
+  inbox_.emplace_back(message.begin(), message.end());
+  return true;
+}
+
+std::size_t MoverDriver::work() {
+  if (!has_opened_ || !inbox_.empty()) join();
+  if (!mover_) return 0;
+  const Stage stage = mover_->stage();
+  has_opened_ |= stage == Stage::open;
+  // A revocation may have closed it, which is nobody's failure.
+  is_over_ |= stage != Stage::joining && stage != Stage::open;
+  if (is_over_) return 0;
+  if (!has_message()) say(kind_.number(), mover_->take_message());
+  start_pulls();
+  return collect_pulls();
+}
+
+Movers::Route MoverDriver::route() const {
+  const SocketAddress peer = link_.peer_name();
+  return {peer.ip, peer.port, link_.stream().path().lane};
+}
+
+void MoverDriver::join() {
+  if (std::exchange(wants_to_join_, false) && role_ == Role::dialler && clock_now() >= joins_at_) {
+    joins_at_ = context_.movers.may_join_at(route());
+    if (clock_now() >= joins_at_) make_mover();
+  }
+  for (const Message& message : std::exchange(inbox_, {})) hear(message);
+}
+
+void MoverDriver::make_mover() {
+  const auto wake = [this] {
+    awaits_thread_.store(true, std::memory_order_relaxed);
+    connection_.wake();
+  };
+  joins_at_ = clock_now();
+  mover_ = kind_.make({role_, binding_, link_.stream().path().lane, *this, wake});
+  if (role_ == Role::listener)
+    pins_ = std::make_shared<MoverPins>(context_.regions->recalls(), mover_, wake);
+}
+
+void MoverDriver::hear(Bytes message) {
+  if (has_declined_) return;
+  const bool is_ours = static_cast<Number>(message.front()) == kind_.number();
+  if (!has_opened_ && (!is_ours || (role_ == Role::listener && !mover_ && !is_of_use()))) {
+    has_declined_ = true;
+    if (role_ == Role::listener) say(Number::none, {});
+    if (role_ == Role::dialler) mover_.reset();
+    return;
+  }
+  if (!mover_) make_mover();
+  if (!is_ours || !mover_->handle_message(message.subspan(1)))
+    give_up("its peer's mover sent a message that makes no sense");
+}
+
+void MoverDriver::say(Number kind, Bytes message) {
+  if (message.empty() && kind != Number::none) return;
+  outbox_.assign(1, static_cast<std::byte>(kind));
+  outbox_.insert(outbox_.end(), message.begin(), message.end());
+  is_taken_ = false;
+}
+
+// A pull that the protocol has given out must not be lost for want of memory.
+std::size_t MoverDriver::room_bytes() {
+  if (!has_opened_) return 0;
+  listed_.reserve(listed_.size() + 1);
+  ended_.reserve(started_ + listed_.size() + 1);
+  const std::size_t window_bytes = mover_->window_bytes();
+  return window_bytes - std::min(window_bytes, listed_bytes_);
+}
+
+void MoverDriver::list(protocol::Pull& pull) noexcept {
+  listed_.push_back(&pull);
+  listed_bytes_ += pull.size_bytes;
+  awaits_thread_.store(true, std::memory_order_relaxed);
+}
+
+// One that a fault holds up stands still, as a card's read would, until the protocol gives it up.
+void MoverDriver::start_pulls() {
+  while (!listed_.empty() && link_.admit_pull(listed_.front()->size_bytes)) {
+    const protocol::Pull& pull = *listed_.front();
+    if (pull.device != nullptr && !kind_.reaches_devices())
+      return give_up("its mover cannot write to a GPU; bytes go by the lane from now on");
+    mover_->start(std::bit_cast<movers::PullId>(&pull), pull.reads, pull.expires);
+    ++started_;
+    listed_bytes_ -= pull.size_bytes;
+    listed_.erase(listed_.begin());
+  }
+}
+
+std::size_t MoverDriver::collect_pulls() {
+  std::array<movers::EndedPull, protocol::Pulls::kMost> ended;
+  const std::size_t count = started_ > 0 ? mover_->poll(ended) : 0;
+  started_ -= count;
+  std::size_t pulled_bytes = 0;
+  for (const auto& [id, ok] : std::span(ended).first(count)) {
+    auto* const pull = std::bit_cast<protocol::Pull*>(id);
+    ended_.push_back({pull, ok});
+    pulled_bytes += ok ? pull->size_bytes : 0;
+    if (!ok && mover_->stage() == Stage::open)
+      failure_ = "a read of the peer's memory failed; the work is sent again";
+  }
+  awaits_thread_.store(!ended_.empty(), std::memory_order_relaxed);
+  if (pulled_bytes > 0) context_.movers.count_pulled(pulled_bytes);
+  return pulled_bytes;
+}
+
+void MoverDriver::give_up(std::string_view why) {
+  failure_ = why;
+  is_over_ = true;
+}
+
+MoverDriver::Stage MoverDriver::close() noexcept {
+  awaits_thread_.store(false, std::memory_order_relaxed);
+  if (!mover_) return Stage::closed;
+  mover_->close();
+  return mover_->stage();
+}
+
+void MoverDriver::back_off(Instant now) const noexcept {
+  if (mover_) context_.movers.handle_lost(route(), joins_at_, now);
+}
+
+std::span<std::byte, movers::kScratchBytes> MoverDriver::scratch() {
+  static_assert(movers::kScratchBytes <= 2 * lanes::kBatchBytes);
+  return scratch_.of_this_thread().first<movers::kScratchBytes>();
+}
+
+}  // namespace stile::node

@@ -1,0 +1,44 @@
+#include "node/movers/movers.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <new>
+#include <string_view>
+
+#include "movers/same_host.hpp"
+
+namespace stile::node {
+
+void Movers::start(const Config& config) {
+  const char* const variable = ::secure_getenv("STILE_MOVERS");
+  if (!config.movers || (variable != nullptr && std::string_view(variable) == "0")) return;
+  add(std::make_unique<movers::SameHost>());
+}
+
+const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {
+  const auto found = std::ranges::find_if(
+      kinds_, [&](const auto& each) { return each->reaches(lane, may_share_host); });
+  return found != kinds_.end() ? found->get() : nullptr;
+}
+
+Instant Movers::may_join_at(const Route& route) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = backoffs_.find(route);
+  return found != backoffs_.end() ? found->second.retry_at() : Instant();
+}
+
+void Movers::handle_lost(const Route& route, Instant joined_at, Instant now) noexcept try {
+  constexpr std::chrono::minutes kRemembered{1};
+  const std::lock_guard lock(mutex_);
+  std::erase_if(backoffs_,
+                [&](const auto& each) { return each.second.retry_at() + kRemembered < now; });
+  backoffs_[route].handle_lost(joined_at, now);
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): it only joins again sooner.
+}
+
+void Movers::describe(Counters& counters) const {
+  counters.referenced_bytes = referenced_bytes_;
+  counters.pulled_bytes = pulled_bytes_;
+}
+
+}  // namespace stile::node
