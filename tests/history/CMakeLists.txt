@@ -43,6 +43,8 @@ add_forgeries(EveryRuleRejectsAForgedTrain congested)
 add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
+add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host)
+
 # It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
 if(NOT STILE_SANITIZE MATCHES thread)
   add_history(EveryPromiseHoldsOnASaturatedNode saturated 8 50 --saturated)

@@ -17,6 +17,7 @@ from driver.cluster import Cluster
 from driver.episodes import Episodes, sleep_ms
 from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
+from driver.one_host import OneHost
 from driver.rails import Rails
 from driver.wide import Wide
 
@@ -56,6 +57,9 @@ def parse_arguments():
         "--saturated", action="store_true", help="leave one node's only I/O thread no time to spare"
     )
     mode.add_argument("--rdma", action="store_true", help="in ./dev rdma: the fabric is Soft-RoCE")
+    mode.add_argument(
+        "--one-host", action="store_true", help="the nodes share a host, and so use movers"
+    )
     parser.add_argument(
         "--no-faults", action="store_true", help="with --rdma: to see what load the guest carries"
     )
@@ -128,6 +132,12 @@ def play_rdma(options: argparse.Namespace, network: Network, cluster: Cluster) -
         deal(episodes, cluster, episodes.deck(), options.seconds)
 
 
+def play_on_one_host(options: argparse.Namespace, network: Network, cluster: Cluster) -> None:
+    """No node has a card of its own to lose. A pause or a kill is all that strikes a pull."""
+    episodes = Episodes(network, cluster, options.seed, has_cards=False)
+    deal(episodes, cluster, episodes.deck(), options.seconds)
+
+
 def crowd_of(options):
     return saturation.crowd(1 if options.whole_crowd else options.slowdown)
 
@@ -173,6 +183,8 @@ def record(options, network, scratch):
             cluster.announce("batch", options.batch or saturation.FIRST_BATCH)
         elif options.rdma:
             cluster.record("rdma")
+        elif options.one_host:
+            cluster.record("one_host")
         else:
             counted, received = damage.rehearse(random.Random(options.seed))
             cluster.record("rehearsal", counted=counted, received=received)
@@ -182,6 +194,7 @@ def record(options, network, scratch):
             cluster.await_work(node)
         mode = play_wide if options.wide else play_congested if options.congested else play
         mode = play_saturated if options.saturated else play_rdma if options.rdma else mode
+        mode = play_on_one_host if options.one_host else mode
         mode(options, network, cluster)
     finally:
         cluster.finish()
@@ -198,7 +211,7 @@ def main():
         for file in options.directory.glob(pattern):
             file.unlink()
     try:
-        plain = Rails if options.rdma else Network
+        plain = Rails if options.rdma else OneHost if options.one_host else Network
         network = Network(scratch, congestion.shape) if options.congested else plain(scratch)
     except Unavailable as why:
         print(f"Skipped: {why}. This test needs root, iproute2 and nftables.")

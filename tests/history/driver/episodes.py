@@ -34,7 +34,8 @@ def sleep_ms(duration_ms):
 
 
 class Episodes:
-    def __init__(self, network, cluster, seed):
+    def __init__(self, network, cluster, seed, has_cards=True):
+        self._has_cards = has_cards
         self._network = network
         self._cluster = cluster
         self._random = random.Random(seed)
@@ -58,7 +59,7 @@ class Episodes:
             lambda: self._kill("long_death", FATAL_MS),
             self._kill_behind_drop,
             self._rolling_outage,
-            self._link_down,
+            *[self._link_down] * self._has_cards,
             self._reset_storm,
             self._stranger,
         ]

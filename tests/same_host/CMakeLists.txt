@@ -1,0 +1,1 @@
+stile_test(same_host stile_node)

@@ -1,0 +1,164 @@
+// When payload between processes of one host is read from memory, and when it keeps to the lanes.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+
+#include "same_host/with_movers.hpp"
+#include "support/forked_child.hpp"
+#include "support/handoffs.hpp"
+#include "support/mapping.hpp"
+
+namespace stile::test {
+namespace {
+
+using OnOneHost = PairTest;
+
+TEST_F(OnOneHost, HandoffsArePulledWithNoCallToAskForThat) {
+  Handoffs handoffs(endpoint, origin.completions(), target, {});
+  await("most of the payload has been pulled", [&] {
+    handoffs.send(4);
+    return 10 * target.counters().pulled_bytes > 9 * counters().payload_bytes;
+  });
+  EXPECT_EQ(handoffs.finish(), 0U);
+  EXPECT_GE(counters().referenced_bytes, target.counters().pulled_bytes);
+  EXPECT_EQ(counters().pulled_bytes, 0U);
+}
+
+TEST_F(OnOneHost, SoAreGets) {
+  const Bytes into = buffer(kBlockBytes + 3);
+  std::uint64_t seed = 0;
+  await("most of the payload has been pulled", [&] {
+    fill_pattern(target.bytes(kSlot + 1, into.size()), ++seed);
+    must(endpoint.get(into, target.at(kSlot + 1), Tag{seed}));
+    EXPECT_EQ(next().code, Errc::ok);
+    EXPECT_TRUE(target.holds(kSlot + 1, into));
+    return 10 * counters().pulled_bytes > 9 * counters().payload_bytes;
+  });
+  EXPECT_GE(target.counters().referenced_bytes, counters().pulled_bytes);
+}
+
+/// It would have joined long before the last of them.
+void expect_bytes(Node& origin, RemoteAddress to, const Address& peer, std::size_t size_bytes) {
+  Endpoint endpoint = origin.connect(peer);
+  std::vector<std::byte> back(size_bytes);
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::vector<std::byte> block = pattern(size_bytes, seed);
+    ASSERT_EQ(put_and_wait(origin, endpoint, block, to), Errc::ok);
+    must(endpoint.get(back, to, Tag{seed}));
+    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    ASSERT_TRUE(same(back, block));
+  }
+  EXPECT_EQ(counters_of(origin).referenced_bytes, 0U);
+  EXPECT_EQ(counters_of(origin).pulled_bytes, 0U);
+}
+
+TEST_F(OnOneHost, ShortPutsAndGetsKeepToTheLanes) {
+  expect_bytes(origin, target.at(kSlot), target.address(), 4 * kKiB);
+}
+
+TEST(Movers, AreNotUsedIfEitherEndHasThemOff) {
+  for (const bool at_origin : {true, false}) {
+    std::vector<std::byte> memory(kBlockBytes);
+    Node target = must(Node::start({.movers = at_origin}));
+    Node origin = must(Node::start({.movers = !at_origin}));
+    const Region region = must(target.register_region(memory));
+    expect_bytes(origin, region.handle().at(0), target.address(), kBlockBytes);
+  }
+}
+
+/// The origin is a child of the test's, which has done that before it starts its node.
+void expect_bytes_after(void (*prepare)()) {
+  const ClusterKey key = ClusterKey::generate();
+  PeerProcess target({.key = key});
+  ForkedChild child([&] {
+    prepare();
+    Node origin = must(Node::start({.key = key}));
+    expect_bytes(origin, target.at(kSlot), target.address(), kBlockBytes);
+  });
+  EXPECT_TRUE(child.succeeds());
+  EXPECT_EQ(target.counters().pulled_bytes, 0U);
+  EXPECT_EQ(target.counters().connections_refused, 0U);
+}
+
+// As under Yama, or in a container that filters system calls.
+TEST(Movers, AreNotUsedIfTheKernelRefusesOneEndItsRead) {
+  expect_bytes_after([] {
+    auto steps = std::to_array<sock_filter>({
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    });
+    const sock_fprog filter{static_cast<unsigned short>(steps.size()), steps.data()};
+    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+  });
+}
+
+// Though the target, as root, could read it.
+TEST(Movers, AreNotUsedWithAnotherUser) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can become another user";
+  expect_bytes_after([] { ASSERT_EQ(::setuid(4242), 0); });
+}
+
+TEST(Movers, AreNotUsedFromAnotherPidNamespace) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can make one";
+  expect_bytes_after([] {
+    ASSERT_EQ(::unshare(CLONE_NEWPID), 0);
+    const pid_t inside = ::fork();
+    if (inside == 0) return;
+    int status = -1;
+    ::waitpid(inside, &status, 0);
+    ::_exit(status == 0 ? 0 : 1);
+  });
+}
+
+struct OnOneLane : PairTest {
+  OnOneLane() : PairTest({.lanes = 1}) { join_movers(origin, endpoint, target.at(kSlot)); }
+};
+
+// The processor reads whatever it may write, but the kernel lends another process no such page.
+// Nor one that a driver has mapped.
+TEST_F(OnOneLane, ASourceThatThePeerCannotReadGoesAsBytes) {
+  const Mapping source(kPieceBytes / Mapping::page_bytes(), PROT_WRITE);
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    fill_pattern(source.all(), seed);
+    ASSERT_EQ(put_and_wait(origin, endpoint, source.all(), target.at(kSlot)), Errc::ok);
+    ASSERT_TRUE(target.holds(kSlot, source.all()));
+  }
+  EXPECT_GT(counters().reissued_bytes, 0U);
+}
+
+TEST_F(OnOneLane, AFaultAtTheTargetHoldsUpAPullAsItWouldBytes) {
+  const Bytes source = block(kPieceBytes, 1);
+  target.inject(stall_in_mid_piece(FaultDirection::received));
+  must(endpoint.put(source, target.at(2 * kSlot), Tag{1}));
+  await("the put is sent again", [&] { return counters().reissued_bytes > 0; });
+  EXPECT_TRUE(untouched(target.bytes(2 * kSlot + kPieceBytes - kKiB, kKiB)));
+  target.clear_faults();
+  const Errc outcome = next().code;
+  EXPECT_TRUE(outcome == Errc::peer_failed || target.holds(2 * kSlot, source)) << outcome;
+}
+
+TEST_F(OnOneLane, APausedTargetReadsNothingThatIsWrittenToASourceAfterItsCompletion) {
+  const Bytes source = block(kPieceBytes, 1);
+  const std::uint64_t before = counters().referenced_bytes;
+  target.stop();
+  must(endpoint.put(source, target.at(2 * kSlot), Tag{1}));
+  await("the reference has left", [&] { return counters().referenced_bytes > before; });
+  must(endpoint.reset(Tag{2}));
+  EXPECT_NE(next().code, Errc::ok);
+  std::ranges::fill(source, std::byte{0xff});
+  target.resume();
+  std::ignore = next();
+  must(endpoint.reset(Tag{3}));
+  ASSERT_EQ(next().code, Errc::ok);
+  EXPECT_FALSE(target.holds(2 * kSlot, source.first(64)));
+}
+
+}  // namespace
+}  // namespace stile::test

@@ -1,0 +1,92 @@
+// A revocation takes back what has been lent, and waits for neither the peer nor a session's lock.
+#include "same_host/with_movers.hpp"
+#include "support/forked_child.hpp"
+#include "support/mapping.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr std::byte kReused{0};
+
+struct Lending : testing::Test {
+  Lending() { join_movers(origin, endpoint, region.handle().at(0)); }
+
+  std::vector<std::byte> memory = pattern(kBlockBytes, 1);
+  std::vector<std::byte> into = pattern(kPieceBytes, 2);
+  Node target = must(Node::start(one_lane()));
+  Node origin = must(Node::start(one_lane()));
+  Region region = must(target.register_region(memory));
+  Endpoint endpoint = origin.connect(target.address());
+};
+
+// The loan cannot be confirmed meanwhile, since the handler has its connection and its session.
+TEST_F(Lending, AHandlerRevokesWhatItsOwnConnectionHasJustLent) {
+  std::optional<Grant> grant;
+  std::atomic<Grant*> latest = nullptr;
+  Doer revoker([&] {
+    const Errc code = code_of(latest.load()->revoke());
+    std::ranges::fill(memory, kReused);
+    return code;
+  });
+  const Serving serving = must(target.serve(Service::first_free, revoker));
+  await("a loan has had to be taken back", [&] {
+    fill_pattern(memory, 1);
+    join_movers(origin, endpoint, region.handle().at(kPieceBytes));
+    const std::uint32_t generation = origin.snapshot().endpoints.at(0).lanes.at(0).generation;
+    const ByteRange range{0, kPieceBytes};
+    latest = &grant.emplace(must(region.grant({&range, 1})));
+    must(endpoint.get(into, grant->handle().at(0), Tag{1}));
+    must(endpoint.call({.service = Service::first_free, .in_order = false}, Tag{2}));
+    std::ignore = next_completion(origin.completions());
+    std::ignore = next_completion(origin.completions());
+    must(endpoint.flush(Tag{3}));
+    std::ignore = next_completion(origin.completions());
+    const bool was_closed = origin.snapshot().endpoints.at(0).lanes.at(0).generation != generation;
+    must(endpoint.reset(Tag{4}));
+    EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    EXPECT_EQ(std::ranges::count(into, kReused), 0);
+    return was_closed && counters_of(target).referenced_bytes > 0;
+  });
+}
+
+TEST_F(Lending, AGetOfMemoryThatHasGoneIsRefusedAndTheNodesLive) {
+  const Mapping mapping(kPieceBytes / Mapping::page_bytes());
+  const Region gone = must(target.register_region(mapping.all()));
+  mapping.protect(3, PROT_NONE);
+  must(endpoint.get(into, gone.handle().at(0), Tag{1}));
+  EXPECT_NE(next_completion(origin.completions()).code, Errc::ok);
+  EXPECT_EQ(endpoint.error()->code(), Errc::out_of_bounds);
+}
+
+TEST_F(Lending, SoIsAPutToIt) {
+  const Mapping mapping(kPieceBytes / Mapping::page_bytes());
+  const Region gone = must(target.register_region(mapping.all()));
+  mapping.protect(3, PROT_NONE);
+  EXPECT_NE(put_and_wait(origin, endpoint, into, gone.handle().at(0)), Errc::ok);
+  EXPECT_EQ(endpoint.error()->code(), Errc::out_of_bounds);
+}
+
+TEST_F(Lending, NothingLandsAndNothingIsReadOnceARevocationUnderFireHasReturned) {
+  const std::vector<std::byte> source = pattern(kBlockBytes / 2, 3);
+  std::vector<std::byte> back = pattern(kBlockBytes / 2, 4);
+  for (std::uint64_t round = 0; round < 100; ++round) {
+    fill_pattern(memory, round);
+    join_movers(origin, endpoint, region.handle().at(0));
+    Region doomed = must(target.register_region(memory));
+    const std::uint64_t before = counters_of(target).applied_bytes;
+    for (int times = 0; times < 4; ++times) {
+      std::ignore = endpoint.put(source, doomed.handle().at(0));
+      std::ignore = endpoint.get(back, doomed.handle().at(source.size()));
+    }
+    await("some has landed", [&] { return counters_of(target).applied_bytes > before; });
+    must(doomed.revoke());
+    std::ranges::fill(memory, kReused);
+    must(endpoint.reset(Tag{1}));
+    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
+    ASSERT_TRUE(untouched(memory));
+    ASSERT_EQ(std::ranges::count(back, kReused), 0);
+  }
+}
+
+}  // namespace
+}  // namespace stile::test
