@@ -121,10 +121,10 @@ class FaultySocket {
 
   std::uint64_t seen_version_;
   Instant changes_at_ = kNever;
-  Direction sent_;
-  Direction received_;
   std::unique_ptr<Store> store_;  // Holding bytes is the network's work, and must cost us little.
+  [[no_unique_address]] Direction sent_;
   std::uint32_t lost_bytes_ = 0;
+  [[no_unique_address]] Direction received_;
   bool released_ = false;
   bool killed_ = false;
   bool hangup_hidden_ = false;

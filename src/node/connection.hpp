@@ -82,9 +82,9 @@ class Connection : public Task {
   [[nodiscard]] bool is_cut_off() const { return spell_ && !context_.ports.lasts(*spell_); }
 
   Context& context_;
-  std::optional<lanes::Link> link_;
-  std::optional<Spell> spell_;          ///< Empty if the link crosses no port of ours.
   std::unique_ptr<MoverDriver> mover_;  ///< From an agreement on movers until detach().
+  std::optional<lanes::Link> link_;
+  std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
 
  private:
   [[nodiscard]] bool await(const lanes::Interest& interest);

@@ -111,7 +111,8 @@ bool Session::is_neglected(const protocol::TargetChannel& channel) {
 }
 
 protocol::Lender* Session::lender(const protocol::TargetChannel& channel) {
-  return static_cast<const InboundConnection*>(channel.driver)->lender();
+  const auto* connection = static_cast<const InboundConnection*>(channel.driver);
+  return connection != nullptr ? connection->lender() : nullptr;
 }
 
 bool Session::has_ended_pulls(const protocol::TargetChannel& channel) {

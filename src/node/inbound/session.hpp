@@ -124,21 +124,21 @@ class Session final : public std::enable_shared_from_this<Session>,
   Context& context_;
   const protocol::SessionId id_;
   const SocketAddress peer_;
-  mutable Mutex mutex_;
-  mutable std::atomic<std::uint32_t> turn_{1};  // Tells one holder of the lock from the next.
   mutable std::atomic<std::uint32_t> stuck_turn_{0};
+  [[no_unique_address]] mutable Mutex mutex_;
+  mutable std::atomic<std::uint32_t> turn_{1};  // Tells one holder of the lock from the next.
   mutable std::atomic<Instant> stuck_since_{kNever};
   std::atomic<Instant> welcome_waits_since_{kNever};  // For an earlier era's copy.
   mutable std::unique_ptr<Described> described_;      // Under Roster::described_mutex().
   SessionRegions regions_;
   StagingArea::Share staging_;
-  SessionCalls calls_;
-  protocol::Target target_;
-  InboundHealth health_;
-  std::atomic<std::size_t> departed_bytes_{0};
+  [[no_unique_address]] SessionCalls calls_;
   std::atomic<bool> may_be_trusted_{false};
   // A cutoff that all its node's sessions have met. A race can lower it, which costs another look.
   std::atomic<std::uint32_t> collected_{0};
+  protocol::Target target_;
+  InboundHealth health_;
+  std::atomic<std::size_t> departed_bytes_{0};
   std::atomic<Instant> watched_until_{};
   Instant last_hangup_{};
   const lanes::Credentials* told_ = nullptr;

@@ -73,14 +73,14 @@ class OutboundConnection final : public Connection {
   ConnectionCap::Claim claim_;
   SocketAddress dialled_;
   std::uint16_t redirects_ = 0;  // The endpoint's, when it was dialled.
-  bool moved_ = false;           // Its lane now runs between other ports, so its end is no failure.
-  bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
-  bool woken_ = false;           // By our own call into the protocol.
-  bool blocked_ = false;
+  bool moved_ : 1 = false;       // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ : 1 = false;    // It is bound to a card that its answers may not come in by.
+  bool blocked_ : 1 = false;
+  bool connecting_ : 1 = false;        // The protocol is to be told when TCP has connected.
+  bool sound_ : 1 = false;             // The protocol needs no read of it that finds nothing.
+  bool woken_ = false;                 // By our own call into the protocol.
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
-  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
-  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node
