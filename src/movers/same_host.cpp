@@ -235,8 +235,7 @@ void SameHostMover::close() noexcept {
 }
 
 bool SameHost::suits(const Place& place) const {
-  static const std::size_t least = getenv("LEAST") ? atoi(getenv("LEAST")) : kLeastSliceBytes;
-  return (place.stride ? place.stride.slice_bytes : place.size()) >= least;
+  return (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
