@@ -1,5 +1,13 @@
 # Each folder here is one GoogleTest executable, unless it has a CMakeLists.txt of its own.
 
+# Their nodes keep payload on the lanes (support/lanes_only.cpp). These suites of promises run again with movers.
+set(faults_with_movers *Fence.* *Release.* *ReleaseUnder.* *ExactlyOnce.* *LateWrite.* *Reset.* *Pages.*)
+set(node_with_movers Regions.* Grants.* *GrantsUnderFaults.* Cancellation.* Fork.* Lifetime.* LostMemory.*
+  *Restart.* *Sizes.* LargeRequests.* TicketedWrites.* *TicketsUnderFaults.*)
+set(transfers_with_movers *ATransfer.*)
+set(inbox_with_movers *AnInbox.*)
+set(devices_with_movers *AnyDriverNode.* *AnyDriverTransfers.*)
+
 # stile_test(NAME [LIBRARY...]) builds NAME_tests from every .cpp file in tests/NAME.
 # A suite whose name ends in "Timed" checks a deadline, so it runs in a quiet stage (gate/stages.py).
 # One that ends in "RateTimed" judges rates, and has four cores there.
@@ -22,6 +30,12 @@ function(stile_test name)
     PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 2)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*RateTimed.*"
     PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 4)
+  if(DEFINED ${name}_with_movers)
+    list(JOIN ${name}_with_movers ":" filter)
+    gtest_discover_tests(${name}_tests TEST_PREFIX ${name}.movers. TEST_FILTER ${filter}
+      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+      PROPERTIES TIMEOUT 180 ${heavy} ENVIRONMENT STILE_MOVERS=1)
+  endif()
 endfunction()
 
 file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cpp */CMakeLists.txt)

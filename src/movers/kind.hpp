@@ -56,6 +56,7 @@ class Kind {
   [[nodiscard]] virtual bool reaches_devices() const = 0;
   /// Whether that source or destination is better moved than sent. It makes no system call.
   [[nodiscard]] virtual bool suits(const Place& place) const = 0;
+  /// Null if there is no room for another now. A dialler asks again, and a listener declines.
   [[nodiscard]] virtual std::unique_ptr<Mover> make(const Setting& setting) const = 0;
 };
 

@@ -19,6 +19,12 @@ constexpr std::size_t kMostSlices = 256;
 /// Shorter ones cost more to pin than to send (journal/same-host-mover.md).
 constexpr std::size_t kLeastSliceBytes = 32 << 10;
 
+/// Those of movers that are joining, in the whole process. They are beyond a node's cap on
+/// connections, so a crowd of peers must not take the descriptors that are left for the program.
+std::atomic<unsigned> open_sockets{0};
+constexpr unsigned kMostSocketsForADialler = 8;
+constexpr unsigned kMostSocketsForAListener = 48;
+
 // A pid that came by the wire could be any process's. So each end has an abstract socket, whose
 // name only this connection's two ends can have, and the other asks the kernel who owns it.
 sockaddr_un socket_name(const Binding& binding, Role owner) {
@@ -155,6 +161,16 @@ SameHostMover::SameHostMover(Role role, const Binding& binding, Owner& owner)
   if (role == Role::dialler) offer();
 }
 
+SameHostMover::~SameHostMover() {
+  close();
+  drop_socket();
+}
+
+void SameHostMover::drop_socket() {
+  if (socket_) --open_sockets;
+  socket_ = {};
+}
+
 // A landing that is slow has met a slow page, which is waited for as under any other copy.
 Mover::Stage SameHostMover::stage() const {
   if (guard_ != 0) return has_met_ ? Stage::open : Stage::joining;
@@ -171,6 +187,7 @@ void SameHostMover::offer() {
     unsent_ = Guard();
     return;
   }
+  ++open_sockets;
   unsent_ = Guard{std::bit_cast<std::uint64_t>(&guard_), guard_.load()};
 }
 
@@ -196,7 +213,7 @@ Status SameHostMover::handle_message(Bytes message) {
     return fail(Errc::invalid_argument, "the peer's mover sent a message that makes no sense");
   if (guard_ == 0) return {};
   std::memcpy(&peers, message.data(), sizeof peers);
-  socket_ = {};
+  drop_socket();
   if (messages_heard_ > 1) return {};
   unsent_ = Guard();
   if (!meet(peers)) return {};
@@ -239,6 +256,8 @@ bool SameHost::suits(const Place& place) const {
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
+  const bool dials = setting.role == Role::dialler;
+  if (open_sockets >= (dials ? kMostSocketsForADialler : kMostSocketsForAListener)) return nullptr;
   return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner);
 }
 

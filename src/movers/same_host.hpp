@@ -22,7 +22,7 @@ class SameHostMover final : public Mover {
   SameHostMover(Role role, const Binding& binding, Owner& owner);
   SameHostMover(const SameHostMover&) = delete;
   SameHostMover& operator=(const SameHostMover&) = delete;
-  ~SameHostMover() override { close(); }
+  ~SameHostMover() override;
 
   [[nodiscard]] Stage stage() const override;
   [[nodiscard]] Bytes take_message() override;
@@ -47,6 +47,7 @@ class SameHostMover final : public Mover {
   class Batch;
 
   void offer();
+  void drop_socket();
   [[nodiscard]] bool meet(const Guard& peers);
 
   const Role role_;

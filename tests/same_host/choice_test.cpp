@@ -3,6 +3,7 @@
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -115,6 +116,40 @@ TEST(Movers, AreNotUsedFromAnotherPidNamespace) {
     ::waitpid(inside, &status, 0);
     ::_exit(status == 0 ? 0 : 1);
   });
+}
+
+int count_unix_sockets() {
+  int count = 0;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    int domain = 0;
+    socklen_t size = sizeof domain;
+    // Through libc, TSan would take it for a race with the node's own closing of one.
+    ::syscall(SYS_getsockopt, descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+    count += domain == AF_UNIX ? 1 : 0;
+  }
+  return count;
+}
+
+// A mover holds a socket from its offer until the answer, which a paused peer never gives.
+TEST_F(OnOneHost, ACrowdOfJoinsTakesFewDescriptors) {
+  constexpr std::size_t kEndpoints = 40;
+  const PeerProcess::Options options{.listen = private_lanes(1)};
+  PeerProcess peer(options);
+  const Bytes source = block(kPieceBytes, 1);
+  Node node = must(Node::start({.lanes = one_lane().lanes, .io_threads = 1}));
+  std::vector<Endpoint> crowd;
+  while (crowd.size() < kEndpoints) {
+    crowd.push_back(node.connect(peer.address()));
+    ASSERT_EQ(put_and_wait(node, crowd.back(), source.first(8), peer.at(0)), Errc::ok);
+  }
+  peer.stop();
+  const std::uint64_t sent_before = counters_of(node).payload_bytes;
+  const auto sockets_before = count_unix_sockets();
+  for (Endpoint& each : crowd) must(each.put(source, peer.at(kSlot)));
+  await("all have left", [&] {
+    return counters_of(node).payload_bytes >= sent_before + kEndpoints * kPieceBytes;
+  });
+  EXPECT_LE(count_unix_sockets() - sockets_before, 8);
 }
 
 struct OnOneLane : PairTest {

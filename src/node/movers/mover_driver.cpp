@@ -100,20 +100,20 @@ void MoverDriver::make_mover() {
   };
   joins_at_ = clock_now();
   mover_ = kind_.make({role_, binding_, link_.stream().path().lane, *this, wake});
-  if (role_ == Role::listener)
+  if (mover_ && role_ == Role::listener)
     pins_ = std::make_shared<MoverPins>(context_.regions->recalls(), mover_, wake);
 }
 
 void MoverDriver::hear(Bytes message) {
   if (has_declined_) return;
   const bool is_ours = static_cast<Number>(message.front()) == kind_.number();
-  if (!has_opened_ && (!is_ours || (role_ == Role::listener && !mover_ && !is_of_use()))) {
+  if (!mover_ && is_ours && is_of_use()) make_mover();
+  if (!has_opened_ && (!is_ours || !mover_)) {
     has_declined_ = true;
     if (role_ == Role::listener) say(Number::none, {});
     if (role_ == Role::dialler) mover_.reset();
     return;
   }
-  if (!mover_) make_mover();
   if (!is_ours || !mover_->handle_message(message.subspan(1)))
     give_up("its peer's mover sent a message that makes no sense");
 }
