@@ -84,7 +84,8 @@ class Connection : public Task {
   Context& context_;
   std::unique_ptr<MoverDriver> mover_;  ///< From an agreement on movers until detach().
   std::optional<lanes::Link> link_;
-  std::optional<Spell> spell_;  ///< Empty if the link crosses no port of ours.
+  std::optional<Spell> spell_;          ///< Empty if the link crosses no port of ours.
+  Priority marked_ = Priority::normal;  ///< Whose DSCP its packets have.
 
  private:
   [[nodiscard]] bool await(const lanes::Interest& interest);
@@ -94,9 +95,9 @@ class Connection : public Task {
   Next hang_up();
   Next linger(std::uint32_t events);
 
-  bool hanging_up_ = false;
-  bool detached_ = false;
-  bool ran_out_of_memory_ = false;
+  bool hanging_up_ : 1 = false;
+  bool detached_ : 1 = false;
+  bool ran_out_of_memory_ : 1 = false;
   movers::Mover::Stage told_stage_ = movers::Mover::Stage::open;
   Instant trim_at_ = kNever;
 };

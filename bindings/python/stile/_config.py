@@ -26,6 +26,9 @@ _PLAIN_SETTINGS = (
     "movers",
     "ports",
     "cards",
+    "dscp_urgent",
+    "dscp_normal",
+    "dscp_bulk",
 )
 
 
@@ -104,6 +107,8 @@ class Config:
     outstanding, besides one batch that is longer than that. With a key, fallback lanes beyond
     loopback are encrypted; with `encrypt`, all lanes are.
 
+    `dscp_urgent`, `dscp_normal` and `dscp_bulk` mark what it sends for each priority.
+
     With `movers`, a peer of the same user on this host reads long puts and gets straight from this
     process's memory.
 
@@ -129,6 +134,9 @@ class Config:
     movers: bool = _DEFAULTS.movers
     ports: str = ""
     cards: str = ""
+    dscp_urgent: int = _DEFAULTS.dscp_urgent
+    dscp_normal: int = _DEFAULTS.dscp_normal
+    dscp_bulk: int = _DEFAULTS.dscp_bulk
 
     @staticmethod
     def on_host(host_port: str, **settings: Any) -> Config:
