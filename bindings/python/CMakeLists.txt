@@ -79,5 +79,11 @@ if(STILE_BUILD_TESTS)
         set_tests_properties(${entry} PROPERTIES LABELS timed PROCESSORS 2)
       endif()
     endforeach()
+    if(name MATCHES "\\.(transfers|inbox|grants|nixl|buffers|manual|cuda|mooncake_reuse)$")
+      add_test(NAME ${name}.movers
+        COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
+      set_tests_properties(${name}.movers PROPERTIES
+        TIMEOUT 1200 ENVIRONMENT "${environment};STILE_MOVERS=1")
+    endif()
   endforeach()
 endif()

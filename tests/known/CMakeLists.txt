@@ -9,5 +9,5 @@ foreach(script IN LISTS scripts)
   add_test(NAME known.${name} COMMAND ${STILE_TEST_PYTHON} -B
            ${CMAKE_CURRENT_SOURCE_DIR}/expect_failure.py ${script} ${PROJECT_BINARY_DIR})
   set_tests_properties(known.${name} PROPERTIES
-    SKIP_RETURN_CODE 77 TIMEOUT 420 LABELS known PROCESSORS 4)
+    SKIP_RETURN_CODE 77 TIMEOUT 420 LABELS known PROCESSORS 4 ENVIRONMENT STILE_MOVERS=0)
 endforeach()

@@ -13,6 +13,10 @@ from engines import Far, Near
 from stile.mooncake import _batches
 from support import MIB, Remote, eventually, ip, private_host
 
+# Many tests relay or cut lanes on loopback, and count on the payload being there. CTest runs some
+# files a second time with movers.
+os.environ.setdefault("STILE_MOVERS", "0")
+
 
 def pytest_collection_modifyitems(items):
     """With STILE_TEST_SHARD=2/3, it runs the second of every three tests."""
