@@ -38,7 +38,7 @@ class Unavailable(Exception):
 
 
 def host(node, lane):
-    return f"10.201.{lane}.{node + 1}"
+    return f"{Network.prefix}.{lane}.{node + 1}"
 
 
 def address(node, ports=None):
@@ -99,6 +99,8 @@ def _add_host(node):
 
 
 class Network:
+    prefix = "10.201"  # Of every address. A process has only one network.
+
     def __init__(self, scratch, prepare=lambda network: None):
         """Also mounts a private memory file system on `scratch`."""
         self._sets = itertools.cycle(SETS)

@@ -1,20 +1,20 @@
 """All four nodes in one network namespace, so that their movers read each other's memory.
 
-They keep their addresses, which are all on its loopback. Faults go by address, and so still strike
-the frames of one node and lane. No fault but a kill or a pause can strike a read of memory.
+Their lanes are on loopback, where each dials from its own address. Faults go by address, and so
+still strike the frames of one node and lane. Only a kill or a pause can strike a read of memory.
 """
 
 import os
 from collections.abc import Iterable, Sequence
 
-from .network import LANES, LOSSES, NODES, REFUSALS, Network, _ip, _ruleset, host, run
+from .network import LOSSES, NODES, REFUSALS, Network, _ip, _ruleset, host, run
 
 
 class OneHost(Network):
     @staticmethod
     def _build() -> None:
-        addresses = [f"addr add {host(node, lane)}/24 dev lo" for node in NODES for lane in LANES]
-        _ip(["link set lo up", *addresses])
+        Network.prefix = "127.201"
+        _ip(["link set lo up"])
         for node in NODES:
             run("ip", "netns", "attach", f"host{node}", str(os.getpid()))
         run("nft", "-f", "-", script=_ruleset("ip", "input", LOSSES | REFUSALS))
