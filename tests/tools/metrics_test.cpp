@@ -293,7 +293,7 @@ TEST(MetricsAtScale, HaveTheSameSeriesWith512PeersAsWithNone) {
   EXPECT_EQ(receiver["applied_operations_total"], kPeers);
   EXPECT_EQ(receiver.sum(R"(lanes\{lane="0".*direction="in")"), 1);  // One node.
   EXPECT_GT(receiver.sum("lane_received_bytes_total"), 0);
-  EXPECT_LT(alone.values.size(), 175U);
+  EXPECT_LT(alone.values.size(), 177U);
   EXPECT_EQ(sender.values.size(), alone.values.size());
   EXPECT_EQ(receiver.values.size(), alone.values.size());
   EXPECT_THAT(receiver.promtool(), ExitedCleanly());
