@@ -16,7 +16,14 @@ have kept a secret and a driver on every connection of every idle peer.
 `stile-bench pair --op handoff --depth 4`, with a key, with and without `--movers` in turn. CPU time is of both ends for 2 MiB.
 Small pages are by `PR_SET_THP_DISABLE`. The four cores were of a busy virtual machine, where TCP took twice its usual time.
 
-TABLE
+| | TCP | Mover | Ratio | Handoffs a second, TCP and mover |
+|---|---|---|---|---|
+| Puts of 64 KiB, huge pages | 1.92 ms | 0.80 | 0.42 | 1,529 and 2,838 |
+| The same, small pages | 1.89 | 1.63 | 0.86 | 1,526 and 1,228 |
+| Pages of 32 KiB, huge | 1.78 | 0.84 | 0.47 | 1,642 and 2,562 |
+| The same, small | 1.90 | 1.61 | 0.84 | 1,554 and 1,158 |
+| Gets of such pages, huge | 1.75 | 0.74 | 0.42 | 1,862 and 4,177 |
+| The same, small | 1.44 | 1.06 | 0.74 | 2,264 and 2,894 |
 
 The first measurement chose the threshold. It had two runs of 0.7 s each, with no threshold, and gives the mover's CPU time over TCP's:
 

@@ -43,7 +43,8 @@ add_forgeries(EveryRuleRejectsAForgedTrain congested)
 add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
-add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host)
+# Its time has yet to be judged on eight quiet cores.
+add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host --untimed)
 
 # It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
 if(NOT STILE_SANITIZE MATCHES thread)

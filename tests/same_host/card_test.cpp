@@ -30,15 +30,24 @@ struct WithCards : testing::Test {
     must(endpoint.reset(Tag{9}));
     return next();
   }
+  /// One that meets a new connection goes as bytes, and is issued again.
+  template <typename Issue>
+  void hold(Card& card, const Issue& issue) {
+    card.hold(true);
+    for (std::uint64_t seed = 3; !card.has_held_a_read(); ++seed) {
+      fill_pattern(buffer, seed);
+      const std::uint64_t operations = counters_of(origin).operations;
+      must(issue());
+      await("it is held, or completes",
+            [&] { return card.has_held_a_read() || counters_of(origin).operations > operations; });
+      if (!card.has_held_a_read()) std::ignore = next();
+    }
+  }
   void hold_a_put() {
-    targets_card.hold(true);
-    must(endpoint.put(buffer, at(0), Tag{1}));
-    await("the target's card has the put", [&] { return targets_card.has_held_a_read(); });
+    hold(targets_card, [&] { return endpoint.put(buffer, at(0), Tag{1}); });
   }
   void hold_a_get(RemoteAddress from) {
-    origins_card.hold(true);
-    must(endpoint.get(buffer, from, Tag{1}));
-    await("the origin's card has the get", [&] { return origins_card.has_held_a_read(); });
+    hold(origins_card, [&] { return endpoint.get(buffer, from, Tag{1}); });
   }
   [[nodiscard]] bool agree() const { return same(ConstBytes(memory).first(kPieceBytes), buffer); }
 

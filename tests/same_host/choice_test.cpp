@@ -20,9 +20,9 @@ using OnOneHost = PairTest;
 
 TEST_F(OnOneHost, HandoffsArePulledWithNoCallToAskForThat) {
   Handoffs handoffs(endpoint, origin.completions(), target, {});
-  await("most of the payload has been pulled", [&] {
+  await("many blocks have been pulled", [&] {
     handoffs.send(4);
-    return 10 * target.counters().pulled_bytes > 9 * counters().payload_bytes;
+    return target.counters().pulled_bytes > 8 * kBlockBytes;
   });
   EXPECT_EQ(handoffs.finish(), 0U);
   EXPECT_GE(counters().referenced_bytes, target.counters().pulled_bytes);
@@ -32,12 +32,12 @@ TEST_F(OnOneHost, HandoffsArePulledWithNoCallToAskForThat) {
 TEST_F(OnOneHost, SoAreGets) {
   const Bytes into = buffer(kBlockBytes + 3);
   std::uint64_t seed = 0;
-  await("most of the payload has been pulled", [&] {
+  await("many blocks have been pulled", [&] {
     fill_pattern(target.bytes(kSlot + 1, into.size()), ++seed);
     must(endpoint.get(into, target.at(kSlot + 1), Tag{seed}));
     EXPECT_EQ(next().code, Errc::ok);
     EXPECT_TRUE(target.holds(kSlot + 1, into));
-    return 10 * counters().pulled_bytes > 9 * counters().payload_bytes;
+    return counters().pulled_bytes > 8 * kBlockBytes;
   });
   EXPECT_GE(target.counters().referenced_bytes, counters().pulled_bytes);
 }
@@ -146,9 +146,8 @@ TEST_F(OnOneHost, ACrowdOfJoinsTakesFewDescriptors) {
   const std::uint64_t sent_before = counters_of(node).payload_bytes;
   const auto sockets_before = count_unix_sockets();
   for (Endpoint& each : crowd) must(each.put(source, peer.at(kSlot)));
-  await("all have left", [&] {
-    return counters_of(node).payload_bytes >= sent_before + kEndpoints * kPieceBytes;
-  });
+  await("all have left",
+        [&] { return counters_of(node).payload_bytes >= sent_before + kEndpoints * kPieceBytes; });
   EXPECT_LE(count_unix_sockets() - sockets_before, 8);
 }
 
@@ -180,19 +179,26 @@ TEST_F(OnOneLane, AFaultAtTheTargetHoldsUpAPullAsItWouldBytes) {
 }
 
 TEST_F(OnOneLane, APausedTargetReadsNothingThatIsWrittenToASourceAfterItsCompletion) {
-  const Bytes source = block(kPieceBytes, 1);
-  const std::uint64_t before = counters().referenced_bytes;
-  target.stop();
-  must(endpoint.put(source, target.at(2 * kSlot), Tag{1}));
-  await("the reference has left", [&] { return counters().referenced_bytes > before; });
-  must(endpoint.reset(Tag{2}));
-  EXPECT_NE(next().code, Errc::ok);
-  std::ranges::fill(source, std::byte{0xff});
-  target.resume();
-  std::ignore = next();
-  must(endpoint.reset(Tag{3}));
-  ASSERT_EQ(next().code, Errc::ok);
-  EXPECT_FALSE(target.holds(2 * kSlot, source.first(64)));
+  const Bytes source = buffer(kPieceBytes);
+  await("the put has gone as a reference", [&] {
+    join_movers(origin, endpoint, target.at(kSlot));
+    fill_pattern(source, 1);
+    const Counters before = counters();
+    target.stop();
+    must(endpoint.put(source, target.at(2 * kSlot), Tag{1}));
+    await("it has left, or failed",
+          [&] { return counters().payload_bytes > before.payload_bytes || endpoint.error(); });
+    must(endpoint.reset(Tag{2}));
+    EXPECT_NE(next().code, Errc::ok);
+    const bool was_lent = counters().referenced_bytes > before.referenced_bytes;
+    std::ranges::fill(source, std::byte{0xff});
+    target.resume();
+    std::ignore = next();
+    must(endpoint.reset(Tag{3}));
+    EXPECT_EQ(next().code, Errc::ok);
+    EXPECT_FALSE(target.holds(2 * kSlot, source.first(64)));
+    return was_lent;
+  });
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // A revocation takes back what has been lent, and waits for neither the peer nor a session's lock.
 #include "same_host/with_movers.hpp"
-#include "support/forked_child.hpp"
 #include "support/mapping.hpp"
 
 namespace stile::test {
@@ -39,8 +38,6 @@ TEST_F(Lending, AHandlerRevokesWhatItsOwnConnectionHasJustLent) {
     must(endpoint.call({.service = Service::first_free, .in_order = false}, Tag{2}));
     std::ignore = next_completion(origin.completions());
     std::ignore = next_completion(origin.completions());
-    must(endpoint.flush(Tag{3}));
-    std::ignore = next_completion(origin.completions());
     const bool was_closed = origin.snapshot().endpoints.at(0).lanes.at(0).generation != generation;
     must(endpoint.reset(Tag{4}));
     EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
@@ -49,21 +46,33 @@ TEST_F(Lending, AHandlerRevokesWhatItsOwnConnectionHasJustLent) {
   });
 }
 
-TEST_F(Lending, AGetOfMemoryThatHasGoneIsRefusedAndTheNodesLive) {
-  const Mapping mapping(kPieceBytes / Mapping::page_bytes());
+/// A piece of a file, which is cut short once it has been registered.
+struct LendingWhatHasGone : Lending {
+  LendingWhatHasGone() {
+    const int file = ::memfd_create("gone", MFD_CLOEXEC);
+    EXPECT_EQ(::ftruncate(file, kPieceBytes), 0);
+    EXPECT_NE(::mmap(mapping.all().data(), kPieceBytes, PROT_READ | PROT_WRITE,
+                     MAP_SHARED | MAP_FIXED, file, 0),
+              MAP_FAILED);
+    EXPECT_EQ(::ftruncate(file, kPieceBytes / 2), 0);
+    ::close(file);
+  }
+
+  [[nodiscard]] Errc error() const { return endpoint.error().value_or(Error(Errc::ok)).code(); }
+
+  const Mapping mapping{kPieceBytes / Mapping::page_bytes()};
   const Region gone = must(target.register_region(mapping.all()));
-  mapping.protect(3, PROT_NONE);
+};
+
+TEST_F(LendingWhatHasGone, RefusesAGet) {
   must(endpoint.get(into, gone.handle().at(0), Tag{1}));
   EXPECT_NE(next_completion(origin.completions()).code, Errc::ok);
-  EXPECT_EQ(endpoint.error()->code(), Errc::out_of_bounds);
+  EXPECT_EQ(error(), Errc::out_of_bounds);
 }
 
-TEST_F(Lending, SoIsAPutToIt) {
-  const Mapping mapping(kPieceBytes / Mapping::page_bytes());
-  const Region gone = must(target.register_region(mapping.all()));
-  mapping.protect(3, PROT_NONE);
+TEST_F(LendingWhatHasGone, RefusesAPut) {
   EXPECT_NE(put_and_wait(origin, endpoint, into, gone.handle().at(0)), Errc::ok);
-  EXPECT_EQ(endpoint.error()->code(), Errc::out_of_bounds);
+  EXPECT_EQ(error(), Errc::out_of_bounds);
 }
 
 TEST_F(Lending, NothingLandsAndNothingIsReadOnceARevocationUnderFireHasReturned) {
