@@ -52,6 +52,10 @@ class FaultySocket {
   [[nodiscard]] IoResult read(std::span<const MutableBytes> into);
   [[nodiscard]] IoResult write(std::span<const Bytes> from, Sending how = Sending::copy);
 
+  [[nodiscard]] bool has_faults() const { return sent_.faulty() || received_.faulty(); }
+  /// For payload that a mover is to bring in beside the socket. False if a fault is in its way.
+  [[nodiscard]] bool admit_pull(std::size_t bytes);
+
   /// Narrows or widens what the user wants to what there is any point in. The result is
   /// for the socket; a carrier is told the rest.
   [[nodiscard]] Interest filter(Interest wanted) const;
@@ -117,10 +121,10 @@ class FaultySocket {
 
   std::uint64_t seen_version_;
   Instant changes_at_ = kNever;
-  Direction sent_;
-  Direction received_;
   std::unique_ptr<Store> store_;  // Holding bytes is the network's work, and must cost us little.
+  [[no_unique_address]] Direction sent_;
   std::uint32_t lost_bytes_ = 0;
+  [[no_unique_address]] Direction received_;
   bool released_ = false;
   bool killed_ = false;
   bool hangup_hidden_ = false;

@@ -23,6 +23,7 @@ _PLAIN_SETTINGS = (
     "queue_depth",
     "max_connections",
     "max_queue_pairs",
+    "movers",
     "ports",
     "cards",
     "dscp_urgent",
@@ -108,6 +109,9 @@ class Config:
 
     `dscp_urgent`, `dscp_normal` and `dscp_bulk` mark what it sends for each priority.
 
+    With `movers`, a peer of the same user on this host reads long puts and gets straight from this
+    process's memory.
+
     Ranks that share a host can share its `ports`, such as "7000-7063", and each prefer its `cards`.
 
     A `key_file` has a key on each line. The node dials with the first, accepts them all, and
@@ -127,6 +131,7 @@ class Config:
     queue_depth: int = _DEFAULTS.queue_depth
     max_connections: int = _DEFAULTS.max_connections
     max_queue_pairs: int = _DEFAULTS.max_queue_pairs
+    movers: bool = _DEFAULTS.movers
     ports: str = ""
     cards: str = ""
     dscp_urgent: int = _DEFAULTS.dscp_urgent

@@ -78,6 +78,7 @@ class Config(metaclass=_Bound):
     dscp_urgent: int
     dscp_normal: int
     dscp_bulk: int
+    movers: bool
     def __init__(self) -> None: ...
     def note_key_is_from_file(self) -> None: ...
     @staticmethod

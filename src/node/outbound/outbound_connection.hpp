@@ -39,6 +39,7 @@ class OutboundConnection final : public Connection {
 
   Turn take_turn(std::uint32_t events) override;
   void detach() override;
+  void handle_closing_mover(bool is_stuck) override;
   void trim() override;
   bool is_cancelled() override;
 
@@ -63,6 +64,7 @@ class OutboundConnection final : public Connection {
   void note_heard(const Outbound::Access& origin, bool is_answer, Instant silent_since,
                   Instant now);
   void land_replies();
+  [[nodiscard]] bool pull(Turn& turn);
   [[nodiscard]] Outbound::Access access() {
     return Outbound::Access(*endpoint_, &channel_, &woken_);
   }
@@ -72,15 +74,14 @@ class OutboundConnection final : public Connection {
   ConnectionCap::Claim claim_;
   SocketAddress dialled_;
   std::uint16_t redirects_ = 0;  // The endpoint's, when it was dialled.
-  bool moved_ = false;           // Its lane now runs between other ports, so its end is no failure.
-  bool on_trial_ = false;        // It is bound to a card that its answers may not come in by.
-  bool woken_ = false;           // By our own call into the protocol.
-  bool blocked_ = false;
+  bool moved_ : 1 = false;       // Its lane now runs between other ports, so its end is no failure.
+  bool on_trial_ : 1 = false;    // It is bound to a card that its answers may not come in by.
+  bool blocked_ : 1 = false;
+  bool connecting_ : 1 = false;        // The protocol is to be told when TCP has connected.
+  bool sound_ : 1 = false;             // The protocol needs no read of it that finds nothing.
+  bool woken_ = false;                 // By our own call into the protocol.
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
-  Priority marked_ = Priority::normal;  // Whose DSCP its packets have.
-  bool connecting_ = false;             // The protocol is to be told when TCP has connected.
-  bool sound_ = false;                  // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node
