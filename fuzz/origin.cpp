@@ -144,6 +144,11 @@ class Attack {
       send_ack(connection.unread);
     } else if (action == 12) {
       send_outcome(connection.unread);
+    } else if (action == 13 && credits_) {
+      wire::append_frame(connection.unread, wire::FrameType::credit,
+                         wire::BulkCredit{.limit = input_.near(input_.below(32) * kPieceBytes),
+                                          .quantum_bytes = static_cast<std::uint32_t>(
+                                              input_.near(input_.below(3) * kPieceBytes))});
     } else if (action == 13) {
       wire::append_frame(connection.unread, wire::FrameType::results,
                          wire::Fetched{draw_sequence(), 1});
@@ -327,6 +332,7 @@ class Attack {
   }
 
   Input input_;
+  const bool credits_ = input_.rest().size() % 4 == 1;
   const bool movers_ = has_movers(input_);
   std::deque<GuardedMemory> buffers_;
   std::size_t completed_ = 0;

@@ -11,6 +11,7 @@
 #include "handlers.hpp"
 #include "input.hpp"
 #include "lender.hpp"
+#include "protocol/credits/scheduler.hpp"
 #include "support/forged_frames.hpp"
 
 namespace stile::fuzz {
@@ -96,6 +97,7 @@ class Memory final : public Regions, public StagingBudget {
 };
 
 struct Connection {
+  bool is_called = false;  ///< By the scheduler of credits.
   TargetChannel* channel = nullptr;
   ByteQueue unread;                      ///< Sent by the origin.
   std::span<const MutableBytes> slices;  ///< Of the read under way, if any.
@@ -131,6 +133,19 @@ class Attack final : Sockets, BootClock {
     return movers_ ? &static_cast<Connection*>(channel.driver)->lender : nullptr;
   }
 
+  CreditLink credit_link(const TargetChannel& channel) override {
+    const auto wake = [](void* driver) { static_cast<Connection*>(driver)->is_called = true; };
+    return credits_ ? CreditLink{&scheduler_, {wake, channel.driver}} : CreditLink();
+  }
+
+  void send_demand(Connection& connection) {
+    const std::uint64_t sent = input_.near(input_.below(64) << 10U);
+    wire::append_frame(connection.unread, wire::FrameType::demand,
+                       wire::Demand{.sent = sent,
+                                    .wanted = sent + input_.near(input_.below(64) << 10U),
+                                    .train_from = input_.near(0)});
+  }
+
   Duration boot_time() override { return now_.time_since_epoch(); }
 
   void act(Connection& connection) {
@@ -141,6 +156,7 @@ class Attack final : Sockets, BootClock {
         garbled_ = true;
         return connection.unread.append(input_.take(input_.below(64)));
       case 2:
+        if (credits_) send_demand(connection);
         return wire::append_frame(connection.unread, wire::FrameType::probe,
                                   wire::Probe{Sequence{input_.near(raw(floor_))}});
       case 3:
@@ -325,6 +341,9 @@ class Attack final : Sockets, BootClock {
 
   /// No bytes move here, so wakeups that went on for ever would be a thread that spins.
   void serve_wakeups() {
+    for (Connection& each : connections_) {
+      if (std::exchange(each.is_called, false)) begin_read(each);
+    }
     for (int served = 0; TargetChannel* channel = target_.poll_wakeup(); ++served) {
       STILE_CHECK(served < 1000);
       Connection& connection = *static_cast<Connection*>(channel->driver);
@@ -363,6 +382,12 @@ class Attack final : Sockets, BootClock {
   const bool movers_ = has_movers(input_);
   Memory memory_;
   Handlers handlers_{kTuning.credit_bytes};
+  const bool credits_ = input_.rest().size() % 4 == 1;
+  CreditScheduler scheduler_{{.piece_bytes = 1 << 10,
+                              .trickle_time = {},
+                              .least_contenders = 0,
+                              .sample_time = 1ms,
+                              .sample_pieces = 0}};
   Target target_{{kIncarnation, memory_, memory_, *this, handlers_, *this}, kSession, kTuning};
   std::list<Connection> connections_;
   Instant now_{1h};

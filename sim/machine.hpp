@@ -1,6 +1,7 @@
 // What the endpoints of one node share. Its links are in the Fabric.
 #pragma once
 
+#include "protocol/credits/scheduler.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/search/peer_search.hpp"
@@ -12,13 +13,17 @@ namespace stile::sim {
 
 struct Machine {
   Machine(World& world, std::size_t its_index)
-      : index(its_index), clock(world), descriptors(world) {}
+      : index(its_index),
+        clock(world),
+        credits(world.scenario.credits.value_or(protocol::CreditTuning())),
+        descriptors(world) {}
 
   const std::size_t index;
   const LocalClock clock;
   protocol::Debts debts;
   protocol::QueueGauge queue;
-  std::size_t resets = 0;  ///< How many of its endpoints' are known to have succeeded.
+  protocol::CreditScheduler credits;  ///< For the replies to its gets.
+  std::size_t resets = 0;             ///< How many of its endpoints' are known to have succeeded.
 
   // Only a throng uses these.
   protocol::PeerSearch search;

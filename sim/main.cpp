@@ -101,6 +101,8 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.threads, "How many at once")->check(CLI::PositiveNumber);
   app.add_option("--json", options.json, "Also write the results to this file");
   app.add_flag("--trace", options.choices.trace, "Print everything that happens");
+  app.add_flag("--credits", options.choices.credits, "Receivers give credits, as a node does")
+      ->needs("--weather");
   app.add_flag("--holds", options.choices.holds, "Admission holds endpoints at random")
       ->needs("--weather");
   app.add_flag("--stop-early", options.stop_early, "Start no more seeds once one has failed");
@@ -108,7 +110,8 @@ int main(int argc, char** argv) try {
   if (!weather.empty()) {
     options.choices.weather =
         static_cast<Weather>(std::ranges::find(kWeatherNames, weather) - kWeatherNames.begin());
-    replay_flags = " --weather " + weather + (options.choices.holds ? " --holds" : "");
+    replay_flags = " --weather " + weather + (options.choices.holds ? " --holds" : "") +
+                   (options.choices.credits ? " --credits" : "");
   }
   return run(options);
 } catch (const std::exception& error) {

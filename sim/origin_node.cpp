@@ -33,6 +33,7 @@ class OriginNode::Timer final : public Task {
   Routine run() override {
     for (;;) {
       co_await preemption();
+      node_.follow_gets();
       node_.handle_timeout();
       co_await sleep(node_.clock_.when(node_.origin_.deadline()));
     }
@@ -152,6 +153,7 @@ class OriginNode::Outbound final : public Task {
           const Instant now = node_.clock_.now();
           take_frames(true, now, [&] { origin_.end_copy(channel_, now); });
         }
+        node_.follow_gets();
         again |= read.complete();
         greeted_ = true;
       }
@@ -255,6 +257,7 @@ class OriginNode::Outbound final : public Task {
         world_.scenario.requests % 2 == 0)
       channel_.proved = far_end_.process;
     world_.describe_threads(origin_);
+    channel_.priority = node_.priority();
     if (channel_.state != protocol::OriginChannel::State::dialling) return;
     node_.deadline_checker_.greeted();
     if (node_.in_throng_) node_.seeker().handle_opening(channel_, node_.now());
@@ -324,6 +327,7 @@ class OriginNode::Outbound final : public Task {
     if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
     if (count > 0) note_arrival(returned_at);
     take_frames(count > 0, returned_at, [&] { origin_.end_read(channel_, count, returned_at); });
+    if (count > 0 && !ran_out_) node_.handle_replies(channel_, count, returned_at);
   }
 
   void note_arrival(Instant at) {
@@ -496,6 +500,7 @@ void OriginNode::submit() {
   heed_queue();
   attempt([&] { origin_.handle_issued(clock_.now()); });
   follow_up();
+  follow_gets();
 }
 
 void OriginNode::disconnect() {
@@ -559,6 +564,29 @@ void OriginNode::heed_queue() {
   }
 }
 
+Priority OriginNode::priority() const {
+  if (!world_.scenario.credits) return Priority::normal;
+  return std::array{Priority::normal, Priority::bulk, Priority::normal,
+                    Priority::urgent}[index % 4];
+}
+
+void OriginNode::handle_replies(const protocol::OriginChannel& channel, std::size_t count,
+                                Instant at) {
+  if (!world_.scenario.credits) return;
+  const auto call = [](void* timer) {
+    Shortage::exempt([&] { static_cast<Timer*>(timer)->wake(); });
+  };
+  const protocol::CreditLink link{&machine_.credits, {call, timer_.get()}};
+  attempt([&] { origin_.handle_replies(link, channel, count, priority(), at); });
+  follow_up();
+}
+
+void OriginNode::follow_gets() {
+  if (!world_.scenario.credits) return;
+  attempt([&] { origin_.follow_gets(priority(), now()); });
+  follow_up();
+}
+
 void OriginNode::handle_timeout() {
   heed_queue();
   const Instant due = origin_.deadline();
@@ -568,8 +596,9 @@ void OriginNode::handle_timeout() {
     attempt([&] { origin_.handle_timeout(due); });
     return follow_up();
   }
-  world_.require(world_.scenario.weather != Weather::calm || in_motion(), Checker::thrift,
-                 "work waits, and nothing but the timer would move it");
+  const bool awaits_others = world_.scenario.origins > 1 && origin_.awaits_bulk_credit();
+  world_.require(world_.scenario.weather != Weather::calm || in_motion() || awaits_others,
+                 Checker::thrift, "work waits, and nothing but the timer would move it");
   const Instant moved_at =
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);

@@ -77,6 +77,9 @@ class OriginNode {
   [[nodiscard]] protocol::Seeker seeker();
   void heed_siblings(Duration worked);
   void heed_queue();
+  [[nodiscard]] Priority priority() const;
+  void handle_replies(const protocol::OriginChannel& channel, std::size_t count, Instant at);
+  void follow_gets();
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();

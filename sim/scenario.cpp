@@ -296,6 +296,23 @@ Scenario draw_with_movers(Random& random) {
   return scenario;
 }
 
+Scenario draw_with_credits(Random& random) {
+  const Weather other = random.pick({Weather::calls, Weather::devices, Weather::slices,
+                                     Weather::movers, Weather::takeover, Weather::rationed});
+  const Weather weather = random.pick({Weather::stormy, Weather::stormy, Weather::calm,
+                                       Weather::slow, Weather::deaf, other, other});
+  Scenario scenario = Scenario::draw(weather, random);
+  while (std::min(scenario.longest_transfer_bytes, scenario.tuning.piece_bytes) <= kInline)
+    scenario = Scenario::draw(weather, random);
+  scenario.credits = {.piece_bytes = std::min(scenario.tuning.piece_bytes, 2 * kInline),
+                      .trickle_time = -1s,
+                      .least_contenders = 0,
+                      .sample_time = random.spread(1us, 1ms),
+                      .sample_pieces = 0,
+                      .long_train_bytes = random.spread(1, 64 << 10)};
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -331,6 +348,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::devices) return draw_with_device(random);
   if (weather == Weather::slices) return draw_with_slices(random);
   if (weather == Weather::movers) return draw_with_movers(random);
+  if (weather == Weather::credits) return draw_with_credits(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)

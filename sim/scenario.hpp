@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/credits/link_budget.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
 #include "sim/random.hpp"
@@ -54,13 +55,14 @@ enum class Weather : std::uint8_t {
   crush,     ///< A throng that has only one thread, and a slow one.
   creep,     ///< A crawl at a third of the rate, or less.
   movers,    ///< Any weather that slices may have, and some lanes carry payload by reference.
+  credits,   ///< Any weather that movers may have, and receivers meter bulk bytes at any excuse.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm",     "slow",     "stormy",  "deaf",     "congested", "uneven",   "unruly",
      "gridlock", "port",     "rails",   "pull",     "convoy",    "lockstep", "siege",
      "assault",  "rationed", "eclipse", "takeover", "crawl",     "calls",    "devices",
-     "slices",   "throng",   "crush",   "creep",    "movers"});
+     "slices",   "throng",   "crush",   "creep",    "movers",    "credits"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -91,6 +93,8 @@ enum class Fault : std::uint8_t {
 struct Scenario {
   Weather weather{};
   protocol::Tuning tuning;
+  /// If set, receivers give credits, and endpoints have priorities.
+  std::optional<protocol::CreditTuning> credits;
   bool rooms = false;  ///< The target keeps changing its mind about how much may be in flight.
   std::size_t budget_bytes = 0;  ///< The target's, for staging.
   /// No limit at the target is small enough to make a sound lane look stuck.

@@ -258,6 +258,10 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
   Scenario scenario = choices.nodes == 0 ? Scenario::draw(weather, random)
                                          : Scenario::port_failure(choices.nodes, random);
   scenario.holds = choices.holds;
+  if (choices.credits) {
+    scenario.credits = {.piece_bytes = scenario.tuning.piece_bytes,
+                        .long_train_bytes = protocol::CreditTuning().long_train_bytes / kScale};
+  }
   if (choices.trace) fmt::print("seed {}: ", seed);
   Outcome outcome = run(scenario, random, choices.trace);
   if (!outcome.violation) {
@@ -291,8 +295,12 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
       seed % kSeedsPerExtraRun == 1) {
     repeat(Scenario::draw(Weather::movers, random), random, choices.trace, outcome);
   }
-  if (weather == Weather::calls || weather == Weather::devices || weather == Weather::slices ||
-      weather == Weather::movers)
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == 3) {
+    repeat(Scenario::draw(Weather::credits, random), random, choices.trace, outcome);
+  }
+  if (weather == Weather::credits || weather == Weather::calls || weather == Weather::devices ||
+      weather == Weather::slices || weather == Weather::movers)
     outcome.weather = weather;
   outcome.reached = rare_branches_reached;
   return outcome;

@@ -556,6 +556,14 @@ bool TargetNode::has_ended_pulls(const protocol::TargetChannel& channel) {
   return static_cast<const Inbound*>(channel.driver)->mover()->has_ended_pulls();
 }
 
+protocol::CreditLink TargetNode::credit_link(const protocol::TargetChannel& channel) {
+  if (!world_.scenario.credits) return {};
+  const auto call = [](void* driver) {
+    Shortage::exempt([&] { static_cast<Inbound*>(driver)->call(); });
+  };
+  return {.scheduler = &credits_, .waker = {call, channel.driver}};
+}
+
 protocol::Incast* TargetNode::incast(const protocol::TargetChannel& channel) {
   const std::size_t lane = static_cast<const Inbound*>(channel.driver)->socket.lane();
   const auto& routes = world_.scenario.routes;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/credits/scheduler.hpp"
 #include "protocol/target.hpp"
 #include "sim/device.hpp"
 #include "sim/handlers.hpp"
@@ -59,6 +60,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   protocol::Lender* lender(const protocol::TargetChannel& channel) override;
   bool has_ended_pulls(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
+  protocol::CreditLink credit_link(const protocol::TargetChannel& channel) override;
   Duration boot_time() override { return clock_.boot_time(); }
   void landed(std::size_t origin, protocol::Landing& landing, Errc outcome) override;
   Memory& its_memory() override { return memory; }
@@ -76,6 +78,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   const protocol::Incarnation incarnation_;
   Shortage shortage_;
   std::array<protocol::Incast, kMaxLanes> incasts_;
+  protocol::CreditScheduler credits_{world_.scenario.credits.value_or(protocol::CreditTuning())};
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
   protocol::SessionId last_session_{};

@@ -44,6 +44,8 @@ inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
 /// Payload may go by reference (protocol/pulls.hpp). No node offers it yet.
 inline constexpr std::uint64_t kMovers = 1U << 1U;
 
+/// A feature: the origin keeps to the target's credits for bulk bytes (protocol/credits/).
+inline constexpr std::uint64_t kCredits = 1U << 3U;
 /// A feature: the origin's frames name its priority.
 inline constexpr std::uint64_t kNamesPriority = 1U << 4U;
 

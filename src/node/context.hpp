@@ -27,6 +27,7 @@
 #include "node/roster.hpp"
 #include "node/threads/scheduler.hpp"
 #include "protocol/admission/admission.hpp"
+#include "protocol/credits/scheduler.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/incast.hpp"
 #include "protocol/tuning.hpp"
@@ -45,6 +46,8 @@ struct Context {
   /// can outrun the links. It is off because a dead peer's held work can fail later than promise 6
   /// allows (journal/admission-windows.md).
   bool holds_work = false;
+  /// Off by STILE_CREDITS=0, to compare with TCP's own sharing (journal/bulk-credits.md).
+  bool gives_credits = true;
   std::size_t queue_depth = 0;
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 
@@ -69,6 +72,7 @@ struct Context {
   AnswerDelays delays;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Incast, kMaxLanes> incasts;
+  protocol::CreditScheduler credits;
   Roster roster;
   /// Endpoints that have been closed, and whose tasks have yet to finish.
   std::atomic<std::size_t> closing_endpoints{0};

@@ -17,7 +17,7 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes,
 
   lanes::Credentials edition = common;
   edition.offer.features |= lanes::kTellsChosenPorts;
-  edition.offer.features |= lanes::kNamesPriority;
+  edition.offer.features |= lanes::kNamesPriority | lanes::kCredits;
   lanes::Identity& identity = edition.identity;
   identity.places.resize(lanes.size());
   std::vector<LaneAddress>& listed = identity.address.lanes;

@@ -164,6 +164,8 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.dscp = config.dscp;
   const char* const admission = ::secure_getenv("STILE_ADMISSION");
   context.holds_work = admission != nullptr && std::string_view(admission) == "1";
+  const char* const credits = ::secure_getenv("STILE_CREDITS");
+  context.gives_credits = credits == nullptr || std::string_view(credits) != "0";
   context.queue_depth = config.queue_depth;
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};

@@ -106,6 +106,7 @@ void Origin::leave_session() {
   era_start_ = unsent_;
   queue_.handle_new_era();
   credit_.begin_era();
+  meters_.reset();
   session_ = SessionId::unknown;
   lease_ = {};
   session_in_doubt_ = false;
@@ -144,6 +145,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   failure_ = failure;
   if (has_a_write_out()) doubt_ = {incarnation_, lease_.expires_at()};
   fence_timer_.abandon();
+  meters_.reset();
   if (rest == Errc::peer_failed || rest == Errc::peer_restarted) ++counters_.peer_failures;
   if (rest == Errc::peer_failed) dialer_.handle_peer_failed();
   recall_lent_puts();
@@ -166,12 +168,14 @@ void Origin::handle_issued(Instant now) {
     clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
+    if (meters_) begin_train();
     pace_lanes(now);
     set_deadline(now);
     tend_lanes(now);
   } else if (queue_.waiting() && widens) {
     tend_lanes(now);
   }
+  if (meters_) follow_credits(now);
   follow_backlog(now);
   follow_up();
 }
@@ -408,6 +412,7 @@ void Origin::trim() {
     dialer_.trim();
     streams_.close_all();
     paths_.trim();
+    meters_.reset();
     room_.window_bytes = 0;  // Whoever was waiting at the target has been served by now.
   }
   queue_.trim();

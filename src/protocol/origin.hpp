@@ -15,11 +15,13 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "protocol/credit.hpp"
+#include "protocol/credits/credit_link.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/dialer/dialer.hpp"
 #include "protocol/endpoint_queue.hpp"
@@ -38,6 +40,9 @@
 #include "stile/snapshot.hpp"
 
 namespace stile::protocol {
+
+class Meter;
+struct Meters;
 
 class Origin {
  public:
@@ -144,6 +149,18 @@ class Origin {
   [[nodiscard]] Instant moved_at() const { return progress_at_; }
   /// When anything last came by a connection that it still has, even a step of a handshake.
   [[nodiscard]] Instant heard_at() const;
+
+  // origin_credits.cpp: credits for bulk bytes.
+  /// After end_read() of `count` bytes, for a channel whose link has a scheduler.
+  void handle_replies(const CreditLink& link, const OriginChannel& channel, std::size_t count,
+                      Priority priority, Instant now);
+  /// After a read's copies, handle_issued(), handle_timeout(), and when that link's waker is
+  /// called.
+  void follow_gets(Priority priority, Instant now);
+  /// All that has left is settled, and the rest waits for its receiver's link.
+  [[nodiscard]] bool awaits_bulk_credit() const {
+    return meters_ && queue_.floor() == unsent_ && lacks_bulk_credit();
+  }
 
   // For a driver that stages requests for a device, by the queue's calls for that.
   [[nodiscard]] EndpointQueue& queue() { return queue_; }
@@ -439,6 +456,25 @@ class Origin {
   void extend_doubt(Incarnation process, Instant now);
   void confirm_loans(Instant now);
 
+  // origin_credits.cpp.
+  struct MetersDeleter {
+    void operator()(Meters* meters) const;
+  };
+  [[nodiscard]] Meters& meters();
+  [[nodiscard]] bool is_metered() const;
+  /// How much payload a bundle may have ahead of that operation. It may not leave if this is zero.
+  [[nodiscard]] std::uint64_t credit_for(Sequence sequence) const;
+  [[nodiscard]] bool lacks_bulk_credit() const;
+  void begin_train();
+  [[nodiscard]] bool handle_bulk_credit(Bytes body, Instant now);
+  void take_credit(Meter& meter, const wire::BulkCredit& credit, Instant now);
+  [[nodiscard]] bool bundle_needs_demand(Sequence first) const;
+  void append_demand(OriginChannel& channel);
+  void end_metered_bundle(OriginChannel& channel, std::size_t demand_at, std::size_t frame_at);
+  [[nodiscard]] wire::Demand put_demand();
+  [[nodiscard]] PathSet::Mask next_metered_taker(const PathSet::Mask& free) const;
+  void follow_credits(Instant now);
+
   // origin_calls.cpp: calls, notifications and soft refusals.
   [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
@@ -506,6 +542,8 @@ class Origin {
   Rate pace_{0};  // At which work has been settling since it began to wait.
   std::uint32_t advances_ = 0;
   std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
+
+  std::unique_ptr<Meters, MetersDeleter> meters_;  // Once it has met a contested link.
 
   Instant progress_at_{};  // Or when work began to wait.
   Instant rested_at_{};    // When it last had nothing in flight, and nothing unanswered.

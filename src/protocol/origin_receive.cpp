@@ -135,6 +135,8 @@ bool Origin::handle_frame(OriginChannel& channel, const wire::Frame& frame, Inst
       return handle_reply(channel, frame.body);
     case wire::FrameType::outcomes:
       return handle_outcomes(channel, frame.body);
+    case wire::FrameType::credit:
+      return handle_bulk_credit(frame.body, now);
     case wire::FrameType::mover:
       return channel.lender != nullptr && channel.lender->handle_message(frame.body);
     default:

@@ -31,6 +31,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
   if (operation.opcode == Opcode::notify && sequence >= unsent_ &&
       !credit_.covers(operation.length))
     return false;
+  if (meters_ && credit_for(sequence) == 0) return false;
   if (queue_.unlanded().get < operation.barrier) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
@@ -92,7 +93,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     stripe_ = plan_stripe(run);
     if (std::max(stripe_.bytes, queue_[run.begin].payload_bytes()) > wire::kMaxInlineBytes) {
       begin_trials(paths_, tuning_, way_, now);  // Gets bring no reports.
-      alarm_.observe_block(paths_, striper(), std::max(stripe_.bytes, tuning_.opening_bytes), now);
+      if (!is_metered())
+        alarm_.observe_block(paths_, striper(), std::max(stripe_.bytes, tuning_.opening_bytes),
+                             now);
     }
   }
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
@@ -104,6 +107,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   channel.output.begin_bundle(retransmit, lend);
   STILE_RARE_IF(retransmit && paths_[channel.lane].fallback, "origin: retransmit on the fallback");
   ByteQueue& frames = channel.output.frames();
+  const std::size_t demand_at = frames.size();
+  if (meters_ && bundle_needs_demand(run.begin)) append_demand(channel);
   const std::size_t frame_at = frames.size();
   const wire::Bundle bundle{run.begin, queue_.floor(), lease_.grant(now)};
   wire::append_frame(frames, wire::FrameType::bundle, bundle);
@@ -113,7 +118,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   std::size_t bulk_bytes = 0;
   bool awaited = retransmit;
   const auto more = [&] {
-    return end < run.end && !(retransmit && queue_.is_settled(end)) && may_leave(end, channel);
+    return end < run.end && !(retransmit && queue_.is_settled(end)) && may_leave(end, channel) &&
+           (!meters_ || payload_bytes < credit_for(end));
   };
   do {
     const Operation& operation = queue_[end];
@@ -137,7 +143,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const auto end_bytes = channel.progress.written_bytes() + frames.size() + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
                       .retransmit = retransmit,
-                      .bytes = frame_bytes + payload_bytes,
+                      .bytes = frames.size() - demand_at + payload_bytes,
                       .reply_bytes = pulls ? reply_bytes : 0,
                       .backlog_bytes = pulls ? channel.flights.reply_bytes() + reply_bytes
                                              : end_bytes - channel.progress.arrived_bytes(),
@@ -163,6 +169,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);
+  if (meters_) end_metered_bundle(channel, demand_at, frame_at);
 }
 
 void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle) {

@@ -108,6 +108,11 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
     takers = striper().allotted(bytes_to_allot(next), able);
   }
 
+  const auto in_turn = [&](const PathSet::Mask& all) {
+    const bool rotates = meters_ && credit_for(next) != UINT64_MAX && (all & free).any();
+    return rotates ? next_metered_taker(all & free) : all;
+  };
+
   // Gets never fill a socket, so the first lane to wake would ask for the whole window.
   if (queue_[next].opcode == wire::Opcode::get) {
     std::size_t least_bytes = SIZE_MAX - tuning_.bundle_bytes;
@@ -115,10 +120,10 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
       if (each.current == nullptr || !(takers & free)[paths_.place(*each.current)]) continue;
       least_bytes = std::min(least_bytes, each.current->flights.bytes());
     }
-    return takers & paths_.carriers_that([&](const Path& each) {
+    return in_turn(takers & paths_.carriers_that([&](const Path& each) {
       return each.current->flights.bytes() < least_bytes + tuning_.bundle_bytes &&
              (next < unsent_ ? !striper().is_full(each) : striper().headroom(each) > 0);
-    });
+    }));
   }
   if (queue_[next].is_bulk()) {
     // New work waits only for an acknowledgement that has been asked for.
@@ -138,7 +143,7 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   // leave the target to copy them on one thread.
   const bool spread = stripe_.range.contains(next) && stripe_.lend && !streams_.carry();
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
-  return takers;
+  return in_turn(takers);
 }
 
 std::size_t Origin::bytes_to_allot(Sequence next) const {

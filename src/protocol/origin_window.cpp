@@ -54,19 +54,21 @@ std::size_t Origin::flight_bytes() const {
 
 void Origin::pace_lanes(Instant now) {
   if (credit_.asks()) follow_hold(now);
+  if (meters_) follow_credits(now);
   // A piece that was lost would earn a pacing delay for each try, and use up kProgressDeadline.
   oldest_is_pressing_ = now - progress_at_ >= kProgressDeadline / 2;
+  const bool held = is_held() || awaits_bulk_credit();
   bool unanswered = false;
   for (Path& path : paths_.all()) {
     path.pacer.update(path.is_sending(), path.works(), now);
-    const bool is_delayed = path.pacer.is_delayed() || (path.works() && is_held());
+    const bool is_delayed = path.pacer.is_delayed() || (path.works() && held);
     unanswered |= is_delayed && path.current->probe.wanted_at() != kNever;
   }
   if (is_paced() && !unanswered) rested_at_ = now;
 }
 
 bool Origin::is_paced() const {
-  const bool held = is_held();
+  const bool held = is_held() || awaits_bulk_credit();
   return paths_.carriers_that([&](const Path& path) { return held || path.pacer.is_delayed(); })
              .any() &&
          flight_bytes() == 0;

@@ -54,6 +54,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.lender != nullptr && compose_mover_message(channel)) return;
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
+    if (meters_) append_demand(channel);
     channel.output.frames().append_value(
         wire::Header{.type = wire::FrameType::probe,
                      .credit = credit_.asks(),
@@ -83,7 +84,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (has_bundle && channel.flights.back().pulls() && !channel.output.has_payloads() &&
       !channel.output.is_corked())
     return;
-  if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
+  if (invited && (stripe_.lend || meters_ || streams_.carry() || !striper().are_even())) {
     invite_lanes(nullptr);
   }
 }

@@ -76,6 +76,7 @@ void Target::begin_era(const wire::Hello& hello) noexcept {
   results_.clear();
   outcomes_.reset();
   credit_ = {};
+  metered_.reset();
   flushes_.clear();
   held_.discard(kEverything);
 }
@@ -110,6 +111,7 @@ void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
       });
   if (spoke_last && confirmed_ != applied_.floor()) volunteer_news(now - kHeartbeat);
   std::erase(wakeups_, &channel);
+  forget_credits_of(channel);
   if (outcomes_) outcomes_->forget(channel);
   if (landings_) landings_->forget(channel);
   std::erase_if(channels_, [&](const auto& owned) { return owned.get() == &channel; });
@@ -198,6 +200,7 @@ Usage Target::usage() const {
 
 void Target::trim(TargetChannel& channel) {
   results_.trim();
+  forget_credits_of(channel);
   if (outcomes_) outcomes_->trim();
   applied_.trim();
   if (begun_ && begun_->first_from(applied_.floor()) == Sequence::none) begun_.reset();

@@ -19,6 +19,7 @@
 
 #include "protocol/calls.hpp"
 #include "protocol/credit.hpp"
+#include "protocol/credits/credit_link.hpp"
 #include "protocol/held_operations.hpp"
 #include "protocol/incast.hpp"
 #include "protocol/landings.hpp"
@@ -34,6 +35,8 @@
 
 namespace stile::protocol {
 
+struct MeteredOrigin;
+
 /// Lets one channel ask about another's socket.
 class Sockets {
  public:
@@ -47,6 +50,8 @@ class Sockets {
   [[nodiscard]] virtual bool has_ended_pulls(const TargetChannel& /*channel*/) { return false; }
   /// Those who come in by the same link, if that is known.
   [[nodiscard]] virtual Incast* incast(const TargetChannel& /*channel*/) { return nullptr; }
+  /// Its waker has the driver call begin_read().
+  [[nodiscard]] virtual CreditLink credit_link(const TargetChannel& /*channel*/) { return {}; }
 
  protected:
   ~Sockets() = default;
@@ -296,6 +301,18 @@ class Target {
   void refuse_get_softly(Sequence get, Errc reason);
   void append_credit(ByteQueue& output, std::size_t frame_at);
 
+  // target_credits.cpp: credits for bulk bytes.
+  struct MeteredDeleter {
+    void operator()(MeteredOrigin* origin) const;
+  };
+  [[nodiscard]] MeteredOrigin& metered(CreditScheduler& scheduler, const TargetChannel& channel);
+  void observe_link(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now);
+  [[nodiscard]] bool handle_demand(TargetChannel& channel, const wire::Frame& frame, Instant now);
+  [[nodiscard]] bool is_metered(const TargetChannel& channel, Instant now) const;
+  void collect_credit(TargetChannel& channel);
+  void compose_credit(TargetChannel& channel, Instant now);
+  void forget_credits_of(const TargetChannel& channel) noexcept;
+
   // target_send.cpp: welcomes, results and acknowledgements.
   void compose_welcome(TargetChannel& channel, std::uint16_t pacing_delay_ms);
   void compose_results(TargetChannel& channel);
@@ -325,13 +342,14 @@ class Target {
   Sequence rejected_ = Sequence::none;     // Nothing from here on is applied any more.
   Errc rejection_ = Errc::ok;
   bool soft_ = false;                     // As in the hello that began the era.
+  std::uint32_t unreported_bytes_ = 0;    // Read since the last ack that reported on the lanes.
   Ring<wire::Fetched> results_;           // In the order applied, until confirmed.
   SequenceSet flushes_;                   // Acknowledge when the floor passes one of these.
   std::unique_ptr<OutcomeLog> outcomes_;  // Once the era has had a call or a soft refusal.
   std::unique_ptr<Landings> landings_;    // Once it has met a device.
   GrantedCredit credit_;
 
-  std::size_t unreported_bytes_ = 0;  // Read since the last ack that reported on the lanes.
+  std::unique_ptr<MeteredOrigin, MeteredDeleter> metered_;  // On a contested link.
 
   std::int8_t spare_threads_ = 0;  // As in wire::Ack.
   std::uint8_t thread_load_ = 0;   // Likewise.

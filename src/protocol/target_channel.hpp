@@ -72,6 +72,7 @@ struct TargetChannel {
   [[no_unique_address]] const Greeting hello;
   /// As its latest frame had it. Only calls for this channel change that.
   Priority priority = Priority::normal;
+  bool credit_due = false;
   void* driver = nullptr;
   Span handshake{};   ///< From accepting it to its hello: a round trip, and any pause.
   Span round_trip{};  ///< As the system has it, which knows nothing of relays.
@@ -113,7 +114,8 @@ struct TargetChannel {
   /// It is parked, but not first in line: another channel waits for an earlier barrier. It is woken
   /// when that changes, and so one turn ahead of its own. Only where there are extra streams.
   bool queued = false;
-  bool is_answering = false;  ///< The answer to a probe is in `output`.
+  bool is_answering : 1 = false;  ///< The answer to a probe is in `output`.
+  bool has_demanded : 1 = false;  ///< The last frame was a demand.
   State state = State::greeted;
   Wait wait = Wait::none;
   bool reading = false;
@@ -158,7 +160,7 @@ struct TargetChannel {
   [[nodiscard]] bool is_waiting() const { return wait != Wait::none; }
   [[nodiscard]] bool owes_ack() const { return ack_due || news_due || report_due; }
   [[nodiscard]] bool has_something_to_say() const {
-    return !is_open() || owes_ack() || !output.empty() || has_gets();
+    return !is_open() || owes_ack() || credit_due || !output.empty() || has_gets();
   }
   [[nodiscard]] bool is_about_to_answer() const {
     return !blocked && (ack_due || report_due || !output.empty() || has_gets());

@@ -22,6 +22,7 @@ std::span<const MutableBytes> Target::begin_read(TargetChannel& channel, Instant
   channel.slices.clear();
   channel.awaited_bytes = 0;
   if (!channel.is_open()) return {};
+  if (metered_) collect_credit(channel);
   if (now >= channel.parked_until) reconsider_parking(channel);
   advance(channel, now);
   if (channel.is_open() && channel.wait == Wait::none) plan_read(channel);
@@ -96,12 +97,13 @@ void Target::end_read(TargetChannel& channel, std::size_t count, Instant now) {
   if (count > 0) handle_activity(channel, now);
   const bool came_short = count < total_size(std::span<const MutableBytes>(channel.slices));
   channel.read_bytes += count;
-  unreported_bytes_ += count;
+  unreported_bytes_ += static_cast<std::uint32_t>(count);
   take_read(channel, count, written);
   advance(channel, now);
   const bool trickles = came_short && channel.in_bundle() && !channel.is_waiting() &&
                         now - channel.bundle_opened_at >= tuning_.retransmit_after;
   if (trickles && count > 0) await_payload(channel, now);
+  if (count > 0) observe_link(channel, count, trickles, now);
   if (channel.delivered_at == now) time_trickle(channel, count, trickles, now);
 }
 
@@ -199,6 +201,10 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
     valid = probe && confirm(probe->confirmed);
     if (valid) lease_.extend_to(probe->deadline);
     channel.report_due = true;
+    // The last credit may have been lost with another lane.
+    channel.credit_due |= channel.has_demanded;
+  } else if (frame.header.type == wire::FrameType::demand) {
+    valid = handle_demand(channel, frame, now);
   } else if (frame.header.type == wire::FrameType::mover) {
     Lender* const lender = host_.sockets.lender(channel);
     valid = lender != nullptr && lender->handle_message(frame.body);
@@ -206,6 +212,7 @@ bool Target::take_frame(TargetChannel& channel, Instant now) {
   if (valid) {
     if (frame.header.type != wire::FrameType::mover)
       channel.priority = wire::priority_in(frame.header);
+    channel.has_demanded = frame.header.type == wire::FrameType::demand;
     if (frame.header.credit) credit_.handle_question();
     channel.input.consume(frame.size());
   } else {
@@ -247,6 +254,7 @@ bool Target::open_bundle(TargetChannel& channel, const wire::Frame& frame, Insta
   if (frame.header.flush) flushes_.insert(last);
   const auto put = std::ranges::find_if(channel.arrivals, &Arrival::is_bulk);
   if (put != channel.arrivals.end()) {
+    channel.credit_due |= !channel.has_demanded && is_metered(channel, now);
     channel.lookahead_bytes =
         std::max(kShortLookahead, frame.size() + frame.size() / 2) & 0x1'ffffU;
   }

@@ -21,6 +21,7 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     channel.state = State::open;
     channel.welcomed_at = channel.acknowledged_at = now;
     channel.served_beyond = applied_.floor();
+    channel.credit_due = is_metered(channel, now);
     wake(channel);
   }
   STILE_RARE_IF(channel.state == State::greeted, "target: welcome waits for an old write");
@@ -32,6 +33,8 @@ Bytes Target::begin_write(TargetChannel& channel, Instant now) {
     if (outcomes_) outcomes_->compose(channel, channel.output);
     compose_ack(channel, now);
   }
+  if (channel.credit_due && channel.output.size() < tuning_.unsent_reply_bytes)
+    compose_credit(channel, now);
   return channel.output.bytes();
 }
 
@@ -42,7 +45,7 @@ void Target::end_write(TargetChannel& channel, std::size_t count, Instant now) {
   channel.is_answering &= channel.blocked;
   if (channel.blocked) return;
   if (channel.state == State::refused) close(channel);
-  if (channel.wait == Wait::output || channel.owes_ack()) wake(channel);
+  if (channel.wait == Wait::output || channel.owes_ack() || channel.credit_due) wake(channel);
 }
 
 bool Target::earlier_era_uses_regions() const {
@@ -176,7 +179,8 @@ wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
 
 std::uint16_t Target::pacing_delay_ms(const TargetChannel& channel, Instant now) const {
   const Incast* incast = host_.sockets.incast(channel);
-  if (incast == nullptr || channel.member.is_apart(tuning_.piece_bytes)) return 0;
+  if (incast == nullptr || channel.member.is_apart(tuning_.piece_bytes) || is_metered(channel, now))
+    return 0;
   return static_cast<std::uint16_t>(incast->pacing_delay_of(channel.member, now) / 1ms);
 }
 

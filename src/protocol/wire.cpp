@@ -98,7 +98,7 @@ void continue_get(const Arrival& earlier, Arrival& piece) {
 Frame peek_frame(Bytes input) {
   Frame frame;
   if (!take(input, frame.header)) return frame;
-  if (frame.header.type < FrameType::hello || frame.header.type > FrameType::outcomes ||
+  if (frame.header.type < FrameType::hello || frame.header.type > FrameType::credit ||
       frame.header.body_bytes > kMaxBodyBytes) {
     frame.state = Frame::State::malformed;
   } else if (input.size() >= frame.header.body_bytes) {
@@ -129,6 +129,16 @@ std::optional<Hello> decode_hello(Bytes frame) {
     return std::nullopt;
   }
   return hello;
+}
+
+std::optional<Demand> decode_demand(Bytes body) {
+  constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 62U;
+  const auto demand = exactly<Demand>(body);
+  if (!demand || demand->train_from > demand->sent || demand->sent > demand->wanted ||
+      demand->wanted > kHighestCount) {
+    return std::nullopt;
+  }
+  return demand;
 }
 
 std::optional<Bundle> decode_bundle(Bytes body, std::size_t count, std::vector<Arrival>& arrivals,

@@ -45,6 +45,9 @@ enum class FrameType : std::uint8_t {
   results,
   reply,
   outcomes,
+  // Once both ends have agreed to credits: from the origin, and from the target.
+  demand,
+  credit,
 };
 
 struct Header {
@@ -58,7 +61,7 @@ struct Header {
   bool credit : 1 = false;
   /// In a welcome: a device was given up with a put of this endpoint's, which may yet land.
   bool hung_put : 1 = false;
-  /// In a bundle or a probe, once both ends have agreed to it: the endpoint's, as a Priority.
+  /// In a bundle, probe or demand, once both ends have agreed to it: the endpoint's, as a Priority.
   std::int8_t priority : 2 = 0;
   std::uint8_t unused : 2 = 0;
   /// Descriptors in a bundle, ranges in an ack.
@@ -253,6 +256,22 @@ struct Reply {
   std::uint8_t unused[6]{};
 };
 
+/// What an origin would send, by its count of all the payload that it has ever sent or asked for.
+/// It goes ahead of each probe and bundle, once a BulkCredit has called for that.
+struct Demand {
+  std::uint64_t sent = 0;  ///< With the bundle that follows.
+  std::uint64_t wanted = 0;
+  std::uint64_t train_from = 0;  ///< When it last had nothing to do.
+};
+
+struct BulkCredit {
+  std::uint64_t limit = 0;  ///< No bulk put first leaves once the count has reached this.
+  /// For a bundle, and for what a train may send unasked. Zero ends the need for credit.
+  std::uint32_t quantum_bytes = 0;
+  std::uint32_t unused = 0;
+};
+
+static_assert(sizeof(Demand) == 24 && sizeof(BulkCredit) == 16);
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 64 && sizeof(Welcome) == 32 &&
               sizeof(Bundle) == 24 && sizeof(Descriptor) == 24 && sizeof(Probe) == 16 &&
               sizeof(Ack) == 40 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
@@ -325,6 +344,8 @@ void append_frame(ByteQueue& out, FrameType type, const T& fixed, std::size_t ex
 bool append_mover_frame(ByteQueue& out, Bytes message);
 
 [[nodiscard]] std::optional<Hello> decode_hello(Bytes frame);
+
+[[nodiscard]] std::optional<Demand> decode_demand(Bytes body);
 
 /// One operation of a bundle, decoded.
 struct Arrival {

@@ -217,6 +217,8 @@ Transcript::Transcript(Bytes bytes) {
       case FrameType::probe:
       case FrameType::mover:
       case FrameType::outcomes:
+      case FrameType::demand:
+      case FrameType::credit:
         break;
       case FrameType::welcome:
         welcomes.push_back(next<wire::Welcome>(body));

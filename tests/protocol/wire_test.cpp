@@ -23,7 +23,7 @@ TEST(Frame, IsIncompleteUntilItsLastByteAndEndsThere) {
 
 TEST(Frame, IsMalformedByItsHeaderAloneIfItsTypeIsUnknownOrItsBodyTooLong) {
   EXPECT_EQ(state_of({.type = FrameType{0}}), State::malformed);
-  EXPECT_EQ(state_of({.type = FrameType{raw(FrameType::outcomes) + 1}}), State::malformed);
+  EXPECT_EQ(state_of({.type = FrameType{raw(FrameType::credit) + 1}}), State::malformed);
   EXPECT_EQ(state_of({.type = FrameType::reply, .body_bytes = 65600}), State::incomplete);
   EXPECT_EQ(state_of({.type = FrameType::reply, .body_bytes = 65601}), State::malformed);
 }

@@ -75,6 +75,13 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   first_on_link_ = first_with_address_of(lane, own->ports);
 }
 
+protocol::CreditLink InboundConnection::credit_link() {
+  if (!has_a_link_ || !context_.gives_credits) return {};
+  return {.scheduler = &context_.credits,
+          .waker = {wake_task, static_cast<Task*>(this)},
+          .is_meterable = (link_->features() & lanes::kCredits) != 0};
+}
+
 bool InboundConnection::challenge() {
   if (context_.local_users) link_->check_user(*context_.local_users);
   link_->service();
@@ -212,6 +219,7 @@ void InboundConnection::find_session(const protocol::wire::Hello& hello) {
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {
   session_->collect_debt(link_->dialler_key(), hello);
+  has_a_link_ = !remote_.is_loopback() && link_->stream().socket().local_address().ip != remote_.ip;
   Address caller = link_->dialler_address();
   const Session::Access target(*session_);
   target.note_caller(std::move(caller));

@@ -24,6 +24,8 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool is_vouched_for() const { return vouched_for_; }
   [[nodiscard]] bool has_said_hello() const { return said_hello_; }
   [[nodiscard]] protocol::Incast& incast() const { return context_.incasts.at(first_on_link_); }
+  /// From any thread that holds the session's lock.
+  [[nodiscard]] protocol::CreditLink credit_link();
   [[nodiscard]] Instant accepted_at() const { return accepted_at_; }
   [[nodiscard]] const SocketAddress& remote() const { return remote_; }
   /// From any thread. Makes a stranger hang up when it next runs. False if it has been told before.
@@ -76,6 +78,7 @@ class InboundConnection final : public Connection {
   std::atomic<bool> said_hello_{false};
   std::atomic<bool> vouched_for_{false};
   std::atomic<bool> turned_away_{false};
+  bool has_a_link_ = false;      // It comes from another machine.
   bool admitted_ = false;        // The session took its hello.
   bool bringing_news_ = false;   // We hang up only to be dialled again.
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.

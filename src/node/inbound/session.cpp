@@ -115,6 +115,11 @@ protocol::Incast* Session::incast(const protocol::TargetChannel& channel) {
   return connection != nullptr ? &connection->incast() : nullptr;
 }
 
+protocol::CreditLink Session::credit_link(const protocol::TargetChannel& channel) {
+  auto* const connection = static_cast<InboundConnection*>(channel.driver);
+  return connection != nullptr ? connection->credit_link() : protocol::CreditLink();
+}
+
 Duration Session::boot_time() {
   return os::boot_time();
 }

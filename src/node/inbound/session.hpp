@@ -111,6 +111,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::size_t unread_bytes(const protocol::TargetChannel& channel) override;
   bool is_neglected(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
+  protocol::CreditLink credit_link(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
   std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,

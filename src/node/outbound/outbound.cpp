@@ -126,6 +126,7 @@ void Outbound::start_work(Instant now) {
     seeker().begin_to_wait(now);
   }
   origin_.handle_issued(now);
+  origin_.follow_gets(priority(), now);
 }
 
 void Outbound::keep_time(Instant now) {
@@ -144,6 +145,7 @@ void Outbound::keep_time(Instant now) {
     if (waited) confer(now);
     judge_pace(now);
   }
+  origin_.follow_gets(priority(), now);
   if (now >= trim_at_) {
     trim_at_ = origin_.idle() || origin_.is_set_aside() ? kNever : trim_time(now);
     origin_.trim();

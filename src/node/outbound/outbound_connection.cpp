@@ -116,6 +116,11 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
     const Instant proved_at = origin->proved_at();
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
+    if (has_a_link_ && count > 0) {
+      const protocol::Waker waker{wake_task, static_cast<Task*>(endpoint_.get())};
+      origin->handle_replies({&context_.credits, waker}, channel_, count, marked_, now);
+      if (channel_.copies.empty()) origin->follow_gets(marked_, now);
+    }
     if (origin->proved_at() > proved_at) note_round_trip(origin, origin->proved_at(), now);
     // A welcome may say that an older connection is being read. One that completes a reset shows
     // other endpoints no more than a handshake does.
@@ -149,7 +154,9 @@ void OutboundConnection::land_replies() {
     }
   }
   const auto origin = access();
-  origin->end_copy(channel_, clock_now());
+  const Instant now = clock_now();
+  origin->end_copy(channel_, now);
+  origin->follow_gets(marked_, now);
   origin.seeker().share_proof(dialled_);
   origin.note_read(channel_);
 }

@@ -78,6 +78,7 @@ class OutboundConnection final : public Connection {
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
   Priority marked_ = Priority::normal;  // Whose DSCP its packets have.
+  bool has_a_link_ = false;             // It leaves the machine.
   bool connecting_ = false;             // The protocol is to be told when TCP has connected.
   bool sound_ = false;                  // The protocol needs no read of it that finds nothing.
 };

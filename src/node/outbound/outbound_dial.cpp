@@ -228,6 +228,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     path = {origin.partner(channel_.lane).value_or(path.lane), origin.peer_lanes().name()};
   }
   link_->identify(path);
+  has_a_link_ = context_.gives_credits && leaves_the_machine();
   return true;
 }
 

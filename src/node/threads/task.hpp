@@ -80,6 +80,8 @@ class Task : public Queued {
   // From any thread, with any locks held. They do nothing before the task is adopted, or after it
   // has finished. Given `signals`, they leave it to those to wake a thread that sleeps.
   void wake(Signals* signals = nullptr) { post(kRun, signals); }
+  /// The same, for a caller that has only a function and a pointer.
+  static void wake_task(void* task) { static_cast<Task*>(task)->wake(); }
   /// Runs the task at `at`, or up to half a millisecond later.
   void set_timer(Instant at, Signals* signals = nullptr);
   void set_urgency(Urgency urgency) { urgency_.store(urgency, std::memory_order_relaxed); }

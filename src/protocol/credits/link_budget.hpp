@@ -1,0 +1,104 @@
+// Whether a node's link is contested, and how many bytes it may then have called for at once.
+//
+//     asleep --a bundle trickles--> watching --two samples with enough trickling--> metering
+//        ^                             |                                               |
+//        +--------- too few -----------+------ one sender is left, or credits fail ----+
+//
+// While it watches, TCP fills the link, which shows its rate. The budget is what that rate brings
+// in kQueueTime. Ranks that share a card each see only their own part of its rate, so together they
+// keep one such queue. Slow or distant senders need more, which shows as an idle link, and is added
+// as *slack*. If no slack makes up for it, the queue is not ours, and TCP is left to it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/tuning.hpp"
+
+namespace stile::protocol {
+
+/// What the simulator shrinks.
+struct CreditTuning {
+  std::size_t piece_bytes = Tuning().piece_bytes;
+  /// A bundle trickles if the network takes so long to bring it, beyond two round trips.
+  Duration trickle_time = 10ms;
+  /// So many trickling endpoints are a contest. Two are, if their priorities differ.
+  std::size_t least_contenders = 4;
+  /// A rate is taken over at least so long, and so many pieces.
+  Duration sample_time = 100ms;
+  std::size_t sample_pieces = 16;
+  /// Trains of this size or more take turns. Their senders seldom show all that they have.
+  std::uint64_t long_train_bytes = 8 << 20;
+};
+
+class LinkBudget {
+ public:
+  static constexpr Duration kQueueTime = 2ms;
+  /// With no news for so long, all is forgotten.
+  static constexpr Duration kMemory = 1s;
+
+  /// Running totals of what the link has brought.
+  struct Arrived {
+    std::uint64_t bytes = 0;
+    std::uint64_t unmetered_bytes = 0;  ///< Those of them whose senders know nothing of credits.
+  };
+
+  explicit LinkBudget(const CreditTuning& tuning) : tuning_(tuning) {}
+
+  /// Before any other news. `contenders` have bytes to come. `is_short` says that one of them has
+  /// been waiting for credit since the last call.
+  void advance(Arrived arrived, std::size_t contenders, bool is_short, Instant now);
+  /// Once in a sample() for each endpoint, after advance().
+  void handle_trickle(unsigned priority_index, Instant now);
+
+  [[nodiscard]] bool is_awake() const { return state_ != State::asleep; }
+  [[nodiscard]] bool is_metering() const { return state_ == State::metering; }
+  [[nodiscard]] std::uint32_t sample() const { return sample_.number; }
+
+  // While it is metering.
+  [[nodiscard]] std::uint64_t bytes() const { return base_bytes() + slack_bytes(); }
+  /// For one sender, which may be slow.
+  [[nodiscard]] std::uint64_t most_for_one() const { return base_bytes() + slack_bytes() / 2; }
+  /// What is given at a time.
+  [[nodiscard]] std::uint64_t quantum_bytes() const;
+  /// In which the link brings the whole budget.
+  [[nodiscard]] Duration time() const { return rate_.time_for(bytes()); }
+
+ private:
+  enum class State : std::uint8_t { asleep, watching, metering };
+
+  struct Sample {
+    std::uint32_t number = 0;
+    Instant began{};
+    Arrived before{};
+    std::size_t trickling = 0;
+    unsigned priorities = 0;  ///< A bit for each of theirs.
+    std::size_t most_contenders = 0;
+    bool had_no_slack = false;
+  };
+
+  [[nodiscard]] std::uint64_t base_bytes() const;
+  [[nodiscard]] std::uint64_t slack_bytes() const { return slack_bytes_ > 0 ? slack_bytes_ : 0; }
+  void follow_slack(std::uint64_t delivered_bytes, Duration elapsed, bool is_short);
+  void begin_sample(Instant now);
+  void end_sample(Instant now);
+  void give_up(Instant now);
+
+  const CreditTuning tuning_;
+  State state_ = State::asleep;
+  Instant advanced_at_{};
+  Arrived arrived_;
+  Sample sample_;
+  Rate last_rate_{0};  // Of the sample before, unless this is the first.
+  bool is_first_sample_ = true;
+
+  Rate rate_{0};  // The link's.
+  std::int64_t slack_bytes_ = 0;
+  unsigned samples_with_slack_ = 0;
+  Instant metering_since_{};
+
+  Duration backoff_{};
+  Instant backs_off_until_{};
+};
+
+}  // namespace stile::protocol
