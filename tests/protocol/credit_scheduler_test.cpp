@@ -122,7 +122,7 @@ class ContestedLink : public testing::Test {
 };
 
 TEST_F(ContestedLink, IsLeftToTcpWhileFewShareIt) {
-  add_endless(3);
+  add_endless(7);
   run(2s);
   EXPECT_FALSE(is_metering());
 }
@@ -191,7 +191,7 @@ TEST_F(ContestedLink, FollowsAChangeOfItsRate) {
   run(3s);
   for (const Rate rate : {kGigabit / 4, kGigabit}) {
     link = rate;
-    run(3s);
+    run(6s);
     EXPECT_GT(run(1s), 0.98);
     EXPECT_LT(longest_queue, link.time_for(6 * kPiece));
   }
@@ -218,7 +218,7 @@ TEST_F(ContestedLink, IsLeftToTcpBesideSendersThatKnowNoCredits) {
 }
 
 TEST_F(ContestedLink, SetsTheLastSenderFree) {
-  for (int count = 0; count < 4; ++count) add(8 * kBlock);
+  for (int count = 0; count < 8; ++count) add(4 * kBlock);
   const Sender& last = add(kEndless);
   run(400ms);
   ASSERT_TRUE(last.meter.is_on());

@@ -9,12 +9,14 @@ namespace {
 
 /// A queue of this length gains little over TCP's own.
 constexpr Duration kLongestSlack = 32ms;
-/// Senders that need slack may have become faster, so more is asked of them this often.
-constexpr unsigned kSamplesPerProbe = 8;
+/// Nor is the queue ours if more slack than budget is needed for so many samples.
+constexpr unsigned kMostSamplesWithSlack = 3;
+/// For so long, a rate that the link has shown proves that it is not full at a lower one.
+constexpr Duration kRateRemembered = 4s;
 constexpr Duration kLongestSample = 4s;
 /// Each attempt that fails leaves the link partly idle for a moment.
-constexpr Duration kShortestCreditBackoff = 250ms;
-constexpr Duration kLongestCreditBackoff = 16s;
+constexpr Duration kShortestCreditBackoff = 1s;
+constexpr Duration kLongestCreditBackoff = 32s;
 constexpr Duration kSuccessAfter = 2s;
 
 }  // namespace
@@ -50,15 +52,13 @@ void LinkBudget::advance(Arrived arrived, std::size_t contenders, bool is_short,
 
 // It aims a little under the link's rate, so that a full link works its slack off.
 void LinkBudget::follow_slack(std::uint64_t delivered_bytes, Duration elapsed, bool is_short) {
-  const bool probes = samples_with_slack_ % kSamplesPerProbe == kSamplesPerProbe - 1;
-  const Rate aim = probes ? rate_ / 8 * 9 : rate_ / 16 * 15;
+  const Rate aim = rate_ / 32 * 31;
   // A long gap is more likely a pause of ours. If not, there will be more of them.
   const auto due = static_cast<std::int64_t>(aim.bytes_in(std::min(elapsed, 2 * time())));
   const std::int64_t missed =
       is_short ? due - static_cast<std::int64_t>(delivered_bytes) : -due / 4;
   // Bytes come in lumps, which a little room below zero evens out.
   slack_bytes_ = std::max(slack_bytes_ + missed / 2, -static_cast<std::int64_t>(base_bytes() / 2));
-  sample_.had_no_slack |= slack_bytes_ <= 0;
 }
 
 void LinkBudget::handle_trickle(unsigned priority_index, Instant now) {
@@ -79,34 +79,56 @@ void LinkBudget::begin_sample(Instant now) {
 void LinkBudget::end_sample(Instant now) {
   const std::uint64_t bytes = arrived_.bytes - sample_.before.bytes;
   const Rate rate = Rate::of(bytes, now - sample_.began);
-  // What has waited in the sockets through a pause of ours swells one sample, but not two.
-  const Rate sure_rate = std::min(rate, std::exchange(last_rate_, rate));
+  // What has waited in the sockets, for us or for a lost packet, swells a sample or two.
+  const Rate sure_rate = std::min({rate, last_rates_[0], last_rates_[is_metering() ? 1 : 0]});
+  last_rates_ = {rate, last_rates_[0]};
   // Beside those that send unasked, the others would starve.
   const bool is_orderly = arrived_.unmetered_bytes - sample_.before.unmetered_bytes <= bytes / 8;
-  const bool is_contested =
-      is_metering()
-          ? sample_.most_contenders >= std::min<std::size_t>(2, tuning_.least_contenders)
-          : sample_.trickling >= tuning_.least_contenders || std::popcount(sample_.priorities) > 1;
+  const bool is_contested = is_metering() ? std::max(sample_.most_contenders, sample_.trickling) >=
+                                                std::min<std::size_t>(2, tuning_.least_contenders)
+                                          : sample_.trickling >= tuning_.least_contenders ||
+                                                std::popcount(sample_.priorities) > 1;
   if (!is_contested || !is_orderly) {
     state_ = State::asleep;
   } else if (is_metering()) {
-    rate_ = std::max(rate_, sure_rate);
-    samples_with_slack_ = sample_.had_no_slack ? 0 : samples_with_slack_ + 1;
-  } else if (!std::exchange(is_first_sample_, false)) {
+    follow_rate(rate, sure_rate);
+    if (sure_rate >= rate_ / 16 * 15) rate_shown_at_ = now;
+    if (samples_with_slack_ >= kMostSamplesWithSlack) give_up(now);
+  } else if (!std::exchange(is_first_sample_, false) && is_full(sure_rate, now)) {
     state_ = State::metering;
     rate_ = sure_rate;
     slack_bytes_ = samples_with_slack_ = 0;
-    metering_since_ = now;
+    steady_rate_ = Rate(0);
+    metering_since_ = rate_shown_at_ = now;
   }
   begin_sample(now);
 }
 
-// The link may also just have become slower. So after a long success it is measured anew at once.
+bool LinkBudget::is_full(Rate rate, Instant now) const {
+  return rate >= rate_ / 16 * 15 || now - rate_shown_at_ >= kRateRemembered;
+}
+
+// If half as much budget again brings no more, the link is full, whatever it once seemed to carry.
+void LinkBudget::follow_rate(Rate rate, Rate sure_rate) {
+  rate_ = std::max(rate_, sure_rate);
+  const auto slack = static_cast<std::int64_t>(slack_bytes());
+  const auto base = static_cast<std::int64_t>(base_bytes());
+  const bool is_steady = std::min(rate, steady_rate_) >= std::max(rate, steady_rate_) / 32 * 31;
+  if (!is_steady || slack <= steady_slack_bytes_) {
+    steady_rate_ = rate;
+    steady_slack_bytes_ = slack;
+  } else if (2 * (base + slack) >= 3 * (base + steady_slack_bytes_)) {
+    rate_ = std::max(rate, steady_rate_);
+    slack_bytes_ = steady_slack_bytes_;
+  }
+  samples_with_slack_ = slack_bytes_ > base ? samples_with_slack_ + 1 : 0;
+}
+
 void LinkBudget::give_up(Instant now) {
   state_ = State::asleep;
   backoff_ = now - metering_since_ >= kSuccessAfter
                  ? 0ns
-                 : std::clamp(2 * backoff_, kShortestCreditBackoff, kLongestCreditBackoff);
+                 : std::clamp(4 * backoff_, kShortestCreditBackoff, kLongestCreditBackoff);
   backs_off_until_ = now + backoff_;
 }
 

@@ -6,10 +6,11 @@
 //
 // While it watches, TCP fills the link, which shows its rate. The budget is what that rate brings
 // in kQueueTime. Ranks that share a card each see only their own part of its rate, so together they
-// keep one such queue. Slow or distant senders need more, which shows as an idle link, and is added
-// as *slack*. If no slack makes up for it, the queue is not ours, and TCP is left to it.
+// keep one such queue. Senders that are slow, far or busy need more, which shows as an idle link,
+// and is added as *slack*. If that takes much, the queue is not ours, and TCP is left to it.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -23,7 +24,7 @@ struct CreditTuning {
   /// A bundle trickles if the network takes so long to bring it, beyond two round trips.
   Duration trickle_time = 10ms;
   /// So many trickling endpoints are a contest. Two are, if their priorities differ.
-  std::size_t least_contenders = 4;
+  std::size_t least_contenders = 8;
   /// A rate is taken over at least so long, and so many pieces.
   Duration sample_time = 100ms;
   std::size_t sample_pieces = 16;
@@ -74,7 +75,6 @@ class LinkBudget {
     std::size_t trickling = 0;
     unsigned priorities = 0;  ///< A bit for each of theirs.
     std::size_t most_contenders = 0;
-    bool had_no_slack = false;
   };
 
   [[nodiscard]] std::uint64_t base_bytes() const;
@@ -82,6 +82,8 @@ class LinkBudget {
   void follow_slack(std::uint64_t delivered_bytes, Duration elapsed, bool is_short);
   void begin_sample(Instant now);
   void end_sample(Instant now);
+  [[nodiscard]] bool is_full(Rate rate, Instant now) const;
+  void follow_rate(Rate rate, Rate sure_rate);
   void give_up(Instant now);
 
   const CreditTuning tuning_;
@@ -89,12 +91,15 @@ class LinkBudget {
   Instant advanced_at_{};
   Arrived arrived_;
   Sample sample_;
-  Rate last_rate_{0};  // Of the sample before, unless this is the first.
+  std::array<Rate, 2> last_rates_{Rate(0), Rate(0)};  // Of the samples before, the latest first.
   bool is_first_sample_ = true;
 
   Rate rate_{0};  // The link's.
+  Instant rate_shown_at_{};
   std::int64_t slack_bytes_ = 0;
   unsigned samples_with_slack_ = 0;
+  Rate steady_rate_{0};                  // What the latest samples have had,
+  std::int64_t steady_slack_bytes_ = 0;  // and the least slack with which one had it.
   Instant metering_since_{};
 
   Duration backoff_{};
