@@ -1,0 +1,98 @@
+// Who goes first on a contested link. Shares are counted in blocks, not in time. And credits may be
+// given up for a while on a busy machine, so each test waits for a run of blocks that TCP's own
+// sharing would not give.
+#include "crowded_link.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr Link kLink{.mbit_per_s = 300, .buffer = 20ms};
+
+class Credits : public CrowdedLink {
+ protected:
+  template <typename Trial>
+  static void await_a_run_of(int count, std::string_view what, const Trial& trial) {
+    int run = 0;
+    await(what, [&] { return (run = trial() ? run + 1 : 0) == count; });
+  }
+
+  void start_endless(std::span<const Route> routes) {
+    for (const Route& route : routes) trains.push_back(&start_next(route, Train::kEndless, 0));
+  }
+
+  /// An even share would let each other train have a block for each of these.
+  void await_precedence(Node& origin, const PeerProcess& target) {
+    Endpoint endpoint = origin.connect(target.address());
+    const RemoteAddress to = target.at(take_room());
+    await_a_run_of(8, "short trains to go first", [&] {
+      const std::uint64_t before = odometer;
+      must(endpoint.put(block, to, Tag{}));
+      EXPECT_TRUE(next_completion(origin.completions()).ok());
+      return odometer - before <= 2;
+    });
+  }
+
+  const std::vector<std::byte> block = pattern(kBlockBytes, 1);
+  std::vector<Train*> trains;
+};
+
+TEST_F(Credits, LetABlockPassLongTrainsWhichAllGoOn) {
+  const std::vector<Route> routes = lay_routes(11, Crowded::target, kLink);
+  start_endless(std::span(routes).first(10));
+  await_precedence(routes.back().origin, routes.back().target);
+  for (const Train* train : trains) train->await_more(1);
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+TEST_F(Credits, GiveAnUrgentTrainMostOfTheLinkAndABulkOneTheRest) {
+  start_endless(lay_routes(2, Crowded::target, kLink));
+  must(trains[0]->endpoint().set_priority(Priority::bulk));
+  must(trains[1]->endpoint().set_priority(Priority::urgent));
+  await_a_run_of(3, "the urgent train to go first", [&] {
+    const std::uint64_t before = trains[1]->arrived();
+    trains[0]->await_more(1);
+    return trains[1]->arrived() - before >= 5;
+  });
+}
+
+TEST_F(Credits, DoTheSameForGets) {
+  constexpr std::size_t kAhead = 8;
+  const std::vector<Route> routes = lay_routes(2, Crowded::origin, kLink);
+  Node& origin = routes[0].origin;
+  std::vector<std::byte> into(2 * kAhead * kBlockBytes);
+  std::vector<Endpoint> endpoints;
+  const auto pull = [&](std::uint64_t slot) {
+    must(endpoints[slot % 2].get(Bytes(into).subspan(slot * kBlockBytes, kBlockBytes),
+                                 routes[slot % 2].target.at(0), Tag{slot}));
+  };
+  for (const Priority each : {Priority::bulk, Priority::urgent}) {
+    endpoints.push_back(origin.connect(routes[endpoints.size()].target.address()));
+    must(endpoints.back().set_priority(each));
+  }
+  for (std::size_t slot = 0; slot < 2 * kAhead; ++slot) pull(slot);
+  await_a_run_of(3, "the urgent gets to go first", [&] {
+    for (int urgent = 0;; ++urgent) {
+      const Completion done = next_completion(origin.completions());
+      EXPECT_TRUE(done.ok());
+      pull(done.tag);
+      if (done.tag % 2 == 0) return urgent >= 5;
+    }
+  });
+}
+
+TEST_F(Credits, LoseNoBlockAndFailNobodyWhileLanesStallDropAndAreKilled) {
+  const std::vector<Route> routes = lay_routes(11, Crowded::target, kLink);
+  start_endless(std::span(routes).first(10));
+  await_precedence(routes.back().origin, routes.back().target);
+  unsigned lane = 0;
+  for (const FaultAction action : {FaultAction::stall, FaultAction::drop, FaultAction::kill}) {
+    for (const Route& route : routes) must(route.origin.inject({.action = action, .lane = lane}));
+    for (const Train* train : trains) train->await_more(1);
+    for (const Route& route : routes) route.origin.clear_faults();
+    ++lane;
+  }
+  EXPECT_EQ(counters().peer_failures, 0U);
+}
+
+}  // namespace
+}  // namespace stile::test
