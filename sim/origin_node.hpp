@@ -98,6 +98,7 @@ class OriginNode {
   DeadlineChecker deadline_checker_;
   Instant progress_at_{};
   Instant stalled_until_{};
+  Instant awaited_credit_at_{};
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Task> holder_;

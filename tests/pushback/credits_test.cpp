@@ -2,6 +2,7 @@
 // given up for a while on a busy machine, so each test waits for a run of blocks that TCP's own
 // sharing would not give.
 #include "crowded_link.hpp"
+#include "support/pair.hpp"
 
 namespace stile::test {
 namespace {
