@@ -150,6 +150,18 @@ TEST_F(ContestedLink, ServesAnUrgentTrainBeforeAShorterOne) {
   EXPECT_LT(shorter.arrived, kBlock);
 }
 
+TEST_F(ContestedLink, LeavesLongTrainsHalfOfTheirShareThoughShortOnesNeverCease) {
+  add_endless(16);
+  run(1s);
+  const std::uint64_t before = senders.front().arrived;
+  const Instant began = now;
+  while (now < began + 2s) {
+    add(kBlock);
+    time_of(add(kBlock));
+  }
+  EXPECT_GT(senders.front().arrived - before, kGigabit.bytes_in(now - began) / 18 * 4 / 10);
+}
+
 TEST_F(ContestedLink, LetsNoClassStarve) {
   const Sender& urgent = add(kEndless, Priority::urgent);
   const Sender& bulk = add(kEndless, Priority::bulk);

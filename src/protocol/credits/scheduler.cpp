@@ -4,8 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "values/priority.hpp"
-
 namespace stile::protocol {
 namespace {
 
@@ -100,7 +98,7 @@ void CreditScheduler::share_out(Instant now) {
     const Census census = take_census(now);
     is_short_ = census.is_short;
     if (census.first == nullptr || census.unused_bytes >= budget_.bytes()) return;
-    Member& member = ++credits_given_ % kCreditsPerOldest == 0 ? *census.oldest : *census.first;
+    Member& member = choose(census);
     if (member.unused_bytes() == 0) member.moved_at_ = now;
     member.limit_ = std::max(member.limit_, member.demand_.sent) + quantum_bytes;
     member.served_in_ = ++turn_;
@@ -124,10 +122,23 @@ CreditScheduler::Census CreditScheduler::take_census(Instant now) {
     census.is_short = true;
     if (unused_bytes >= most_bytes || (unused_bytes > 0 && still_for >= slow_after)) continue;
     if (census.first == nullptr || goes_before(each, *census.first)) census.first = &each;
-    if (census.oldest == nullptr || each.served_in_ < census.oldest->served_in_)
-      census.oldest = &each;
+    Member*& oldest = census.oldest[index_of(each.priority_)];
+    if (oldest == nullptr || each.served_in_ < oldest->served_in_) oldest = &each;
+    ++census.counts[index_of(each.priority_)];
   }
   return census;
+}
+
+// Short trains may never cease to come. So within a class, each still has half of an even share.
+CreditScheduler::Member& CreditScheduler::choose(const Census& census) {
+  const std::size_t its_class = index_of(census.first->priority_);
+  Member* oldest = census.oldest[its_class];
+  if (++credits_given_ % kCreditsPerOldest != 0)
+    return turn_ - oldest->served_in_ >= 2 * census.counts[its_class] ? *oldest : *census.first;
+  for (Member* const each : census.oldest) {
+    if (each != nullptr && each->served_in_ < oldest->served_in_) oldest = each;
+  }
+  return *oldest;
 }
 
 // A train's size includes what it has sent. By what is left, a sender that shows only a window of

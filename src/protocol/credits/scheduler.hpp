@@ -7,6 +7,7 @@
 // It decides only when bytes first leave. It has no sockets or clock, and takes no memory.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
@@ -15,6 +16,7 @@
 #include "protocol/credits/credit_link.hpp"
 #include "protocol/credits/link_budget.hpp"
 #include "protocol/wire.hpp"
+#include "values/priority.hpp"
 
 namespace stile::protocol {
 
@@ -76,7 +78,8 @@ class CreditScheduler {
   struct Census {
     std::uint64_t unused_bytes = 0;
     Member* first = nullptr;
-    Member* oldest = nullptr;
+    std::array<Member*, kPriorities> oldest{};      ///< Of each class,
+    std::array<std::size_t, kPriorities> counts{};  ///< which has so many.
     bool is_short = false;
   };
 
@@ -84,6 +87,7 @@ class CreditScheduler {
   void advance(Instant now);
   void share_out(Instant now);
   [[nodiscard]] Census take_census(Instant now);
+  [[nodiscard]] Member& choose(const Census& census);
   [[nodiscard]] bool goes_before(const Member& one, const Member& other) const;
   static void tell(Member& member);
 
