@@ -1,0 +1,54 @@
+# Credits for bulk bytes
+
+**The problem.** Behind 32 senders of 16 MiB trains on 1 Gbit/s, a cold 32 KiB transfer took 301 ms at p99 and 2 MiB took 982 ms, and equal senders differed twofold. TCP keeps the queue full and shares the link by connection.
+A prototype with a fixed budget on one plain connection had 8 ms. But [holds](taking-turns.md) had once lost 8% in surges, and the budget must be found, since nobody will set it. [The design](../docs/internals/credits.md) is what came of that.
+
+All figures are of real processes with a key on four cores of a shared machine, with links shaped by `tbf`. None is of real cards.
+
+## `stile-bench scenario mix`
+
+MIXTABLE
+
+Each version is one run unless a range is given.
+
+## Finding the budget
+
+| Option | |
+|---|---|
+| From delay, as LEDBAT does | Not built. A credit's round trip is the same for one full link as for many slow senders, and a queue at a sender would shrink the budget to nothing |
+| Always on | Not built. It would put a lock and a round trip into the main job, which has no contest |
+| **The rate that TCP reached, times 2 ms, and slack while the link falls short of it** | It can only be as wrong as that rate is |
+
+**The wrong guess** was that the lesser of two samples is a safe rate. As the queue clears, TCP hands over what had waited behind lost packets, and samples read 133, 143 and 127 MB/s on a link of 124. The slack then chased a rate that did not exist, up to 4 MiB, for 2.5 s.
+Now it takes three samples to raise the rate, and it falls when half as much budget again brings no more.
+
+## Between busy nodes
+
+`scenario fleet --nodes 12 --load 0.85 --link-mbit 300 --queue-ms 20 --only control --seconds 10`, one run each:
+
+| | Handoffs a second | Train p50, s | p99, s | CPU, s |
+|---|---|---|---|---|
+| `STILE_CREDITS=0`, twice | 150, 150 | 1.15, 1.15 | 3.95, 4.19 | 15.0, 16.0 |
+| Four senders are a contest; slack up to 32 ms, with probes for a higher rate | 135 | 1.29 | 5.04 | 21.0 |
+| ...but give up after three samples with more slack than budget, and begin only on a link that is as full as it has been | 148 | 1.25 | 4.28 | 17.6 |
+FLEETROW
+
+So the old loss came back at first, for the old reason: a sender that has credit is busy with another receiver, and a metered flow loses to an unmetered one in the sender's queue. Credits now step aside there.
+To gain in an all-to-all, senders would have to order their own link too. That is not built.
+
+## The order
+
+Shortest *remaining* first would starve equal senders: a sender shows only its window, so the one that is being served always looks shortest. The prototype's 128 senders differed 15.8-fold. So a train's size counts from its start, and long ones take turns.
+
+With only one credit in eight for the oldest, the history check on congested links had steps that waited up to 3.9 s while short batches kept coming. Now nobody waits for more than two rounds of its class. HISTORY
+
+## What it costs
+
+A metered piece is a bundle, a credit and an acknowledgement of its own, so the CPU time of `mix` rises, as the table shows. Without a contest, a read from another machine costs a virtual call and a few loads, and an endpoint has one more pointer.
+
+The [pacing delay](../docs/internals/protocol.md#a-crowded-link) stays. It governs nodes of 0.3, and whatever credits step aside from.
+
+## Priority
+
+An endpoint for each class of transfers would have broken the promise that a failed push never lands over a later one. So they share one, which takes the class of the most urgent.
+Linux derives a band of `pfifo_fast` from the old meaning of the DSCP's bits, which would put both AF21 and AF11 in its lowest, behind a strict priority. The socket's band is set back.
