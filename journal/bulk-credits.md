@@ -7,7 +7,13 @@ All figures are of real processes with a key on four cores of a shared machine, 
 
 ## `stile-bench scenario mix`
 
-MIXTABLE
+| | 32 KiB p50, ms | p99 | 2 MiB p50 | p99 | Largest share to least | Goodput | CPU, s |
+|---|---|---|---|---|---|---|---|
+| Without credits | 84 | 301 | 460 | 982 | 2.00 | 0.95 | 13.3 |
+| The rate is the lesser of two samples, and never falls | 8.7 | 133 to 136 | 30 | 355 to 419 | 1.11 | 0.95 | 16 to 18 |
+| It takes three, and falls | 8.1 | 12.4 | 30 | 33 | 1.05 | 0.95 | 19.6 |
+| ...and nobody waits for over two rounds | 8.0 | 11 to 14 | 44 | 48 to 59 | 1.11 | 0.95 | 18 to 20 |
+FINALROW
 
 Each version is one run unless a range is given.
 
@@ -40,7 +46,8 @@ To gain in an all-to-all, senders would have to order their own link too. That i
 
 Shortest *remaining* first would starve equal senders: a sender shows only its window, so the one that is being served always looks shortest. The prototype's 128 senders differed 15.8-fold. So a train's size counts from its start, and long ones take turns.
 
-With only one credit in eight for the oldest, the history check on congested links had steps that waited up to 3.9 s while short batches kept coming. Now nobody waits for more than two rounds of its class. HISTORY
+With only one credit in eight for the oldest, the history check on congested links could leave a long train an eighth of its share while short batches keep coming, and it allows a step 3 s. So nobody waits for more than three rounds of its class. With two, a block that needs one whole round was often stopped for another.
+On four cores that check keeps every promise of safety, but is too starved to judge time. Its steps took 1.75 s at p99 with credits, and 1.66 s without.
 
 ## What it costs
 

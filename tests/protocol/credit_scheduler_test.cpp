@@ -150,7 +150,7 @@ TEST_F(ContestedLink, ServesAnUrgentTrainBeforeAShorterOne) {
   EXPECT_LT(shorter.arrived, kBlock);
 }
 
-TEST_F(ContestedLink, LeavesLongTrainsHalfOfTheirShareThoughShortOnesNeverCease) {
+TEST_F(ContestedLink, LeavesLongTrainsAThirdOfTheirShareThoughShortOnesNeverCease) {
   add_endless(16);
   run(1s);
   const std::uint64_t before = senders.front().arrived;
@@ -159,7 +159,7 @@ TEST_F(ContestedLink, LeavesLongTrainsHalfOfTheirShareThoughShortOnesNeverCease)
     add(kBlock);
     time_of(add(kBlock));
   }
-  EXPECT_GT(senders.front().arrived - before, kGigabit.bytes_in(now - began) / 18 * 4 / 10);
+  EXPECT_GT(senders.front().arrived - before, kGigabit.bytes_in(now - began) / 18 * 3 / 10);
 }
 
 TEST_F(ContestedLink, LetsNoClassStarve) {

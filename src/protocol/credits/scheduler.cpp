@@ -9,6 +9,9 @@ namespace {
 
 /// One credit in so many goes to whoever has waited longest, whatever its class and size.
 constexpr std::uint64_t kCreditsPerOldest = 8;
+/// Within the class that is being served, nobody waits for more. With two, a block would be cut
+/// off.
+constexpr std::uint64_t kMostRounds = 3;
 /// An origin takes what we write for proof that we hear it, and starts its two seconds again. So
 /// only those get credit that we have heard so lately. One that waits asks after each kLapse.
 constexpr Duration kHeardLately = kLapse + kHeartbeat;
@@ -129,12 +132,13 @@ CreditScheduler::Census CreditScheduler::take_census(Instant now) {
   return census;
 }
 
-// Short trains may never cease to come. So within a class, each still has half of an even share.
+// Short trains may never cease to come. So within a class, each still has a part of an even share.
 CreditScheduler::Member& CreditScheduler::choose(const Census& census) {
   const std::size_t its_class = index_of(census.first->priority_);
   Member* oldest = census.oldest[its_class];
   if (++credits_given_ % kCreditsPerOldest != 0)
-    return turn_ - oldest->served_in_ >= 2 * census.counts[its_class] ? *oldest : *census.first;
+    return turn_ - oldest->served_in_ >= kMostRounds * census.counts[its_class] ? *oldest
+                                                                                : *census.first;
   for (Member* const each : census.oldest) {
     if (each != nullptr && each->served_in_ < oldest->served_in_) oldest = each;
   }
