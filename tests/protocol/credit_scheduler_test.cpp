@@ -47,13 +47,14 @@ class ContestedLink : public testing::Test {
 
   /// Gives the share of the link that was used.
   double run(Duration time) {
-    const std::uint64_t before = carried_bytes;
+    const std::uint64_t before = carried_bytes_;
     longest_queue = {};
     for (const Instant until = now + time; now < until; now += 100us) {
       for (Sender& each : senders) send(each);
-      for (; !queue.empty() && queue.front().due <= now; queue.pop_front()) receive(queue.front());
+      for (; !queue_.empty() && queue_.front().due <= now; queue_.pop_front())
+        receive(queue_.front());
     }
-    return static_cast<double>(carried_bytes - before) / static_cast<double>(link.bytes_in(time));
+    return static_cast<double>(carried_bytes_ - before) / static_cast<double>(link.bytes_in(time));
   }
 
   Duration time_of(const Sender& sender) {
@@ -98,13 +99,13 @@ class ContestedLink : public testing::Test {
     }
     link_free_at_ = std::max(link_free_at_, now) + link.time_for(bytes);
     longest_queue = std::max(longest_queue, link_free_at_ - now);
-    queue.push_back({&sender, bytes, demand, link_free_at_});
+    queue_.push_back({&sender, bytes, demand, link_free_at_});
   }
 
   void receive(const Packet& packet) {
     Sender& sender = *packet.sender;
     CreditScheduler& scheduler = sender.member.scheduler();
-    carried_bytes += packet.bytes;
+    carried_bytes_ += packet.bytes;
     sender.arrived += packet.bytes;
     scheduler.observe_bytes(packet.bytes, !sender.is_old, now);
     if (sender.is_old) return;
@@ -116,9 +117,9 @@ class ContestedLink : public testing::Test {
     sender.meter.handle_credit(scheduler.credit_of(nullptr, now));
   }
 
-  std::deque<Packet> queue;
+  std::deque<Packet> queue_;
   Instant link_free_at_{};
-  std::uint64_t carried_bytes = 0;
+  std::uint64_t carried_bytes_ = 0;
 };
 
 TEST_F(ContestedLink, IsLeftToTcpWhileFewShareIt) {
