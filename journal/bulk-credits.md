@@ -13,7 +13,7 @@ All figures are of real processes with a key on four cores of a shared machine, 
 | The rate is the lesser of two samples, and never falls | 8.7 | 133 to 136 | 30 | 355 to 419 | 1.11 | 0.95 | 16 to 18 |
 | It takes three, and falls | 8.1 | 12.4 | 30 | 33 | 1.05 | 0.95 | 19.6 |
 | ...and nobody waits for over two rounds | 8.0 | 11 to 14 | 44 | 48 to 59 | 1.11 | 0.95 | 18 to 20 |
-FINALROW
+| **...or three** | 8.6 | 9.8 | 30 | 33 | 1.11 | 0.96 | 15.5 |
 
 Each version is one run unless a range is given.
 
@@ -37,7 +37,6 @@ Now it takes three samples to raise the rate, and it falls when half as much bud
 | `STILE_CREDITS=0`, twice | 150, 150 | 1.15, 1.15 | 3.95, 4.19 | 15.0, 16.0 |
 | Four senders are a contest; slack up to 32 ms, with probes for a higher rate | 135 | 1.29 | 5.04 | 21.0 |
 | ...but give up after three samples with more slack than budget, and begin only on a link that is as full as it has been | 148 | 1.25 | 4.28 | 17.6 |
-FLEETROW
 
 So the old loss came back at first, for the old reason: a sender that has credit is busy with another receiver, and a metered flow loses to an unmetered one in the sender's queue. Credits now step aside there.
 To gain in an all-to-all, senders would have to order their own link too. That is not built.

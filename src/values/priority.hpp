@@ -12,7 +12,7 @@ inline constexpr std::size_t kPriorities = 3;
 
 /// From 0 for bulk.
 [[nodiscard]] constexpr std::size_t index_of(Priority priority) {
-  return static_cast<std::size_t>(static_cast<int>(priority) + 1);
+  return static_cast<std::size_t>(static_cast<std::ptrdiff_t>(priority) + 1);
 }
 
 [[nodiscard]] inline Status check_priority(Priority priority) {

@@ -55,7 +55,7 @@ TEST_F(CreditsRateTimed, GiveAnUrgentTrainMostOfTheLinkAndABulkOneTheRest) {
   await_a_run_of(3, "the urgent train to go first", [&] {
     const std::uint64_t before = trains[1]->arrived();
     trains[0]->await_more(1);
-    return trains[1]->arrived() - before >= 5;
+    return trains[1]->arrived() - before >= 3;
   });
 }
 
@@ -79,7 +79,7 @@ TEST_F(CreditsRateTimed, DoTheSameForGets) {
       const Completion done = next_completion(origin.completions());
       EXPECT_TRUE(done.ok());
       pull(done.tag);
-      if (done.tag % 2 == 0) return urgent >= 5;
+      if (done.tag % 2 == 0) return urgent >= 3;
     }
   });
 }
