@@ -80,6 +80,9 @@ class OriginNode {
   [[nodiscard]] protocol::Seeker seeker();
   void heed_siblings(Duration worked);
   void heed_queue();
+  [[nodiscard]] Priority priority() const;
+  void handle_replies(const protocol::OriginChannel& channel, std::size_t count, Instant at);
+  void follow_gets();
   void handle_timeout();
   /// What the driver owes the origin after every call.
   void follow_up();
@@ -98,6 +101,7 @@ class OriginNode {
   DeadlineChecker deadline_checker_;
   Instant progress_at_{};
   Instant stalled_until_{};
+  Instant awaited_credit_at_{};
   std::uint64_t retired_ = 0;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Task> holder_;

@@ -57,6 +57,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (compose_trial(channel, now)) return;
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
+    if (meters_) append_demand(channel);
     channel.output.frames().append_value(
         wire::Header{.type = wire::FrameType::probe,
                      .credit = credit_.asks(),
@@ -86,7 +87,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (has_bundle && channel.flights.back().pulls() && !channel.output.has_payloads() &&
       !channel.output.is_corked())
     return;
-  if (invited && (stripe_.lend || streams_.carry() || !striper().are_even())) {
+  if (invited && (stripe_.lend || meters_ || streams_.carry() || !striper().are_even())) {
     invite_lanes(nullptr);
   }
 }

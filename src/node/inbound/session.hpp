@@ -113,6 +113,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   protocol::Lender* lender(const protocol::TargetChannel& channel) override;
   bool has_ended_pulls(const protocol::TargetChannel& channel) override;
   protocol::Incast* incast(const protocol::TargetChannel& channel) override;
+  protocol::CreditLink credit_link(const protocol::TargetChannel& channel) override;
   Duration boot_time() override;
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
   std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,

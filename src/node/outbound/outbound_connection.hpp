@@ -79,6 +79,7 @@ class OutboundConnection final : public Connection {
   bool blocked_ : 1 = false;
   bool connecting_ : 1 = false;        // The protocol is to be told when TCP has connected.
   bool sound_ : 1 = false;             // The protocol needs no read of it that finds nothing.
+  bool has_a_link_ : 1 = false;        // It leaves the machine.
   bool woken_ = false;                 // By our own call into the protocol.
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
