@@ -3,23 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <string>
 
 #include "os/file.hpp"
 #include "values/text.hpp"
+#include "values/words.hpp"
 
 namespace stile::os {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Takes all up to the next separator off the front of `text`, and the separator too.
-std::string_view take_until(std::string_view& text, char separator) {
-  const std::string_view word = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(word.size() + 1, text.size()));
-  return word;
-}
+using values::take_until;
 
 /// Empty if it cannot be read. Paths are joined as strings: GCC 12's `/` can crash if memory runs
 /// out.
@@ -30,11 +26,11 @@ std::string contents(const std::string& file) {
 }
 
 /// Microseconds in a period, and the period: "150000 100000". No limit is "max" or -1.
-std::optional<std::size_t> cores_in(std::string_view quota) {
+std::optional<float> cores_in(std::string_view quota) {
   const auto time = values::parse_digits<std::uint64_t>(take_until(quota, ' '));
   const auto period = values::parse_digits<std::uint64_t>(quota);
   if (time.value_or(0) == 0 || period.value_or(0) == 0) return std::nullopt;
-  return (*time - 1) / *period + 1;
+  return static_cast<float>(*time) / static_cast<float>(*period);
 }
 
 bool names(std::string_view controllers, std::string_view wanted) {
@@ -75,6 +71,12 @@ Cores Cores::near(std::string_view interface, const fs::path& root) {
       .value_or(Cores());
 }
 
+unsigned Cores::end() const {
+  unsigned end = CPU_SETSIZE;
+  while (end > 0 && !bits_[end - 1]) --end;
+  return end;
+}
+
 void Cores::confine_this_thread() const {
   cpu_set_t set{};
   for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
@@ -85,8 +87,8 @@ void Cores::confine_this_thread() const {
 
 // Each line is like "0::/pods/a" or "3:cpu,cpuacct:/pods/a". In a container the mount may begin
 // further down than the path does, and then only the path's root is there.
-std::optional<std::size_t> core_quota(const fs::path& root) {
-  std::optional<std::size_t> least;
+std::vector<Quota> core_quotas(const fs::path& root) {
+  std::vector<Quota> quotas;
   const std::string groups = contents(root.native() + "/proc/self/cgroup");
   for (std::string_view lines = groups; !lines.empty();) {
     std::string_view line = take_until(lines, '\n');
@@ -99,11 +101,29 @@ std::optional<std::size_t> core_quota(const fs::path& root) {
       const auto cores = cores_in(controllers.empty() ? contents(at + "cpu.max")
                                                       : contents(at + "cpu.cfs_quota_us") + ' ' +
                                                             contents(at + "cpu.cfs_period_us"));
-      if (cores) least = std::min(*cores, least.value_or(*cores));
+      if (cores) quotas.push_back({*cores, at + (controllers.empty() ? "cpu.stat" : "cpuacct.usage")});
       if (!group.starts_with('/')) break;
     }
   }
-  return least;
+  return quotas;
+}
+
+std::optional<std::size_t> core_quota(const fs::path& root) {
+  const std::vector<Quota> quotas = core_quotas(root);
+  if (quotas.empty()) return std::nullopt;
+  return static_cast<std::size_t>(std::ceil(std::ranges::min_element(quotas, {}, &Quota::cores)->cores));
+}
+
+// The first version's file has nanoseconds alone. The second's begins "usage_usec 4711".
+std::optional<Duration> Quota::used() const {
+  const std::string text = contents(usage_file);
+  std::string_view lines = text;
+  std::string_view line = take_until(lines, '\n');
+  const bool in_microseconds = line.starts_with("usage_usec ");
+  if (in_microseconds) take_until(line, ' ');
+  const auto count = values::parse_digits<std::uint64_t>(line);
+  if (!count) return std::nullopt;
+  return Duration(static_cast<Duration::rep>(*count) * (in_microseconds ? 1000 : 1));
 }
 
 }  // namespace stile::os

@@ -6,7 +6,11 @@
 #include <bitset>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
+
+#include "values/time.hpp"
 
 namespace stile::os {
 
@@ -24,11 +28,17 @@ class Cores {
   [[nodiscard]] bool empty() const { return bits_.none(); }
   [[nodiscard]] bool contains(unsigned core) const { return bits_[core]; }
   [[nodiscard]] std::size_t size() const { return bits_.count(); }
+  /// One more than its highest core.
+  [[nodiscard]] unsigned end() const;
   /// If the system refuses, the thread stays where it may be.
   void confine_this_thread() const;
 
   friend Cores operator&(Cores a, const Cores& b) {
     a.bits_ &= b.bits_;
+    return a;
+  }
+  friend Cores operator|(Cores a, const Cores& b) {
+    a.bits_ |= b.bits_;
     return a;
   }
   friend bool operator==(const Cores&, const Cores&) = default;
@@ -37,8 +47,18 @@ class Cores {
   std::bitset<CPU_SETSIZE> bits_;
 };
 
-/// How many cores' time the process's cgroup and those above it allow, rounded up, if any sets a
-/// limit. Both versions of cgroups are understood.
+/// A cgroup's limit on CPU time. Both versions of cgroups are understood.
+struct Quota {
+  float cores = 0;
+  std::string usage_file;
+
+  /// By all the group's processes, ever.
+  [[nodiscard]] std::optional<Duration> used() const;
+};
+
+/// Those of the process's cgroup and the ones above it.
+[[nodiscard]] std::vector<Quota> core_quotas(const std::filesystem::path& root = "/");
+/// The tightest of them, rounded up.
 [[nodiscard]] std::optional<std::size_t> core_quota(const std::filesystem::path& root = "/");
 
 }  // namespace stile::os

@@ -27,6 +27,7 @@
 #include "os/thread.hpp"
 #include "os/uncancellable.hpp"
 #include "values/check.hpp"
+#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -269,7 +270,8 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began, load_.at(began));
-    keep_to_own_cores(began);
+    if (!KNOB("X_NOPIN", 0)) keep_to_own_cores(began);
+    if (KNOB("X_IDLE", 0) && in_bulk_ && scheduler_.spare_cores_ && load_.at(began) >= 0.5F) scheduler_.spare_cores_->look(began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "os/descriptors.hpp"
+#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -19,6 +20,14 @@ constexpr float kIdleShare = 0.05F;
 /// Threads that wait for a core for this much of their time would only be joined there by more.
 constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
+
+os::Cores cores_of(std::span<const Scheduler::Lane> lanes) {
+  os::Cores cores;
+  for (const Scheduler::Lane& lane : lanes) {
+    if (!lane.fallback) cores = cores | (lane.cores.empty() ? os::Cores::allowed() : lane.cores);
+  }
+  return cores;
+}
 
 }  // namespace
 
@@ -34,6 +43,7 @@ Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Dura
     busy_poll_ = busy_poll;
     assign_homes(lanes);
     home_count_ = std::min(static_cast<unsigned>(count_), most_threads_);
+    if (home_count_ + most_threads_ / 4 < most_threads_) spare_cores_ = std::make_unique<SpareCores>(cores_of(lanes));
     if (Status started = watchdog_.start(); !started) return started;
     if (Status started = threads_.front()->start(); !started) return started;
   }
@@ -207,6 +217,7 @@ Survey Scheduler::survey(Instant now) const {
   survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
+  if (spare_cores_ && KNOB("X_IDLE", 0)) survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
   survey.starved = starving > kStarvedShare * working;
   return survey;
 }
