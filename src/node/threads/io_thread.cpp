@@ -58,7 +58,7 @@ constexpr std::size_t kShareBytes = 192 << 10;
 /// It keeps apart for so long after that, which spans its last timer. So it sleeps on its own cores
 /// until the next block, however late that is.
 constexpr std::chrono::seconds kApartLasts{2};
-constexpr std::size_t kGroupCores = 4;
+#define kGroupCores static_cast<std::size_t>(KNOB("X_GROUP", 4))
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
@@ -270,7 +270,20 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began, load_.at(began));
-    if (!KNOB("X_NOPIN", 0)) keep_to_own_cores(began);
+    thread_local bool placed = false;
+    if (KNOB("X_SIDE", 0)) {
+      if (in_bulk_ && !std::exchange(placed, true)) {
+        const os::File file(::open("/tmp/stile-cores", O_WRONLY | O_CREAT | O_APPEND, 0600));
+        if (::write(file.get(), ".", 1) == 1) {
+          const auto at = static_cast<unsigned>(::lseek(file.get(), 0, SEEK_CUR) * KNOB("X_SIDE", 0));
+          os::Cores own;
+          own.add((at + at / 32 % 2) % 32);
+          own.confine_this_thread();
+        }
+      }
+    } else if (!KNOB("X_NOPIN", 0)) {
+      keep_to_own_cores(began);
+    }
     if (KNOB("X_IDLE", 0) && in_bulk_ && scheduler_.spare_cores_ && load_.at(began) >= 0.5F) scheduler_.spare_cores_->look(began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
@@ -396,6 +409,7 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
 // cores each, so that the kernel can still step aside for others (journal/a-lone-block.md).
 std::size_t IoThread::cores_to_claim(Instant now) const {
   if (now - scheduler_.wide_at_.load() < kClaimLasts) return 1;
+  if (KNOB("X_ONE", 0) && now < apart_until_) return 1;
   if (now >= apart_until_ || scheduler_.home_count_ < 2) return 0;
   const std::size_t width = std::min(figures->cores / scheduler_.home_count_, kGroupCores);
   return width > 1 ? width : 0;
@@ -423,7 +437,7 @@ void IoThread::keep_to_own_cores(Instant now) {
 Instant IoThread::stay_awake_until() const {
   const Instant polling = worked_at_ + scheduler_.busy_poll();
   if (survey().starved) return polling;
-  const Duration expected = usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
+  const Duration expected = in_bulk_ && KNOB("X_SPIN", 0) ? Duration(1000 * KNOB("X_SPIN", 0)) : usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
   return std::max(polling, worked_at_ + expected);
 }
 

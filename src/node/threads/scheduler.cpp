@@ -218,7 +218,7 @@ Survey Scheduler::survey(Instant now) const {
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
   if (spare_cores_ && KNOB("X_IDLE", 0)) survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
-  survey.starved = starving > kStarvedShare * working;
+  survey.starved = !KNOB("X_FED", 0) && starving > kStarvedShare * working;
   return survey;
 }
 
