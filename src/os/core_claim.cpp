@@ -1,10 +1,17 @@
 #include "os/core_claim.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
+
+#include "values/knob.hpp"
 
 namespace stile::os {
 namespace {
@@ -13,6 +20,17 @@ using Marks = std::array<std::atomic<bool>, CPU_SETSIZE>;
 Marks claimed_cores;
 Marks claimed_groups;  // By their first cores. Apart, since a group leaves most of its cores idle.
 thread_local CoreClaim* of_this_thread = nullptr;
+
+// An advisory lock on the core's folder. Any user can take one, it ends with its process, and it
+// leaves nothing behind. Nothing if another has it; an empty file where there are no such locks.
+std::optional<File> lock_core(unsigned core) {
+  std::array<char, 64> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/sys/devices/system/cpu/cpu{}", core);
+  File folder(::open(path.data(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    return std::nullopt;
+  return folder;
+}
 
 }  // namespace
 
@@ -50,10 +68,40 @@ bool CoreClaim::take(std::size_t width) {
   return is_held();
 }
 
+bool CoreClaim::take_exclusive(const Cores& among) {
+  const int current = ::sched_getcpu();
+  const Cores now_allowed = Cores::allowed();
+  const Cores open = among & (is_held() && now_allowed == held_ ? allowed_ : now_allowed);
+  const unsigned end = open.end();
+  for (unsigned step = 1; step <= end && current >= 0; ++step) {
+    const unsigned core = (current + step + KNOB("X_FAR", 0)) % end;
+    if (std::cmp_equal(core, current) || !open.contains(core) || claimed_cores[core].exchange(true))
+      continue;
+    std::optional<File> lock = lock_core(core);
+    if (!lock) {
+      claimed_cores[core] = false;
+      continue;
+    }
+    release();
+    allowed_ = Cores::allowed();
+    mark_ = &claimed_cores[core];
+    lock_ = std::move(*lock);
+    is_exclusive_ = true;
+    held_.add(core);
+    held_.confine_this_thread();
+    if (Cores::allowed() != held_) release();
+    return is_held();
+  }
+  return false;
+}
+
 void CoreClaim::release() {
   if (!is_held()) return;
   if (Cores::allowed() == held_) allowed_.confine_this_thread();
   held_ = {};
+  is_exclusive_ = false;
+  // To close it is not enough, since a forked child may have it too.
+  if (const File lock = std::exchange(lock_, File())) ::flock(lock.get(), LOCK_UN);
   *std::exchange(mark_, nullptr) = false;
 }
 

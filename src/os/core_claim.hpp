@@ -10,6 +10,7 @@
 #include <cstddef>
 
 #include "os/cores.hpp"
+#include "os/file.hpp"
 
 namespace stile::os {
 
@@ -24,9 +25,13 @@ class CoreClaim {
   /// The cores that it may run on make groups of `width` adjacent ones. It takes the group that it
   /// is in or, if that is claimed, the next. False if there is none, or the system refuses.
   [[nodiscard]] bool take(std::size_t width = 1);
+  /// Moves to the next of these cores, beyond the one that it is on, which no other process has
+  /// taken this way either. If there is none, it keeps what it has.
+  [[nodiscard]] bool take_exclusive(const Cores& among);
   /// It may run where it could before, unless someone else has said otherwise meanwhile.
   void release();
   [[nodiscard]] bool is_held() const { return mark_ != nullptr; }
+  [[nodiscard]] bool is_exclusive() const { return is_exclusive_; }
   /// Zero unless it is held.
   [[nodiscard]] std::size_t width() const { return held_.size(); }
 
@@ -37,6 +42,8 @@ class CoreClaim {
   Cores allowed_;
   Cores held_;
   std::atomic<bool>* mark_ = nullptr;
+  File lock_;
+  bool is_exclusive_ = false;
 };
 
 }  // namespace stile::os

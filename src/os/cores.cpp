@@ -65,6 +65,12 @@ Cores Cores::allowed() {
   return cores;
 }
 
+Cores Cores::even() {
+  Cores cores;
+  for (unsigned core = 0; core < CPU_SETSIZE; core += 2) cores.add(core);
+  return cores;
+}
+
 Cores Cores::near(std::string_view interface, const fs::path& root) {
   return parse(contents(fmt::format("{}/sys/class/net/{}/device/local_cpulist", root.native(),
                                     interface)))

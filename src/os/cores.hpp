@@ -20,6 +20,7 @@ class Cores {
   [[nodiscard]] static std::optional<Cores> parse(std::string_view list);
   /// Those that the calling thread may run on.
   [[nodiscard]] static Cores allowed();
+  [[nodiscard]] static Cores even();
   /// Those of the card's NUMA node. None if the system does not say, as for a virtual card.
   [[nodiscard]] static Cores near(std::string_view interface,
                                   const std::filesystem::path& root = "/");

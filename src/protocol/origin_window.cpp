@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "protocol/origin.hpp"
-#include "values/knob.hpp"
 
 namespace stile::protocol {
 
@@ -30,7 +29,7 @@ std::size_t Origin::window_bytes() const {
                       : within(std::min(kFastestLane, striper().proven() * 2).bytes_in(rtt),
                                room_.opening_bytes);
   const std::size_t most_bytes =
-      tuning_.window_bytes * KNOB("X_WIN", 1) * std::min<std::size_t>(streams_.per_lane() + rtt / 500us, 4);
+      tuning_.window_bytes * std::min<std::size_t>(streams_.per_lane() + rtt / 500us, 4);
   return std::min(
       std::max(within(std::max(bytes, least_bytes), room_.window_bytes), tuning_.bundle_bytes),
       most_bytes);

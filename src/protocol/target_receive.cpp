@@ -5,7 +5,6 @@
 
 #include "protocol/markers.hpp"
 #include "protocol/target.hpp"
-#include "values/knob.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -150,7 +149,7 @@ void Target::time_trickle(TargetChannel& channel, std::size_t count, bool ran_dr
 // copying it. And the origin is to learn just how slow.
 void Target::await_payload(TargetChannel& channel, Instant now) {
   const std::size_t have = channel.received_bytes + channel.input.size();
-  const std::size_t enough = have + tuning_.bundle_bytes * KNOB("X_LOWAT", 1);
+  const std::size_t enough = have + tuning_.bundle_bytes;
   std::size_t bytes = 0;
   for (std::size_t at = channel.next; at < channel.arrivals.size() && bytes < enough; ++at) {
     if (channel.arrivals[at].is_bulk()) bytes += channel.arrivals[at].descriptor.length;

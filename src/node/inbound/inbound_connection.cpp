@@ -10,7 +10,6 @@
 #include "os/page_faults.hpp"
 #include "protocol/dialer/target_lag.hpp"
 #include "values/check.hpp"
-#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -322,7 +321,7 @@ void InboundConnection::note_channel(const Session::Access& target) {
   const bool has_time = !survey.starved && survey.own_load < kSharedThreadLoad;
   parked_bytes_ = channel_->parked_bytes();
   const bool among_streams = parked_bytes_ > 0 && target->extra_streams() > 0;
-  if ((!has_time || KNOB("X_NOAHEAD", 0)) && !among_streams) parked_bytes_ = 0;
+  if (!has_time && !among_streams) parked_bytes_ = 0;
   is_next_ = among_streams && has_time && !channel_->queued;
 }
 

@@ -20,14 +20,13 @@
 
 #include "lanes/scratch.hpp"
 #include "lanes/socket.hpp"
+#include "node/threads/pinning.hpp"
 #include "node/threads/scheduler.hpp"
 #include "node/threads/work_log.hpp"
-#include "os/core_claim.hpp"
 #include "os/spin.hpp"
 #include "os/thread.hpp"
 #include "os/uncancellable.hpp"
 #include "values/check.hpp"
-#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -49,24 +48,13 @@ constexpr std::chrono::milliseconds kLongestInLine{100};
 constexpr std::chrono::milliseconds kMostLagPerTask{4};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
-/// A thread keeps its core through a pause of so long. One that has lost it rests as long.
-constexpr std::chrono::milliseconds kClaimLasts{100};
-/// It loses it by waiting there for this much of its time.
-constexpr float kContestedShare = 0.15F;
-/// A thread that copies so much in one run has a share of a block.
-constexpr std::size_t kShareBytes = 192 << 10;
-/// It keeps apart for so long after that, which spans its last timer. So it sleeps on its own cores
-/// until the next block, however late that is.
-constexpr std::chrono::seconds kApartLasts{2};
-#define kGroupCores static_cast<std::size_t>(KNOB("X_GROUP", 4))
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
 struct Figures {
-  Survey survey;
-  WorkLog work_log;
-  os::CoreClaim claim;
-  std::size_t cores = os::Cores::allowed().size();
+  Survey survey{};
+  WorkLog work_log{};
+  Pinning pinning;
 };
 thread_local Figures* figures = nullptr;
 
@@ -176,7 +164,7 @@ void IoThread::work() {
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();
   const lanes::Scratch::Shared scratch;
-  Figures own;
+  Figures own{.pinning{scheduler_.home_count_, *scheduler_.spare_cores_, core_wait_}};
   figures = &own;
   worked_at_ = clock_now();
   scheduler_.note_running();
@@ -270,21 +258,7 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began, load_.at(began));
-    thread_local bool placed = false;
-    if (KNOB("X_SIDE", 0)) {
-      if (in_bulk_ && !std::exchange(placed, true)) {
-        const os::File file(::open("/tmp/stile-cores", O_WRONLY | O_CREAT | O_APPEND, 0600));
-        if (::write(file.get(), ".", 1) == 1) {
-          const auto at = static_cast<unsigned>(::lseek(file.get(), 0, SEEK_CUR) * KNOB("X_SIDE", 0));
-          os::Cores own;
-          own.add((at + at / 32 % 2) % 32);
-          own.confine_this_thread();
-        }
-      }
-    } else if (!KNOB("X_NOPIN", 0)) {
-      keep_to_own_cores(began);
-    }
-    if (KNOB("X_IDLE", 0) && in_bulk_ && scheduler_.spare_cores_ && load_.at(began) >= 0.5F) scheduler_.spare_cores_->look(began);
+    figures->pinning.update({in_bulk_, load_.at(began), scheduler_.wide_at_.load()}, began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }
@@ -316,7 +290,7 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.extra && next.bulk_bytes > 0 && worked_at_ - scheduler_.wide_at_.load() >= kSurveyEvery)
     scheduler_.wide_at_ = worked_at_;
-  if (next.bulk_bytes >= kShareBytes) apart_until_ = worked_at_ + kApartLasts;
+  figures->pinning.note_copy(next.bulk_bytes, worked_at_);
   if (next.finished) return finish(task);
   if (hand_over(task, wanted_place(task, next))) return;
 
@@ -404,40 +378,13 @@ bool IoThread::hand_over(Task& task, IoThread* to) {
   return true;
 }
 
-// While extra streams are at work, each thread that copies has a core of its own. Otherwise the
-// lanes' threads keep apart, since a block takes as long as its slowest share. They have several
-// cores each, so that the kernel can still step aside for others (journal/a-lone-block.md).
-std::size_t IoThread::cores_to_claim(Instant now) const {
-  if (now - scheduler_.wide_at_.load() < kClaimLasts) return 1;
-  if (KNOB("X_ONE", 0) && now < apart_until_) return 1;
-  if (now >= apart_until_ || scheduler_.home_count_ < 2) return 0;
-  const std::size_t width = std::min(figures->cores / scheduler_.home_count_, kGroupCores);
-  return width > 1 ? width : 0;
-}
-
-// A claim is given up if another process turns out to want those cores.
-void IoThread::keep_to_own_cores(Instant now) {
-  os::CoreClaim& claim = figures->claim;
-  const std::size_t width = cores_to_claim(now);
-  const bool contested = core_wait_.share() > kContestedShare;
-  if (claim.width() != width) claim.release();
-  if (claim.is_held()) {
-    if (!contested) return;
-    claim.release();
-  } else {
-    if (width == 0 || !in_bulk_ || now < may_claim_at_ || (width > 1 && contested)) return;
-    if (claim.take(width)) return width == 1 ? core_wait_.forget(now) : void();
-  }
-  may_claim_at_ = now + kClaimLasts;
-}
-
 // Where small work has been coming back sooner than a thread can sleep and wake, staying awake for
 // it is no dearer, and quicker. Bulk work would only be read in smaller pieces.
 // None of this if another thread could use the core.
 Instant IoThread::stay_awake_until() const {
   const Instant polling = worked_at_ + scheduler_.busy_poll();
   if (survey().starved) return polling;
-  const Duration expected = in_bulk_ && KNOB("X_SPIN", 0) ? Duration(1000 * KNOB("X_SPIN", 0)) : usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
+  const Duration expected = usual_wait_ < kSleepCost && !in_bulk_ ? 2 * kSleepCost : Duration();
   return std::max(polling, worked_at_ + expected);
 }
 
@@ -465,7 +412,9 @@ void IoThread::wait_for_work() {
 
 void IoThread::poll(bool block) {
   std::array<epoll_event, 64> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), block ? -1 : 0);
+  const int sleep_ms = figures->pinning.excludes_others() ? Pinning::kTrainLasts.count() : -1;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), block ? sleep_ms : 0);
+  if (block && count == 0) figures->pinning.note_pause();
   polled_at_ = clock_now();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.ptr == &clock_) {

@@ -112,8 +112,6 @@ class IoThread {
   /// False if `to` is nobody else.
   bool hand_over(Task& task, IoThread* to);
 
-  [[nodiscard]] std::size_t cores_to_claim(Instant now) const;
-  void keep_to_own_cores(Instant now);
   [[nodiscard]] Instant stay_awake_until() const;
   void wait_for_work();
   void poll(bool block);
@@ -158,8 +156,6 @@ class IoThread {
   Duration usual_wait_ = std::chrono::milliseconds(1);
   Instant surveyed_at_{};
   Instant promoted_at_{};
-  Instant may_claim_at_{};
-  Instant apart_until_{};
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
   bool in_bulk_ = false;  // The last connection that it ran.

@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "os/file.hpp"
-#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -27,10 +26,9 @@ void CoreWait::look(Instant now, float load) {
   passed_over_ = 0;
   looked_at_ = now;
   // Nanoseconds on a core, and waiting for one: "156417 70037 2".
-  thread_local os::File file;
-  if (!file || !KNOB("X_STAT", 0)) file = os::File(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  const os::File file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
   std::array<char, 64> text{};
-  if (!file || ::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) return;
+  if (!file || ::read(file.get(), text.data(), text.size() - 1) <= 0) return;
   std::array<Duration::rep, 2> times{};
   const char* const end = &text.back();
   const char* const space = std::from_chars(text.data(), end, times[0]).ptr;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cmath>
+#include <limits>
 
 #include "values/time.hpp"
 
@@ -51,6 +52,7 @@ class CoreWait {
   /// The thread has moved to where its earlier waits say nothing.
   void forget(Instant now) {
     looked_at_ = {};
+    passed_over_ = std::numeric_limits<unsigned>::max();
     look(now);
     share_.store(0, std::memory_order_relaxed);
   }

@@ -43,7 +43,7 @@ Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Dura
     busy_poll_ = busy_poll;
     assign_homes(lanes);
     home_count_ = std::min(static_cast<unsigned>(count_), most_threads_);
-    if (home_count_ + most_threads_ / 4 < most_threads_) spare_cores_ = std::make_unique<SpareCores>(cores_of(lanes));
+    spare_cores_ = std::make_unique<SpareCores>(cores_of(lanes), clock_now());
     if (Status started = watchdog_.start(); !started) return started;
     if (Status started = threads_.front()->start(); !started) return started;
   }
@@ -217,8 +217,8 @@ Survey Scheduler::survey(Instant now) const {
   survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
-  if (spare_cores_ && KNOB("X_IDLE", 0)) survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
-  survey.starved = !KNOB("X_FED", 0) && starving > kStarvedShare * working;
+  if (KNOB("X_IDLE", 1)) survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
+  survey.starved = !(KNOB("X_FED", 0) && spare_cores_->count(now) >= 4) && starving > kStarvedShare * working;
   return survey;
 }
 

@@ -90,7 +90,7 @@ class Scheduler {
   unsigned home_count_ = 1;
   unsigned most_threads_ = 1;
   Duration busy_poll_{};
-  std::unique_ptr<SpareCores> spare_cores_;  // Null if it has no threads to spare anyway.
+  std::unique_ptr<SpareCores> spare_cores_;
   /// By our lane's number. The last is for connections that cross none.
   std::array<IoThread*, kMaxLanes + 1> homes_{};
 

@@ -1,29 +1,37 @@
 #include "node/threads/spare_cores.hpp"
 
 #include <new>
-
-#include "values/knob.hpp"
+#include <tuple>
 
 namespace stile::node {
 namespace {
 
-/// One of the ticks in which Linux counts. A look takes some 50 us on 32 cores.
-constexpr std::chrono::milliseconds kLookEvery{10};
 /// An average over longer is mostly of the pause before a burst.
 constexpr std::chrono::milliseconds kStaleAfter{100};
+/// The other end of a stream may be on this machine too, and count the same cores.
+constexpr float kCoresPerThread = 2;
 
 }  // namespace
 
-void SpareCores::look(Instant now) noexcept try {
-  if (now < looked_at_.load() + kLookEvery) return;
+SpareCores::SpareCores(const os::Cores& cores, Instant now, const std::filesystem::path& root)
+    : system_(cores, root), looked_at_(now) {
+  std::ignore = system_.since_last_look(now);
+}
+
+std::optional<os::Cores> SpareCores::look(Instant now) noexcept try {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || now < looked_at_.load() + kLookEvery) return;
-  const bool stale = now >= looked_at_.load() + kStaleAfter;
-  const std::optional<float> idle = idle_.since_last_look(now);
-  count_ = stale ? (KNOB("X_IDLE", 0) == 2 ? kAny : 0) : idle ? static_cast<unsigned>(*idle / KNOB("X_DIV", 2)) : kAny;
+  if (!lock) return std::nullopt;
+  const Duration age = now - looked_at_.load();
+  if (age < kLookEvery) return idle_;
+
+  const std::optional<os::IdleCores::Look> look = system_.since_last_look(now);
+  idle_ = look ? look->idle : os::Cores();
+  const unsigned count = look ? static_cast<unsigned>(look->spare / kCoresPerThread) : kUnknown;
+  count_ = look && age >= kStaleAfter ? 0 : count;
   looked_at_ = now;
+  return idle_;
 } catch (const std::bad_alloc&) {
-  count_ = 0;
+  return std::nullopt;
 }
 
 unsigned SpareCores::count(Instant now) const {
