@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "bench/fleet/job.hpp"
-#include "bench/pool/ledger.hpp"
 #include "bench/replay/ledger.hpp"
+#include "bench/shared_array.hpp"
 #include "stile/region.hpp"
 
 namespace stile::bench::fleet {
@@ -69,11 +69,11 @@ struct Ledger {
   /// Negative until the clock starts.
   [[nodiscard]] Time now() const { return std::chrono::steady_clock::now() - signals().start; }
 
-  pool::SharedArray<replay::Signals> shared_signals{1};
-  pool::SharedArray<RankEntry> ranks;
-  pool::SharedArray<Departure> departures;
-  pool::SharedArray<Arrival> arrivals;
-  pool::SharedArray<RegionHandle> directory;  ///< By node. The host fills it in before the start.
+  SharedArray<replay::Signals> shared_signals{1};
+  SharedArray<RankEntry> ranks;
+  SharedArray<Departure> departures;
+  SharedArray<Arrival> arrivals;
+  SharedArray<RegionHandle> directory;  ///< By node. The host fills it in before the start.
 
   std::vector<replay::ScheduledFault> faults;
   Time last_due;

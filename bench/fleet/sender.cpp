@@ -99,27 +99,12 @@ void Sender::issue(std::size_t index) {
   Endpoint& endpoint = under_way.own ? *under_way.own : peer_for(train.dst).endpoint;
   if (!under_way.own) under_way.resets = peers_.at(train.dst).resets;
   operations_under_way_ += operations_in(train);
+  const RemoteAddress counter = rank_.ledger.directory[train.dst].at(departure.offset);
   for (std::uint64_t block = 0; block < train.blocks; ++block) {
-    const Status status = hand_off(endpoint, index, block, data_of(block));
-    if (status) continue;
-    if (!endpoint.error()) or_throw(status);
-    or_throw(endpoint.flush(Tag{index}));  // Its completion stands for the add's.
+    issuer_.issue(endpoint, {data_of(block), train.piece_bytes, counter + slot_offset(train, block),
+                             counter, Tag{index}});
   }
   under_way_[index] = std::move(under_way);
-}
-
-Status Sender::hand_off(Endpoint& endpoint, std::size_t index, std::uint64_t block,
-                        std::span<const std::byte> data) {
-  const replay::Train& train = trains_[index].train;
-  const RemoteAddress counter = rank_.ledger.directory[train.dst].at(trains_[index].offset);
-  puts_.clear();
-  for (std::size_t at = 0; at < data.size(); at += train.piece_bytes) {
-    puts_.push_back({data.subspan(at, std::min(train.piece_bytes, data.size() - at)),
-                     counter + slot_offset(train, block) + at});
-  }
-  if (Status status = endpoint.put(puts_); !status) return status;
-  endpoint.fence();
-  return endpoint.fetch_add(counter, 1, Tag{index});
 }
 
 void Sender::handle(const Completion& completion) {

@@ -8,6 +8,7 @@
 
 #include "bench/buffer.hpp"
 #include "bench/fleet/rank.hpp"
+#include "bench/handoff.hpp"
 #include "stile/node.hpp"
 
 namespace stile::bench::fleet {
@@ -38,8 +39,6 @@ class Sender {
   [[nodiscard]] Peer& peer_for(NodeId dst);
   [[nodiscard]] Buffer take_source(std::size_t bytes);
   void issue(std::size_t index);
-  [[nodiscard]] Status hand_off(Endpoint& endpoint, std::size_t index, std::uint64_t block,
-                                std::span<const std::byte> data);
   void handle(const Completion& completion);
 
   const Rank& rank_;
@@ -49,7 +48,7 @@ class Sender {
   std::size_t next_ = 0;
   std::uint64_t operations_under_way_ = 0;
   std::unordered_map<std::size_t, UnderWay> under_way_;
-  std::vector<Put> puts_;
+  HandoffIssuer issuer_;
   std::vector<Buffer> spare_sources_;
   CompletionQueue completions_;
   std::unordered_map<NodeId, Peer> peers_;

@@ -11,8 +11,10 @@
 
 #include "bench/child.hpp"
 #include "bench/or_throw.hpp"
-#include "bench/pool/ledger.hpp"
+#include "bench/pattern.hpp"
+#include "bench/quantiles.hpp"
 #include "bench/resources.hpp"
+#include "bench/shared_array.hpp"
 #include "stile/node.hpp"
 
 namespace stile::bench::names {
@@ -153,8 +155,8 @@ class Cluster {
 
   const Job& job_;
   const unsigned survivors_;
-  pool::SharedArray<Name> names_;
-  pool::SharedArray<Tally> tally_{1};
+  SharedArray<Name> names_;
+  SharedArray<Tally> tally_{1};
 };
 
 }  // namespace

@@ -2,36 +2,15 @@
 // No node reads what another has written.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <atomic>
 #include <cstdint>
-#include <new>
-#include <span>
 
 #include "bench/pool/job.hpp"
 #include "bench/quantiles.hpp"
 #include "bench/replay/ledger.hpp"
+#include "bench/shared_array.hpp"
 
 namespace stile::bench::pool {
-
-/// Starts as all zeros, and is shared with processes forked afterwards.
-template <typename T>
-class SharedArray : public std::span<T> {
- public:
-  explicit SharedArray(std::size_t count) : std::span<T>(map(count), count) {}
-  SharedArray(const SharedArray&) = delete;
-  SharedArray& operator=(const SharedArray&) = delete;
-  ~SharedArray() { munmap(this->data(), this->size_bytes() + 1); }
-
- private:
-  static T* map(std::size_t count) {
-    void* memory = mmap(nullptr, count * sizeof(T) + 1, PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) throw std::bad_alloc();
-    return static_cast<T*>(memory);
-  }
-};
 
 struct RowEntry {
   // The sender's.

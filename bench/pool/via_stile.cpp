@@ -4,6 +4,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "bench/handoff.hpp"
 #include "bench/or_throw.hpp"
 #include "bench/pool/carrier.hpp"
 #include "stile/node.hpp"
@@ -55,18 +56,11 @@ class StileCarrier final : public Carrier {
   }
 
   void hand_off(NodeId dst, std::span<const std::byte> block, std::uint32_t slot) override {
-    const std::size_t piece_bytes = site_.job.piece_bytes();
-    std::array<Put, kPutsPerBlock> puts;
-    for (std::size_t at = 0; at < puts.size(); ++at) {
-      puts[at] = {block.subspan(at * piece_bytes, piece_bytes),
-                  {keys_[dst].pool, slot * block.size() + at * piece_bytes}};
-    }
-    Endpoint& peer = endpoint(dst);
-    if (peer.put(puts)) {
-      peer.fence();
-      if (peer.fetch_add(word_at(dst, landed_word(site_.node)), 1, Tag{dst})) return;
-    }
-    if (!peer.flush(Tag{dst})) throw std::runtime_error("a flush was refused");
+    issuer_.issue(endpoint(dst), {block,
+                                  site_.job.piece_bytes(),
+                                  {keys_[dst].pool, slot * block.size()},
+                                  word_at(dst, landed_word(site_.node)),
+                                  Tag{dst}});
   }
 
   void poll(std::vector<Event>& events, Time timeout) override {
@@ -146,6 +140,7 @@ class StileCarrier final : public Carrier {
   const std::size_t nodes_;
   std::vector<std::uint64_t> words_;
   std::vector<std::uint64_t> asked_seen_;
+  HandoffIssuer issuer_;
   Doorbell doorbell_;
   CompletionQueue completions_{&doorbell_};
   Node node_;

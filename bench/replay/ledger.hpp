@@ -12,6 +12,7 @@
 
 #include "bench/quantiles.hpp"
 #include "bench/replay/plan.hpp"
+#include "bench/shared_array.hpp"
 #include "stile/doorbell.hpp"
 #include "stile/snapshot.hpp"
 
@@ -104,26 +105,17 @@ struct Signals {
 };
 
 /// Everything in it starts as zeros.
-class Ledger {
- public:
+struct Ledger {
   explicit Ledger(const Plan& plan);
-  Ledger(const Ledger&) = delete;
-  Ledger& operator=(const Ledger&) = delete;
-  ~Ledger();
 
-  Signals* signals = nullptr;
-  std::span<ProcessEntry> processes;
-  std::span<Sent> sent;  ///< By row.
-  std::span<Received> received;
-  std::span<std::uint8_t> faults_applied;  ///< By fault: 0 or 1.
+  SharedArray<Signals> shared_signals{1};
+  Signals* const signals = shared_signals.data();
+  SharedArray<ProcessEntry> processes;
+  SharedArray<Sent> sent;  ///< By row.
+  SharedArray<Received> received;
+  SharedArray<std::uint8_t> faults_applied;  ///< By fault: 0 or 1.
   /// By handoff, with --shared-counter: what it fetched, or 0.
-  std::span<std::uint64_t> shared_fetches;
-
- private:
-  template <typename Entry>
-  std::span<Entry> map(std::size_t count);
-
-  std::vector<std::span<std::byte>> mappings_;
+  SharedArray<std::uint64_t> shared_fetches;
 };
 
 /// A process's shared counter starts here, so that a fetched value says which
