@@ -4,13 +4,10 @@
 #include <new>
 #include <utility>
 
-#include "values/knob.hpp"
-
 namespace stile::lanes {
 namespace {
 
 thread_local Scratch::Shared* shared = nullptr;
-thread_local std::shared_ptr<void> kept_pages[2];
 
 }  // namespace
 
@@ -19,7 +16,6 @@ MutableBytes Shelf::take() {
     if (shared != nullptr) store_ = shared->shelf_.lock();
     if (!store_) store_ = std::make_shared<Store>();
     if (shared != nullptr) shared->shelf_ = store_;
-    if (KNOB("X_KEEP", 0)) kept_pages[0] = store_;
     taken_ = !store_->taken.exchange(true, std::memory_order_acquire);
   }
   return taken_ ? store_->pages.bytes() : MutableBytes();
@@ -61,7 +57,6 @@ MutableBytes Scratch::of_this_thread() {
     buffer = std::make_shared<Buffer>();
     if (buffer->pages.bytes().empty()) throw std::bad_alloc();
     if (shared != nullptr) shared->buffer_ = buffer;
-    if (KNOB("X_KEEP", 0)) kept_pages[1] = buffer;
   }
   if (std::ranges::find(used_, buffer) == used_.end()) {
     // A connection that is never idle would otherwise keep one for every stand-in that has run it.

@@ -11,8 +11,6 @@
 #include <span>
 #include <utility>
 
-#include "values/knob.hpp"
-
 namespace stile::os {
 namespace {
 
@@ -23,9 +21,9 @@ thread_local CoreClaim* of_this_thread = nullptr;
 
 // An advisory lock on the core's folder. Any user can take one, it ends with its process, and it
 // leaves nothing behind. Nothing if another has it; an empty file where there are no such locks.
-std::optional<File> lock_core(unsigned core) {
-  std::array<char, 64> path{};
-  fmt::format_to_n(path.data(), path.size() - 1, "/sys/devices/system/cpu/cpu{}", core);
+std::optional<File> lock_core(unsigned core, std::string_view root) {
+  std::array<char, 256> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "{}/sys/devices/system/cpu/cpu{}", root, core);
   File folder(::open(path.data(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     return std::nullopt;
@@ -59,40 +57,42 @@ bool CoreClaim::take(std::size_t width) {
     const auto group = std::span(cores).subspan((nearest + step) % groups * width, width);
     std::atomic<bool>& mark = (width == 1 ? claimed_cores : claimed_groups)[group.front()];
     if (mark.exchange(true)) continue;
-    mark_ = &mark;
     for (const unsigned core : group) held_.add(core);
-    held_.confine_this_thread();
-    if (Cores::allowed() != held_) release();
+    hold(mark);
     break;
   }
   return is_held();
 }
 
-bool CoreClaim::take_exclusive(const Cores& among) {
+bool CoreClaim::take_exclusive(const Cores& among, std::string_view root) {
   const int current = ::sched_getcpu();
   const Cores now_allowed = Cores::allowed();
   const Cores open = among & (is_held() && now_allowed == held_ ? allowed_ : now_allowed);
   const unsigned end = open.end();
   for (unsigned step = 1; step <= end && current >= 0; ++step) {
-    const unsigned core = (current + step + KNOB("X_FAR", 0)) % end;
+    const unsigned core = (current + step) % end;
     if (std::cmp_equal(core, current) || !open.contains(core) || claimed_cores[core].exchange(true))
       continue;
-    std::optional<File> lock = lock_core(core);
+    std::optional<File> lock = lock_core(core, root);
     if (!lock) {
       claimed_cores[core] = false;
       continue;
     }
     release();
     allowed_ = Cores::allowed();
-    mark_ = &claimed_cores[core];
     lock_ = std::move(*lock);
     is_exclusive_ = true;
     held_.add(core);
-    held_.confine_this_thread();
-    if (Cores::allowed() != held_) release();
+    hold(claimed_cores[core]);
     return is_held();
   }
   return false;
+}
+
+void CoreClaim::hold(std::atomic<bool>& mark) {
+  mark_ = &mark;
+  held_.confine_this_thread();
+  if (Cores::allowed() != held_) release();
 }
 
 void CoreClaim::release() {

@@ -1,4 +1,5 @@
 // Keeps a thread to one core or a few, which no other thread of the process is kept to.
+// An exclusive claim is respected by other processes too.
 //
 // When many threads wake each other, Linux often puts several on one core though others are idle,
 // and leaves them there for milliseconds. A thread that has a core of its own wakes on it.
@@ -8,6 +9,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <string_view>
 
 #include "os/cores.hpp"
 #include "os/file.hpp"
@@ -26,8 +28,8 @@ class CoreClaim {
   /// is in or, if that is claimed, the next. False if there is none, or the system refuses.
   [[nodiscard]] bool take(std::size_t width = 1);
   /// Moves to the next of these cores, beyond the one that it is on, which no other process has
-  /// taken this way either. If there is none, it keeps what it has.
-  [[nodiscard]] bool take_exclusive(const Cores& among);
+  /// taken this way either. If there is none, it keeps what it has. `root` is that of /sys.
+  [[nodiscard]] bool take_exclusive(const Cores& among, std::string_view root);
   /// It may run where it could before, unless someone else has said otherwise meanwhile.
   void release();
   [[nodiscard]] bool is_held() const { return mark_ != nullptr; }
@@ -39,6 +41,8 @@ class CoreClaim {
   static void release_this_threads();
 
  private:
+  void hold(std::atomic<bool>& mark);
+
   Cores allowed_;
   Cores held_;
   std::atomic<bool>* mark_ = nullptr;

@@ -107,7 +107,8 @@ std::vector<Quota> core_quotas(const fs::path& root) {
       const auto cores = cores_in(controllers.empty() ? contents(at + "cpu.max")
                                                       : contents(at + "cpu.cfs_quota_us") + ' ' +
                                                             contents(at + "cpu.cfs_period_us"));
-      if (cores) quotas.push_back({*cores, at + (controllers.empty() ? "cpu.stat" : "cpuacct.usage")});
+      if (cores)
+        quotas.push_back({*cores, at + (controllers.empty() ? "cpu.stat" : "cpuacct.usage")});
       if (!group.starts_with('/')) break;
     }
   }
@@ -117,7 +118,8 @@ std::vector<Quota> core_quotas(const fs::path& root) {
 std::optional<std::size_t> core_quota(const fs::path& root) {
   const std::vector<Quota> quotas = core_quotas(root);
   if (quotas.empty()) return std::nullopt;
-  return static_cast<std::size_t>(std::ceil(std::ranges::min_element(quotas, {}, &Quota::cores)->cores));
+  return static_cast<std::size_t>(
+      std::ceil(std::ranges::min_element(quotas, {}, &Quota::cores)->cores));
 }
 
 // The first version's file has nanoseconds alone. The second's begins "usage_usec 4711".

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "os/file.hpp"
+#include "os/uncancellable.hpp"
 #include "values/text.hpp"
 #include "values/words.hpp"
 
@@ -46,6 +47,7 @@ std::optional<IdleCores::Look> IdleCores::since_last_look(Instant now) {
 // After a line of totals, each core has one such as "cpu7 4705 150 1120 1644578 52 0 13 0 0 0".
 // Its fourth and fifth numbers are idle time. What follows the cores can be far longer.
 std::optional<IdleCores::Reading> IdleCores::read(Instant now) const {
+  const Uncancellable uncancellable;
   Reading reading{.at = now, .idle = std::vector<Duration>(cores_.end())};
   std::string text((reading.idle.size() + 1) * kLongestLineBytes, '\0');
   const File file(::open(stat_file_.c_str(), O_RDONLY | O_CLOEXEC));

@@ -5,5 +5,7 @@ endif()
 
 add_test(NAME compare.RecordsAndVerdicts
          COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/compare_test.py)
-set_tests_properties(compare.RecordsAndVerdicts PROPERTIES
+add_test(NAME compare.PairedTurns
+         COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/paired_test.py)
+set_tests_properties(compare.RecordsAndVerdicts compare.PairedTurns PROPERTIES
   TIMEOUT 180 ENVIRONMENT STILE_BUILD=$<TARGET_FILE_DIR:stile-bench>)

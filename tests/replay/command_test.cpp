@@ -29,6 +29,17 @@ TEST_F(Replay, BlocksOfEverySizeArriveAndAreAccountedFor) {
   }
 }
 
+TEST_F(Replay, AnEvenHarnessReusesEverySlotOverStileAndOverOneOrThreeSockets) {
+  trains = {{0ms, 0, 1, 9, 1 << 20, 64 << 10},
+            {1ms, 1, 0, 700, 4099, 1000},
+            {2ms, 2, 1, 5, 2, 100},
+            {100ms, 0, 1, 5, 70'001, 4096}};
+  for (const char* via : {"", "--via inbox", "--plain-sockets", "--plain-sockets --stripes 3"}) {
+    SCOPED_TRACE(via);
+    expect_all_done(replay("", fmt::format("--even-harness --ring-mib 1 {}", via)));
+  }
+}
+
 class ReplayWithLaneFault : public Replay, public testing::WithParamInterface<const char*> {};
 
 TEST_P(ReplayWithLaneFault, NoHandoffFailsAndOtherPairsAreBystanders) {

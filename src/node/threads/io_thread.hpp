@@ -29,7 +29,7 @@ class Scheduler;
 struct Survey {
   std::size_t waiting_tasks = 0;
   std::size_t waiting_in_bulk = 0;  ///< Those of them that are in that line.
-  unsigned free_threads = 0;        ///< That have little to do, or have yet to be started.
+  unsigned free_threads = 0;        ///< With little to do or not yet started, and an idle core.
   bool starved = false;             ///< Those that work are kept waiting for cores.
   bool own_run_is_bulk = false;     ///< The task that it is running has come from that line.
   float own_load = 0;               ///< Its own Load.

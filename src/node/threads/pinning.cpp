@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "values/knob.hpp"
-
 namespace stile::node {
 namespace {
 
@@ -51,13 +49,12 @@ bool Pinning::has_an_idle_core(const Work& work, bool contested, Instant now) {
   if (work.in_bulk && work.load >= kTrainLoad) train_until_ = now + kTrainLasts;
   if (now >= train_until_) return false;
   const std::optional<os::Cores> idle = spare_.look(now);
-  if (!KNOB("X_PIN", 1)) return false;
-  if (claim_.is_exclusive() && (!contested || !idle || KNOB("X_STAY", 0))) return true;
+  if (claim_.is_exclusive() && (!contested || !idle)) return true;
   if (!idle || now < may_move_at_ || cores_ < 2 * std::size_t{homes_}) return false;
 
   // Adjacent cores are often halves of one. It also leaves half of them to other programs.
-  if (claim_.take_exclusive(KNOB("X_ODD", 0) ? *idle : *idle & os::Cores::even()) ||
-      (is_wide(work, now) && claim_.take_exclusive(*idle))) {
+  if (claim_.take_exclusive(*idle & os::Cores::even(), spare_.root()) ||
+      (is_wide(work, now) && claim_.take_exclusive(*idle, spare_.root()))) {
     wait_.forget(now);
     return true;
   }

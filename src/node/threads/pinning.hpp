@@ -1,5 +1,6 @@
 // Which cores an I/O thread keeps to. A block takes as long as its slowest share, and Linux wakes
-// threads where others are already running, even on a machine that is mostly idle.
+// threads where others are already running, even on a machine that is mostly idle
+// (journal/an-idle-core-for-each-thread.md).
 //
 //   The thread                      keeps to
 //   has a train                     an idle core that no thread of any node has, if there is one

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "os/descriptors.hpp"
-#include "values/knob.hpp"
 
 namespace stile::node {
 namespace {
@@ -217,8 +216,8 @@ Survey Scheduler::survey(Instant now) const {
   survey.free_threads = std::min(survey.free_threads, most_threads_ - home_count_);
   // Nor are the last few. The application and the kernel want cores too.
   survey.free_threads -= std::min(survey.free_threads, most_threads_ / 4);
-  if (KNOB("X_IDLE", 1)) survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
-  survey.starved = !(KNOB("X_FED", 0) && spare_cores_->count(now) >= 4) && starving > kStarvedShare * working;
+  survey.free_threads = std::min(survey.free_threads, spare_cores_->count(now));
+  survey.starved = starving > kStarvedShare * working;
   return survey;
 }
 

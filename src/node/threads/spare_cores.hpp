@@ -6,6 +6,7 @@
 #include <limits>
 #include <mutex>
 #include <optional>
+#include <string>
 
 #include "os/idle_cores.hpp"
 
@@ -17,19 +18,26 @@ class SpareCores {
   static constexpr unsigned kUnknown = std::numeric_limits<unsigned>::max();
   /// Two ticks tell an idle core from one that is half busy. A look takes 50 us on 32 cores.
   static constexpr Duration kLookEvery = 2 * os::IdleCores::kTick;
+  /// Extra streams cost shorter trains an eighth more CPU time, and hardly speed them up.
+  static constexpr Duration kWorthWideningAfter = std::chrono::milliseconds(100);
 
   SpareCores(const os::Cores& cores, Instant now, const std::filesystem::path& root = "/");
 
   /// As often as a thread likes, while it has a train. Gives the cores that were idle between the
   /// last two looks, however far apart. Nothing while another thread is here.
   std::optional<os::Cores> look(Instant now) noexcept;
-  /// How many more threads the node could keep busy. None until a train has lasted for two looks.
+  /// How many more threads the machine has cores for. None until the node has had trains for
+  /// kWorthWideningAfter. Unknown if the system does not say, or if no thread is busy enough to
+  /// look: it is then the other end that wants more streams.
   [[nodiscard]] unsigned count(Instant now) const;
+  [[nodiscard]] const std::string& root() const { return root_; }
 
  private:
+  const std::string root_;
   std::mutex mutex_;
   os::IdleCores system_;
   os::Cores idle_;
+  Instant busy_since_;
   std::atomic<Instant> looked_at_;
   std::atomic<unsigned> count_{0};
 };

@@ -4,7 +4,6 @@
 
 #include "protocol/markers.hpp"
 #include "protocol/multipath/striper.hpp"
-#include "values/knob.hpp"
 
 namespace stile::protocol {
 
@@ -43,7 +42,7 @@ void ExtraStreams::observe_progress(std::size_t bytes, Instant now) {
                                  : std::max(width.streams(), paths_.carriers() + spare);
     const auto load =
         static_cast<unsigned>(std::max(round.own_load, round.target_load) / round.bytes);
-    width.observe_round(load, lanes, std::min<std::size_t>({most, kMaxStreams, std::size_t(KNOB("X_MORE", 99))}), now);
+    width.observe_round(load, lanes, std::min(most, kMaxStreams), now);
   }
   round = {.began_at = now};
   lasts = true;
