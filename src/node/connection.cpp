@@ -31,6 +31,7 @@ Task::Next Connection::run(std::uint32_t events) {
     Next next{.again = turn.again,
               .move = turn.move,
               .extra = turn.extra,
+              .train = turn.train,
               .in_handshake = turn.in_handshake,
               .batch = turn.bytes >= kBatchBytes,
               .bulk_bytes = turn.bulk_bytes};

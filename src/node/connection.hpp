@@ -36,6 +36,7 @@ class Connection : public Task {
     // As in Task::Next.
     Move move = Move::stay;
     bool extra = false;
+    bool train = false;
     bool in_handshake = false;
     std::size_t bulk_bytes = 0;
   };

@@ -118,7 +118,9 @@ TEST_F(MadeUpMachine, WhereTheSystemDoesNotSayNoCoreIsIdleAndWideningIsAllowed) 
 
 class AThreadWithATrain : public MadeUpMachine {
  protected:
-  static constexpr Pinning::Work kTrain{.in_bulk = true, .load = 0.6F};
+  [[nodiscard]] Pinning::Work train() const {
+    return {.in_bulk = true, .load = 0.6F, .train_at = now_};
+  }
 
   void SetUp() override {
     MadeUpMachine::SetUp();
@@ -147,7 +149,7 @@ class AThreadWithATrain : public MadeUpMachine {
 
 TEST_F(AThreadWithATrain, HasAnIdleCoreToItselfUntilItPauses) {
   pass(1s, allowed_);
-  pinning_->update(kTrain, now_);
+  pinning_->update(train(), now_);
   const Cores own = Cores::allowed();
   ASSERT_EQ((own & even_).size(), 1U);
   EXPECT_EQ(own.size(), 1U);
@@ -161,27 +163,33 @@ TEST_F(AThreadWithATrain, HasAnIdleCoreToItselfUntilItPauses) {
 
 TEST_F(AThreadWithATrain, GivesItsCoreBackWhenOnlyLightWorkFollows) {
   pass(1s, allowed_);
-  pinning_->update(kTrain, now_);
+  pinning_->update(train(), now_);
   ASSERT_TRUE(pinning_->excludes_others());
   pinning_->update({.in_bulk = true, .load = 0.1F}, now_ + Pinning::kTrainLasts);
   EXPECT_FALSE(pinning_->excludes_others());
   EXPECT_EQ(Cores::allowed(), allowed_);
 }
 
+TEST_F(AThreadWithATrain, IsNotOneThatIsKeptBusyByLoneBlocks) {
+  pass(1s, allowed_);
+  pinning_->update({.in_bulk = true, .load = 0.6F}, now_);
+  EXPECT_EQ(Cores::allowed(), allowed_);
+}
+
 TEST_F(AThreadWithATrain, StaysFreeWhileEveryCoreIsBusyOrAnotherProcessHasIt) {
   pass(1s, {});
-  pinning_->update(kTrain, now_);
+  pinning_->update(train(), now_);
   EXPECT_EQ(Cores::allowed(), allowed_);
 
   std::vector<os::File> locks;
   for (unsigned core = 0; core < allowed_.end(); ++core) locks.push_back(lock(core));
   pass(20ms, allowed_);
-  pinning_->update(kTrain, now_);
+  pinning_->update(train(), now_);
   EXPECT_EQ(Cores::allowed(), allowed_);
 
   locks.clear();
   pass(20ms, allowed_);
-  pinning_->update(kTrain, now_);
+  pinning_->update(train(), now_);
   EXPECT_EQ(Cores::allowed().size(), 1U);
 }
 
@@ -192,7 +200,7 @@ TEST_F(AThreadWithATrain, NeverLeavesTheCoresThatItWasGiven) {
     Cores given;
     given.add(even_.end() - 1);
     given.confine_this_thread();
-    pinning.update(kTrain, now_);
+    pinning.update(train(), now_);
     EXPECT_EQ(Cores::allowed(), given);
   }).join();
 }

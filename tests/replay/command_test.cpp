@@ -36,7 +36,7 @@ TEST_F(Replay, AnEvenHarnessReusesEverySlotOverStileAndOverOneOrThreeSockets) {
             {100ms, 0, 1, 5, 70'001, 4096}};
   for (const char* via : {"", "--via inbox", "--plain-sockets", "--plain-sockets --stripes 3"}) {
     SCOPED_TRACE(via);
-    expect_all_done(replay("", fmt::format("--even-harness --ring-mib 1 {}", via)));
+    expect_all_done(replay("", fmt::format("--even-harness {}", via)));
   }
 }
 

@@ -258,7 +258,9 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     core_wait_.look(began, load_.at(began));
-    figures->pinning.update({in_bulk_, load_.at(began), scheduler_.wide_at_.load()}, began);
+    figures->pinning.update(
+        {in_bulk_, load_.at(began), scheduler_.wide_at_.load(), scheduler_.train_at_.load()},
+        began);
     figures->survey = scheduler_.survey(began);
     figures->survey.own_load = load_.at(began);
   }
@@ -290,6 +292,8 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   if (task.has_lane()) in_bulk_ = task.line_ == Line::bulk;
   if (next.extra && next.bulk_bytes > 0 && worked_at_ - scheduler_.wide_at_.load() >= kSurveyEvery)
     scheduler_.wide_at_ = worked_at_;
+  if (next.train && worked_at_ - scheduler_.train_at_.load() >= kSurveyEvery)
+    scheduler_.train_at_ = worked_at_;
   figures->pinning.note_copy(next.bulk_bytes, worked_at_);
   if (next.finished) return finish(task);
   if (hand_over(task, wanted_place(task, next))) return;

@@ -5,7 +5,7 @@
 namespace stile::node {
 namespace {
 
-/// A train reaches this load within a few blocks, and a lone block does not.
+/// A thread that has a part in a train reaches this load within a few blocks.
 constexpr float kTrainLoad = 0.3F;
 /// Extra streams count as at work for so long. A thread that has lost its cores rests as long.
 constexpr std::chrono::milliseconds kClaimLasts{100};
@@ -46,9 +46,11 @@ void Pinning::update(const Work& work, Instant now) {
 
 // A thread that is kept waiting there moves on, for as long as there are idle cores.
 bool Pinning::has_an_idle_core(const Work& work, bool contested, Instant now) {
-  if (work.in_bulk && work.load >= kTrainLoad) train_until_ = now + kTrainLasts;
-  if (now >= train_until_) return false;
+  if (work.in_bulk && work.load >= kTrainLoad) busy_until_ = now + kTrainLasts;
+  if (now >= busy_until_) return false;
   const std::optional<os::Cores> idle = spare_.look(now);
+  // Lone blocks, however frequent, are slower on single cores than on groups.
+  if (now - work.train_at >= kTrainLasts && !is_wide(work, now)) return false;
   if (claim_.is_exclusive() && (!contested || !idle)) return true;
   if (!idle || now < may_move_at_ || cores_ < 2 * std::size_t{homes_}) return false;
 

@@ -23,7 +23,8 @@ class Pinning {
   struct Work {
     bool in_bulk = false;  ///< The last connection that it ran.
     float load = 0;
-    Instant wide_at{};  ///< When one of the node's extra streams last made a large copy.
+    Instant wide_at{};   ///< When one of the node's extra streams last made a large copy.
+    Instant train_at{};  ///< When one of its connections last had blocks queued.
   };
 
   /// `homes` is how many threads the lanes have to begin with.
@@ -46,7 +47,7 @@ class Pinning {
   CoreWait& wait_;
   const std::size_t cores_ = os::Cores::allowed().size();
   os::CoreClaim claim_;
-  Instant train_until_{};
+  Instant busy_until_{};
   Instant apart_until_{};
   Instant may_move_at_{};
   Instant may_claim_at_{};

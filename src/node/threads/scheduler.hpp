@@ -98,7 +98,8 @@ class Scheduler {
   // to one that has started, or to the first.
   std::array<std::unique_ptr<IoThread>, kMaxThreads> threads_;
   std::atomic<unsigned> count_{0};
-  std::atomic<Instant> wide_at_{};  // About when an extra stream last made a large copy.
+  std::atomic<Instant> wide_at_{};   // About when an extra stream last made a large copy.
+  std::atomic<Instant> train_at_{};  // About when a connection last had blocks queued.
   std::atomic<bool> running_{false};
   std::atomic<bool> stopping_{false};  // Set under the lock. No task or thread comes after.
   std::atomic<std::uint64_t> allocation_failures_{0};

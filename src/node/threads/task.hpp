@@ -57,6 +57,7 @@ class Task : public Queued {
     bool again = false;  ///< There is more to do, after others have had a turn.
     Move move = Move::stay;
     bool extra = false;  ///< It is an extra stream, so there were cores to spare when it opened.
+    bool train = false;  ///< Blocks are queued behind the one that it is working on.
     /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
     /// front of that line, or in a crowd every handshake would be given up half done.
     bool in_handshake = false;
