@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "os/descriptors.hpp"
+#include "os/openmp.hpp"
 
 namespace stile::node {
 namespace {
@@ -23,7 +24,7 @@ constexpr std::chrono::seconds kRetryStartAfter{1};
 os::Cores cores_of(std::span<const Scheduler::Lane> lanes) {
   os::Cores cores;
   for (const Scheduler::Lane& lane : lanes) {
-    if (!lane.fallback) cores = cores | (lane.cores.empty() ? os::Cores::allowed() : lane.cores);
+    if (!lane.fallback) cores = cores | (lane.cores.empty() ? os::unbound_cores() : lane.cores);
   }
   return cores;
 }
