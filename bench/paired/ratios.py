@@ -15,7 +15,7 @@ def percentile(values: list[int], share: float) -> int:
 
 
 FIGURES: dict[str, Callable[[Outcome], float]] = {
-    "CPU ms/block": lambda o: 1e3 * o.report["cpu_s"] / o.report["handoffs"]["done"],
+    "CPU ms/block": lambda o: float(1e3 * o.report["cpu_s"] / o.report["handoffs"]["done"]),
     # A geometric mean, so that one stall of the host does not outweigh a round's other trains.
     "train ms": lambda o: statistics.geometric_mean(o.train_us) / 1e3,
     "p99 ms": lambda o: percentile(o.train_us, 0.99) / 1e3,
