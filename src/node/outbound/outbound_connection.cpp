@@ -50,7 +50,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
     origin->set_spare_threads(spare_threads());
     origin->set_thread_load(thread_load());
     turn.extra = channel_.is_extra();
-    turn.train = origin->has_backlog();
+    turn.train = origin->open_bytes() > 2 * context_.tuning.opening_bytes;
     turn.in_handshake = !channel_.is_up();
     if (channel_.is_closed()) return Step::closed;
     moved_ = has_moved(origin);
