@@ -15,6 +15,7 @@
 
 #include "node/mutex.hpp"
 #include "node/threads/io_thread.hpp"
+#include "node/threads/spare_cores.hpp"
 #include "node/threads/task.hpp"
 #include "node/threads/watchdog.hpp"
 #include "os/cores.hpp"
@@ -89,6 +90,7 @@ class Scheduler {
   unsigned home_count_ = 1;
   unsigned most_threads_ = 1;
   Duration busy_poll_{};
+  std::unique_ptr<SpareCores> spare_cores_;
   /// By our lane's number. The last is for connections that cross none.
   std::array<IoThread*, kMaxLanes + 1> homes_{};
 
@@ -96,7 +98,8 @@ class Scheduler {
   // to one that has started, or to the first.
   std::array<std::unique_ptr<IoThread>, kMaxThreads> threads_;
   std::atomic<unsigned> count_{0};
-  std::atomic<Instant> wide_at_{};  // About when an extra stream last made a large copy.
+  std::atomic<Instant> wide_at_{};   // About when an extra stream last made a large copy.
+  std::atomic<Instant> train_at_{};  // About when a connection last had blocks queued.
   std::atomic<bool> running_{false};
   std::atomic<bool> stopping_{false};  // Set under the lock. No task or thread comes after.
   std::atomic<std::uint64_t> allocation_failures_{0};
