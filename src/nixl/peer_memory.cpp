@@ -24,11 +24,11 @@ bool PeerMemory::add(const Metadata& metadata) {
     if (entry.source->edition > source->edition) {
       if (is_met) news[entry.source.get()].push_back(known);
       if (is_met && !source->knows(known)) successors.push_back(known);
-    } else if ((is_met || !metadata.is_partial) && !source->knows(known)) {
-      continue;
-    } else if (const Registration* const same = listed.find(known.address, known.size_bytes);
-               same != nullptr && *same == known) {
-      continue;  // It gets the newer source below.
+    } else {
+      const bool is_denied = (is_met || !metadata.is_partial) && !source->knows(known);
+      const Registration* const same = listed.find(known.address, known.size_bytes);
+      // One that is listed again gets the newer source below.
+      if (is_denied || (same != nullptr && *same == known)) continue;
     }
     next.push_back(entry);
     kept.insert(known.key);
