@@ -51,6 +51,13 @@ add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(stile_nixl PUBLIC stile_library PRIVATE stile_os PkgConfig::xxhash)
 
+# The engine behind stile.mooncake.
+file(GLOB sources CONFIGURE_DEPENDS mooncake/*.cpp)
+add_library(stile_mooncake STATIC ${sources})
+target_include_directories(stile_mooncake INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(stile_mooncake PUBLIC stile_library Boost::headers
+  PRIVATE stile_registry tomlplusplus::tomlplusplus)
+
 # What applications in this build link, statically. It shows them the public headers only.
 add_library(stile_library INTERFACE)
 target_include_directories(stile_library INTERFACE ${PROJECT_SOURCE_DIR}/include)

@@ -27,7 +27,7 @@ set_target_properties(stile_python PROPERTIES
 target_include_directories(stile_python PRIVATE core)
 target_compile_definitions(stile_python PRIVATE STILE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(stile_python PRIVATE stile::stile fmt::fmt pybind11::headers)
-target_link_libraries(stile_python PRIVATE stile_nixl)
+target_link_libraries(stile_python PRIVATE stile_mooncake stile_nixl)
 target_link_options(stile_python PRIVATE LINKER:--exclude-libs,ALL,--as-needed)
 
 file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/stile

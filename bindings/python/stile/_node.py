@@ -54,7 +54,10 @@ class Node(Parent):
     """
 
     def __init__(self, config: Config = Config()):
-        self._core = _core.Node(_config.to_core(config))
+        self._own(_core.Node(_config.to_core(config)))
+
+    def _own(self, core: _core.Node) -> None:
+        self._core = core
         self._address = Address(self._core.address())
         self._bell = _core.Bell(self._core)
         self._notifications = Notifications(self._core)

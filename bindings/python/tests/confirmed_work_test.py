@@ -175,7 +175,7 @@ def test_an_exit_cancels_a_mooncake_transfer_that_stays_held() -> None:
         import stile, threading, time
         from stile.mooncake import TransferEngine, TransferNotify
         stile._work._LONGEST_STANDSTILL_S = 1
-        stile.mooncake._setup.log.disabled = True  # A daemon thread must not write at exit.
+        stile.mooncake._running.log.disabled = True  # A daemon thread must not write at exit.
         engines = near, far = TransferEngine(), TransferEngine()
         assert not any(each.initialize("127.0.0.1", "P2PHANDSHAKE", "", "") for each in engines)
         buffers = [each.allocate_managed_buffer(8) for each in engines]

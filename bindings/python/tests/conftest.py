@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import stile
 from agents import Rank
-from engines import Far, Near
+from engines import Far, Near, Watched
 from stile.mooncake import _batches
 from support import MIB, Remote, eventually, ip, private_host
 
@@ -96,6 +96,11 @@ def ranks(rank):
     sender, receiver = rank("sender", seed=1), rank("receiver")
     sender.meet(receiver)
     return sender, receiver
+
+
+@pytest.fixture
+def watched():
+    return Watched()
 
 
 @pytest.fixture

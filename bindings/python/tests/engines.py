@@ -1,15 +1,18 @@
 """Mooncake engines for the tests, in this process and in others."""
 
 import contextlib
+import ctypes
 import os
 import socket
 import threading
 import time
+import types
 from unittest import mock
 
 import numpy as np
 from stile import Fault, _core
-from stile.mooncake import TransferEngine, _names, _setup
+from stile.mooncake import TransferEngine
+from stile.mooncake._running import TUNING
 from support import MIB, noise
 
 SIZE = 32 * MIB
@@ -25,20 +28,22 @@ def outstanding(node):
 class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 
-    lease_s = _setup._NAME_LEASE_S
+    lease_s = None  # The default.
     waits = False  # For a predecessor. That would end the races that tests set up for a new engine.
 
     def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
         self.engine = TransferEngine()
         with contextlib.ExitStack() as patches:
-            patches.enter_context(mock.patch.object(_setup, "_NAME_LEASE_S", self.lease_s))
+            if self.lease_s:
+                patches.enter_context(mock.patch.dict(TUNING, name_lease_s=self.lease_s))
             if metadata_server != "P2PHANDSHAKE" and not self.waits:
                 patches.enter_context(mock.patch.object(_core.Engine, "outlast_predecessor"))
             assert self.engine.initialize(name, metadata_server, "rdma", "") == 0
         host, _, given_port = name.partition(":")
         self.own_name = f"{host}:{self.engine.get_rpc_port()}"
         # One that is given a port is called by that, as by peers that have it in their settings.
-        self.name = _names.untagged(self.own_name)[0] if given_port else self.own_name
+        bare_name = f"{host}:{self.engine.get_rpc_port() % 100_000}"
+        self.name = bare_name if given_port else self.own_name
         self.pool = np.zeros(SIZE, np.uint8)
         self.base = self.pool.ctypes.data
         self.node = self.engine._running().node  # For faults and counters.
@@ -63,6 +68,9 @@ class Worker:
     def publish_pool(self):
         self.region = self.node.register(self.pool)
         self.node.publish("pool", self.region.handle)
+
+    def withdraw(self, published):
+        self.node.publish(published, "")
 
     def inject(self, fault, lane):
         self.node.inject(fault, lane=lane)
@@ -226,5 +234,37 @@ class Near(Worker):
         return self.engine.get_batch_transfer_status(batch_ids)
 
 
+class Watched(Near):
+    """The test may replace any of its `stand_ins`, which src/mooncake/tuning.hpp describes."""
+
+    def __init__(self, *arguments):
+        self.stand_ins = now = types.SimpleNamespace(
+            read_clock=time.clock_gettime, before_question=tuple, after_answer=lambda *_: None
+        )
+        calls = {name: lambda *given, it=name: getattr(now, it)(*given) for name in vars(now)}
+        with mock.patch.dict(TUNING, calls):
+            super().__init__(*arguments)
+
+    def standing_in(self, **calls):
+        return mock.patch.multiple(self.stand_ins, **calls)
+
+
 class BriefNear(Brief, Near):
     pass
+
+
+class BriefWatched(Brief, Watched):
+    pass
+
+
+@contextlib.contextmanager
+def no_new_threads():
+    """Unless it says otherwise, a new thread of this process wants more stack than there is."""
+    libc, usual, huge = ctypes.CDLL(None), *((ctypes.c_long * 32)() for _ in range(2))
+    assert libc.pthread_getattr_default_np(usual) == libc.pthread_attr_init(huge) == 0
+    assert libc.pthread_attr_setstacksize(huge, ctypes.c_size_t(1 << 60)) == 0
+    assert libc.pthread_setattr_default_np(huge) == 0
+    try:
+        yield
+    finally:
+        libc.pthread_setattr_default_np(usual)

@@ -177,7 +177,7 @@ def test_a_sender_with_no_descriptor_left_to_ask_etcd_does_not_outstay_its_lease
         f"""
         import contextlib, logging, resource, socket, time, stile.mooncake
         logging.disable()
-        stile.mooncake._setup._NAME_LEASE_S = {Brief.lease_s}
+        stile.mooncake._running.TUNING["name_lease_s"] = {Brief.lease_s}
         engine = stile.mooncake.TransferEngine()
         engine.initialize("127.0.0.1", "{etcd}", "tcp", "")
         one = "{name}", engine.allocate_managed_buffer(8), {far.base}, 8
@@ -202,18 +202,20 @@ def test_a_sender_with_no_descriptor_left_to_ask_etcd_does_not_outstay_its_lease
 @pytest.mark.parametrize("limit", ["RLIMIT_AS", "RLIMIT_DATA"])
 def test_freed_managed_buffers_leave_a_limited_process_its_room(limit: str) -> None:
     source = f"""
-        import ctypes, mmap, resource, stile
-        memory, size = stile._core.ManagedMemory(1 << 16, 4 << 30), 32 << 20
+        import ctypes, mmap, resource, stile.mooncake
+        stile.mooncake._running.TUNING["most_resting_bytes"] = 4 << 30
+        engine, size = stile.mooncake.TransferEngine(), 32 << 20
+        assert engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") == 0
         with open("/proc/self/statm") as sizes:
             used = int(sizes.read().split()[0]) * resource.getpagesize()
         resource.setrlimit(resource.{limit}, (used + (1 << 30),) * 2)
         starts = []
         for _ in range(400):
-            starts.append(start := memory.allocate(size))
+            starts.append(start := engine.allocate_managed_buffer(size))
             last = ctypes.c_char.from_address(start + size - 1)
             assert last.value == bytes(1) and start not in starts[-128:-1]
             last.value = b"x"
-            memory.free(start)
+            assert engine.free_managed_buffer(start, size) == 0
             mmap.mmap(-1, 512 << 20, mmap.MAP_PRIVATE).close()
         assert len(set(starts)) < 140
     """

@@ -8,28 +8,17 @@ from pathlib import Path
 import pytest
 import stile
 from engines import PAGE, Near
-from stile.mooncake import TransferEngine, _names, _setup
+from stile import _core
+from stile.mooncake import TransferEngine
 from support import eventually, ip
 
 
-@pytest.mark.parametrize(
-    "name, as_own, as_peer",
-    [
-        ("decode", ("decode", None), None),
-        ("decode:x", ("decode", None), None),
-        ("10.0.0.1:7000", ("10.0.0.1", 7000), None),
-        ("fd00::2", ("[fd00::2]", None), None),
-        ("[FD00:0::2]", ("[fd00::2]", None), None),
-        ("[fd00::2]:70", ("[fd00::2]", 70), None),
-        ("fd00::2:42469", ("[fd00::2]", 42469), None),
-        ("fd00::2%eth0:42469", ("[fd00::2]", 42469), None),
-        ("fd00::2:7000", ("[fd00::2:7000]", None), ("[fd00::2]", 7000)),
-        (":::15000", ("[::]", 15000), None),
-    ],
-)
-def test_a_name_is_split_as_its_writer_meant(name, as_own, as_peer):
-    assert _names.split(name) == as_own
-    assert _names.split(name, needs_port=True) == (as_peer or as_own)
+def located(name, own_host="127.0.0.1"):
+    """The lanes by which a new engine reaches that one."""
+    asker = Near(own_host)
+    assert asker.engine.send_probe(name) == 0
+    (address,) = {endpoint.peer for endpoint in asker.node.snapshot().endpoints}
+    return address
 
 
 @pytest.mark.parametrize("host", ["127.0.0.8", "127.0.0.9", "127.0.0.1"])
@@ -42,7 +31,7 @@ def test_an_engines_port_is_that_of_its_lane_on_the_host_that_it_was_given(
     peer = Near(host)
     peer.pool[:PAGE] = 0
     assert near.write(peer) == 0 and peer.read(0, PAGE) == near.read(0, PAGE)
-    assert _names.locate(near.node, peer.name) == peer.node.address
+    assert located(peer.name) == peer.node.address
 
 
 @pytest.mark.parametrize("host, warns", [("127.0.0.9", True), ("127.0.0.8", False), ("::", False)])
@@ -76,7 +65,7 @@ def test_the_environment_gives_a_node_its_key_and_its_host(tmp_path, monkeypatch
 
 
 def hosts_of(node):
-    return {_names.split(lane.lstrip("+"))[0] for lane in node.address.lanes}
+    return {lane.lstrip("+").rpartition(":")[0] for lane in node.address.lanes}
 
 
 def assert_that_it_is_reached(near, peer, host):
@@ -103,7 +92,7 @@ def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monke
     for name in ("decode", "0.0.0.0"):  # With no key.
         caplog.clear()
         keyless = Near(name)
-        assert all(map(_names.is_loopback, hosts_of(keyless.node)))
+        assert all(host.startswith("127.") for host in hosts_of(keyless.node))
         assert "loopback" in caplog.text
 
     (key := stile.ClusterKey.generate()).save(tmp_path / "key")
@@ -124,17 +113,37 @@ def test_a_machine_is_reached_by_whatever_it_is_called(isolated, tmp_path, monke
         peer = Near(name)
         for host in ("10.9.0.2", "10.8.0.2", "decode", "0.0.0.0"):
             assert_that_it_is_reached(near, peer, host)
-    by_fabric = _names.locate(near.node, f"10.8.0.2:{peer.engine.get_rpc_port()}")
+    by_fabric = located(f"10.8.0.2:{peer.engine.get_rpc_port()}", "10.8.0.2")
     assert by_fabric.text.count("10.8.0.2") == 4
     assert_that_it_is_reached(Near("fd00::2"), Near("fd00::2:12346"), "fd00::2")
     for members, host in (("127.0.0.1", "127.0.0.1"), ("10.8.0.2;etcd://fd00::2:2379", "10.9.0.2")):
-        etcd = _setup.open_etcd(f"etcd://{members}")
-        with _setup.start_node("localhost:12345", etcd, "") as node:
-            assert hosts_of(node) == {host}
+        node, engine, *_ = _core.start_engine("localhost:12345", f"etcd://{members}", "", {})
+        lanes = stile.Address(node.address()).lanes
+        assert {lane.lstrip("+").rpartition(":")[0] for lane in lanes} == {host}
+        engine.close()
+        node.close()
 
     (tmp_path / "open.toml").write_text("insecure = true")
     monkeypatch.setenv("STILE_CONFIG", str(tmp_path / "open.toml"))
     assert TransferEngine().initialize("10.7.0.1", "P2PHANDSHAKE", "tcp", "") == -1
+
+
+def test_a_name_with_routes_for_both_families_reaches_an_engine_on_ipv6(
+    isolated, tmp_path, monkeypatch
+):
+    if not isolated:
+        return
+    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
+    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
+        (tmp_path / file).write_text(text)
+        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
+    ip("addr add fd00::2/64 dev lo nodad")
+    ip("addr add 10.8.0.2/24 dev lo")
+    stile.ClusterKey.generate().save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    peer = Near("[fd00::2]:7000")
+    for name in ("[fd00::2]:7000", "decode:7000"):
+        assert located(name, "fd00::2") == peer.node.address
 
 
 def test_a_name_means_an_address_that_has_a_route(isolated, tmp_path):

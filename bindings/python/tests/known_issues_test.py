@@ -1,15 +1,14 @@
 """Open bugs that show every time. Each test asks for what a user would expect, and is refused."""
 
 import contextlib
-import subprocess
 
 import numpy as np
 import pytest
 import stile
 from engines import PAGE, SIZE, Worker
 from stile import nixl
-from stile.mooncake import TransferEngine, _names
-from support import MIB, PATIENCE_S, StillOpen, ip, private_host
+from stile.mooncake import TransferEngine
+from support import MIB, PATIENCE_S, StillOpen, private_host
 
 
 def known_issue(journal_file, raises=StillOpen):
@@ -103,22 +102,3 @@ def test_a_pools_page_outlasts_a_view_whose_key_was_given_out_before_the_pools(r
     sender.meet(receiver)
     receiver.agent.deregister_memory(view)
     sender.move("WRITE", [1], [1])
-
-
-@known_issue("host-name-gets-only-one-address")
-def test_a_name_with_routes_for_both_families_reaches_an_engine_on_ipv6(isolated, tmp_path):
-    if not isolated:
-        raise StillOpen  # The run in the namespace has failed as expected, or we would not be here.
-    hosts = "10.8.0.2 decode\nfd00::2 decode\n"
-    for file, text in (("hosts", hosts), ("nsswitch.conf", "hosts: files\n")):
-        (tmp_path / file).write_text(text)
-        subprocess.run(["mount", "--bind", tmp_path / file, f"/etc/{file}"], check=True)
-    ip("addr add fd00::2/64 dev lo nodad")
-    ip("addr add 10.8.0.2/24 dev lo")
-    key = stile.ClusterKey.generate()
-    with stile.Node(stile.Config.on_host("[fd00::2]:7000", key=key)) as node:
-        assert _names.locate(node, "[fd00::2]:7000") == node.address
-        try:
-            _names.locate(node, "decode:7000")
-        except stile.PeerFailed as error:
-            raise StillOpen from error

@@ -1,14 +1,13 @@
 """A Mooncake call that submits does not wait for a peer that is silent. Its transfer does."""
 
-import threading
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, Near
-from stile.mooncake import ScatterTransferCompletionStatus, _process
+from engines import PAGE, SIZE, Far, Near, no_new_threads
+from stile.mooncake import ScatterTransferCompletionStatus
 from support import MIB, PATIENCE_S, at_every_step, eventually, interrupt, noise, run_program
 
 
@@ -103,40 +102,43 @@ def test_wherever_submitting_is_interrupted_none_is_left_without_its_id(near, si
     assert steps > 10 and near.status(*running.batches) == 0
 
 
-def test_a_finalizer_on_their_thread_may_wait_for_the_one_that_it_has_interrupted(near, silent):
+def test_they_need_no_python_thread_to_run_so_any_finalizer_may_wait_for_them(near, silent):
     pair = silent.name, [near.base], [SIZE], [silent.base], [SIZE]
-    tickets, statuses = [near.engine.submit_scatter_write(*pair, [[0]], [[0]], [[PAGE]])], []
-    hear, has_ended = _process.Process.hear, threading.Event()
-
-    def finalize_and_hear(process, question):
-        if tickets:
-            statuses.append(tickets.pop().drain(1000 * PATIENCE_S))
-            has_ended.set()
-        return hear(process, question)
-
-    with mock.patch.object(_process.Process, "hear", finalize_and_hear):
+    ticket = near.engine.submit_scatter_write(*pair, [[0]], [[0]], [[PAGE]])
+    usual_s, give_up_at = sys.getswitchinterval(), time.monotonic() + PATIENCE_S
+    sys.setswitchinterval(10 * PATIENCE_S)
+    try:
         silent.process.thaw()
-        assert has_ended.wait(2 * PATIENCE_S)
-    assert statuses == [ScatterTransferCompletionStatus.COMPLETED]
+        while not ticket.drained:  # This keeps the GIL.
+            assert time.monotonic() < give_up_at
+    finally:
+        sys.setswitchinterval(usual_s)
+    assert ticket.status == ScatterTransferCompletionStatus.COMPLETED
     assert silent.read(0, PAGE) == near.read(0, PAGE)
 
 
-def test_one_still_ends_if_memory_runs_out_as_it_fails(near, silent):
-    class Unprintable(Exception):
-        def __str__(self):
-            raise MemoryError
+def test_one_still_ends_if_memory_runs_out_as_it_begins(watched, far):
+    assert watched.write(far.register(), SIZE - PAGE) == 0
+    far.process.freeze()
+    errors = [MemoryError()]
 
-    hear, errors = _process.Process.hear, [Unprintable()]
-
-    def fail_once(process, question):
+    def fail_once(*_):
         if errors:
             raise errors.pop()
-        return hear(process, question)
 
-    batch_id = near.submit(silent)
-    with mock.patch.object(_process.Process, "hear", fail_once):
-        silent.process.thaw()
-        assert eventually(lambda: near.engine.transfer_check_status(batch_id)) == 1
+    batch_id = watched.submit(far)
+    with watched.standing_in(after_answer=fail_once):
+        far.process.thaw()
+        assert eventually(lambda: watched.engine.transfer_check_status(batch_id)) == 1
+    assert not errors
+
+
+def test_with_no_thread_to_be_had_the_call_waits_itself(near, silent):
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(lambda: time.sleep(0.5) or silent.process.thaw())
+        with no_new_threads():
+            assert near.status(near.submit(silent)) == 0
+    assert silent.read(0, PAGE) == near.read(0, PAGE)
 
 
 def test_an_exit_waits_for_them(silent):

@@ -7,7 +7,6 @@ import pytest
 from engines import PAGE, Far, Near
 from mooncake_senders_test import DeliveringRelay
 from stile import Direction, Fault
-from stile.mooncake import _setup
 from support import MIB, private_host
 
 OUTAGE_S, VERDICT_S = 5, 4
@@ -114,10 +113,3 @@ def test_a_silent_peer_is_given_up_sooner_while_etcd_is_away(spawn, etcd_server)
     assert seconds_to_fail(near.write, far) < VERDICT_S
     far.process.thaw()
     assert near.write(far) == 0
-
-
-def test_the_timeout_is_read_as_mooncake_reads_it(monkeypatch):
-    assert _setup.timeout_s() == 30
-    for text, seconds in (("60", 60), (" 7.5s", 7), ("", 5), ("0", 5), ("-9", 5), ("never", 5)):
-        monkeypatch.setenv("MC_TRANSFER_TIMEOUT", text)
-        assert _setup.timeout_s() == seconds

@@ -5,7 +5,8 @@ import os
 import pytest
 from engines import Worker
 from stile import Config
-from stile.mooncake import TransferEngine, _fresh_port
+from stile.mooncake import TransferEngine
+from stile.mooncake._running import TUNING
 from support import private_host
 
 
@@ -17,7 +18,7 @@ def port_of_a_new_engine(host="127.0.0.1"):
 
 @pytest.fixture
 def record(tmp_path, monkeypatch):
-    monkeypatch.setattr(_fresh_port, "_FILE", str(tmp_path / "ports"))
+    monkeypatch.setitem(TUNING, "ports_file", str(tmp_path / "ports"))
     return tmp_path / "ports"
 
 

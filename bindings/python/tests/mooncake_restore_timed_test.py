@@ -1,6 +1,9 @@
 """A process loses its name unawares, or a backup of etcd leads to it after it has."""
 
+import base64
 import contextlib
+import http.client
+import json
 import shutil
 import socket
 import threading
@@ -13,9 +16,19 @@ from engines import PAGE, SHORT_LEASE_S, Brief, BriefNear, BriefSuccessor, Far, 
 from support import PATIENCE_S, eventually, private_host
 
 
-def ask(process):
-    assert (question := process.ask_edition()).transfer.wait(PATIENCE_S)
-    return process.hear(question)
+def standing_of(node, name, etcd):
+    """Gives a call that asks whoever has the name now for the time of its last renewal."""
+    with contextlib.closing(http.client.HTTPConnection(etcd)) as connection:
+        key = base64.b64encode(f"/stile/{name} claim".encode()).decode()
+        connection.request("POST", "/v3/kv/range", json.dumps({"key": key}))
+        claim = base64.b64decode(json.load(connection.getresponse())["kvs"][0]["value"]).split()
+    holder, answer = node.connect(claim[6].decode()), bytearray(8)
+
+    def ask():
+        holder.get(answer, stile.RemoteAddress(int(claim[2]), 0)).wait(PATIENCE_S)
+        return answer
+
+    return ask
 
 
 class Way(Relay):
@@ -63,14 +76,14 @@ class Scene:
         if old_learns:
             watcher = BriefNear(private_host(), self.server.address)
             assert watcher.engine.send_probe(self.name) == 0
-            process = watcher.engine._running().peer(self.name)._process
+            ask = standing_of(watcher.node, self.name, self.server.address)
         self.old.process.freeze()
         self.old_way.refuse()
         self.new = self._start(self.new_way, BriefSuccessor)
         self.old.process.thaw()
         if old_learns:
             self.old_way.refuse(False)
-            eventually(lambda: not any(ask(process).standing_and_clock[:8]))
+            eventually(lambda: not any(ask()))
             self.old_way.refuse()
 
     def restore(self, folder=None):

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from engines import PAGE, SIZE, Near, Worker
 from stile.mooncake import ScatterTransferCompletionStatus, TransferEngine
+from stile.mooncake._running import TUNING
 from support import MIB, private_host
 
 
@@ -107,7 +108,7 @@ def test_a_late_write_to_a_freed_managed_buffer_does_not_land_in_the_next_ones(n
 
 
 def test_a_managed_buffer_is_all_zeros_also_when_its_address_is_used_again(monkeypatch):
-    monkeypatch.setattr("stile.mooncake._running._MOST_RESTING", 0)
+    monkeypatch.setitem(TUNING, "most_resting", 0)
     engine = Worker().engine
     first = engine.allocate_managed_buffer(PAGE)
     assert engine.write_bytes_to_buffer(first, b"old", 3) == 0

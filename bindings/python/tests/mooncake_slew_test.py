@@ -6,21 +6,18 @@ No test may steer the machine's clock, so stand-ins change what the sender reads
 import contextlib
 import time
 from collections.abc import Iterator
-from typing import Any
-from unittest import mock
 
 import pytest
-from engines import PAGE
+from engines import PAGE, Far, Watched
 from mooncake_test import at_the_start_of_the_call, unknowable_s
-from stile import _core
-from stile.mooncake._process import Process
 
 WHOLE_SLEW = 0.1005
 HELD_UP_S = 2
+EDITION_AND_CLOCK_BYTES = 16  # As are the times of two buffers, but no peer here has had two.
 
 
 @contextlib.contextmanager
-def ours_slewed(rate: float) -> Iterator[None]:
+def ours_slewed(near: Watched, rate: float) -> Iterator[None]:
     read, began = time.clock_gettime, time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
 
     def slewed(clock: int) -> float:
@@ -28,25 +25,28 @@ def ours_slewed(rate: float) -> Iterator[None]:
             return read(clock)
         return read(clock) + rate * (read(time.CLOCK_MONOTONIC_RAW) - began)
 
-    with mock.patch.object(time, "clock_gettime", slewed):
+    with near.standing_in(read_clock=slewed):
         yield
 
 
 @contextlib.contextmanager
-def peers_slewed(rate: float) -> Iterator[None]:
-    """A registration's time is left alone, which does for one that is made as the slew begins."""
-    hear, began = Process.hear, time.monotonic()
+def peers_slewed(near: Watched, rate: float) -> Iterator[None]:
+    """The peer has no raw clock. A registration's time is left alone, which does for one that is
+    made as the slew begins.
+    """
+    began = time.monotonic()
 
-    def hear_slewed(process: Process, question: Any) -> Any:
-        answer = question.transfer.result()
-        reading = int.from_bytes(answer[-8:], "little")
-        if not getattr(process, "_has_raw_clock", False):
-            reading += int(rate * (time.monotonic() - began) * 1e9)
-        slewed = mock.Mock(result=lambda: answer[:-8] + reading.to_bytes(8, "little"))
-        return hear(process, question._replace(transfer=slewed))
+    def hear_slewed(_key: int, answer: memoryview) -> None:
+        if len(answer) == EDITION_AND_CLOCK_BYTES:
+            answer[-8:].cast("q")[0] += int(rate * (time.monotonic() - began) * 1e9)
 
-    with mock.patch.object(Process, "hear", hear_slewed):
+    with near.standing_in(after_answer=hear_slewed):
         yield
+
+
+def without_raw_clock(far: Far) -> Far:
+    far.process.withdraw("mooncake.raw_times")
+    return far
 
 
 def assert_that_a_later_registration_is_refused(near, far, slew, later_s: float = 0) -> None:
@@ -66,20 +66,19 @@ def assert_that_a_later_registration_is_refused(near, far, slew, later_s: float 
         assert near.write(far) == 0
 
 
-@pytest.mark.parametrize("rate", [-WHOLE_SLEW, WHOLE_SLEW])
-@pytest.mark.parametrize("slewed", [ours_slewed, peers_slewed])
-def test_a_call_that_is_held_up_never_takes_a_later_registration(near, far, slewed, rate) -> None:
-    assert_that_a_later_registration_is_refused(near, far, slewed(rate))
+@pytest.mark.parametrize("rate", [-WHOLE_SLEW, 0, WHOLE_SLEW])
+def test_a_call_that_is_held_up_never_takes_a_later_registration(watched, far, rate) -> None:
+    """No slew at the peer touches the clock that it tells, so that is a rate of 0."""
+    assert_that_a_later_registration_is_refused(watched, far, ours_slewed(watched, rate))
 
 
 @pytest.mark.parametrize("rate", [-WHOLE_SLEW, WHOLE_SLEW])
-def test_nor_at_a_peer_that_tells_only_its_slewed_clock(near, far, rate) -> None:
-    with mock.patch.object(_core, "RAW_TIMES_NAME", "what no peer has published"):
-        assert_that_a_later_registration_is_refused(near, far, peers_slewed(rate), 0.1)
+def test_nor_at_a_peer_that_tells_only_its_slewed_clock(watched, far, rate) -> None:
+    slew = peers_slewed(watched, rate)
+    assert_that_a_later_registration_is_refused(watched, without_raw_clock(far), slew, 0.1)
 
 
-@pytest.mark.parametrize("rate", [-WHOLE_SLEW, WHOLE_SLEW])
-@pytest.mark.parametrize("slewed", [ours_slewed, peers_slewed])
-def test_it_still_takes_one_from_just_before_the_call(near, far, slewed, rate) -> None:
-    with slewed(rate), at_the_start_of_the_call(lambda: time.sleep(HELD_UP_S)):
-        assert near.write(far.register()) == 0
+@pytest.mark.parametrize("rate", [-WHOLE_SLEW, 0, WHOLE_SLEW])
+def test_it_still_takes_one_from_just_before_the_call(watched, far, rate) -> None:
+    with ours_slewed(watched, rate), at_the_start_of_the_call(lambda: time.sleep(HELD_UP_S)):
+        assert watched.write(far.register()) == 0

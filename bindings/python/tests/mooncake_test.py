@@ -21,9 +21,11 @@ from unittest import mock
 import numpy as np
 import pytest
 import stile
-from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Worker, outstanding
+from engines import PAGE, SIZE, Far, HoldingRelay, Near, Patient, Relay, Watched, Worker
+from engines import outstanding
 from stile import Fault
-from stile.mooncake import TransferEngine, TransferOpcode, _clock, _peer, _search, _steps
+from stile.mooncake import TransferEngine, TransferOpcode
+from stile.mooncake._running import TUNING
 from support import MIB, PATIENCE_S, StillOpen, eventually, noise, private_host, run_program
 
 
@@ -230,14 +232,13 @@ def test_unregistering_stops_a_transfer_in_mid_frame_and_fails_no_other(near, fa
 @pytest.mark.parametrize("arrives_bytes", [0, 30_000])
 def test_a_transfer_never_goes_on_into_a_later_registration(near, far, arrives_bytes):
     assert near.write(far.register()) == 0
-    bind = _peer.Peer.bind
+    submit = stile._core.Engine.submit
 
-    def bind_and_stall(peer, request):
-        transfer = yield from bind(peer, request)
+    def stall_and_submit(core, call):
         near.node.inject(Fault.STALL, direction=stile.Direction.SENT, after_bytes=arrives_bytes)
-        return transfer
+        submit(core, call)
 
-    with mock.patch.object(_peer.Peer, "bind", bind_and_stall):
+    with mock.patch.object(stile._core.Engine, "submit", stall_and_submit):
         late = near.submit(far, PAGE, 8 * MIB)
     eventually(lambda: not arrives_bytes or any(far.read(PAGE, PAGE)))
     far.unregister()
@@ -281,13 +282,13 @@ def test_a_transfer_that_has_sent_nothing_yet_never_begins_on_a_later_registrati
 
 @contextlib.contextmanager
 def at_the_start_of_the_call(action):
-    bind = _peer.Peer.bind
+    carry = stile._core.Engine.carry
 
-    def act_and_bind(peer, request):
+    def act_and_carry(core, call):
         action()
-        return bind(peer, request)
+        carry(core, call)
 
-    with mock.patch.object(_peer.Peer, "bind", act_and_bind):
+    with mock.patch.object(stile._core.Engine, "carry", act_and_carry):
         yield
 
 
@@ -313,8 +314,9 @@ def test_a_sender_that_is_paused_takes_a_registration_from_just_before_its_call(
         assert near.write(far.register()) == 0
 
 
-def test_a_sender_whose_machine_is_suspended_never_takes_a_later_registration(near, far):
-    """The steady clock does not count the time."""
+def test_a_sender_whose_machine_is_suspended_never_takes_a_later_registration(watched, far):
+    """Neither the steady clock nor the raw one counts the time."""
+    near = watched
     assert near.write(far.register(), PAGE) == 0
     margin_s, steady, lost_s = unknowable_s(near, far), time.monotonic, []
 
@@ -325,25 +327,34 @@ def test_a_sender_whose_machine_is_suspended_never_takes_a_later_registration(ne
         far.register()
         lost_s.append(steady() - began)
 
-    with mock.patch.object(time, "monotonic", lambda: steady() - sum(lost_s)):
+    def read_clock(clock):
+        return time.clock_gettime(clock) - (clock != time.CLOCK_BOOTTIME) * sum(lost_s)
+
+    with near.standing_in(read_clock=read_clock):
         with at_the_start_of_the_call(suspend):
             assert near.write(far) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
 
 
+def with_boot_time(near, now):
+    read = time.clock_gettime
+    return near.standing_in(read_clock=lambda it: now() if it == time.CLOCK_BOOTTIME else read(it))
+
+
 @pytest.mark.xfail(strict=True, raises=StillOpen, reason="docs/internals/mooncake-engine.md")
-def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(near, far):
+def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(watched, far):
     """The clock is a stand-in for a paused virtual machine's: it moves only when it is read."""
+    near = watched
     assert near.write(far.register(), PAGE) == 0
     margin_s = unknowable_s(near, far)
-    readings = itertools.count(_clock.now(), 1e-7)
+    readings = itertools.count(time.clock_gettime(time.CLOCK_BOOTTIME), 1e-7)
 
     def register_again():
         time.sleep(margin_s)
         far.unregister()
         far.register()
 
-    with mock.patch.object(_clock, "now", lambda: next(readings)):
+    with with_boot_time(near, lambda: next(readings)):
         with at_the_start_of_the_call(register_again):
             code = near.write(far)
     if (code, far.read(0, PAGE)) == (0, near.read(0, PAGE)):
@@ -352,39 +363,36 @@ def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(near
 
 
 @pytest.mark.parametrize("ahead_s", [-1000, 1000])
-def test_the_rule_does_not_need_two_clocks_to_agree(near, far, ahead_s):
-    now = _clock.now
-    with mock.patch.object(_clock, "now", lambda: now() + ahead_s):
-        test_a_sender_that_is_paused_never_takes_a_later_registration(near, far, 0)
+def test_the_rule_does_not_need_two_clocks_to_agree(watched, far, ahead_s):
+    with with_boot_time(watched, lambda: time.clock_gettime(time.CLOCK_BOOTTIME) + ahead_s):
+        test_a_sender_that_is_paused_never_takes_a_later_registration(watched, far, 0)
 
 
 def write_over_a_slow_path(near, far, delay_s, margin_s):
     """Every question is delayed, and the memory is registered again soon after the call begins."""
-    process = near.engine._running().peer(far.name)._process
-    core, asked = process._engine, itertools.count()
 
-    def ask_late(*question):
-        if next(asked) == 0:
-            time.sleep(margin_s)
-            far.unregister()
-            far.register()
-        time.sleep(delay_s)
-        return core.ask(*question)
+    def register_again():
+        time.sleep(margin_s)
+        far.unregister()
+        far.register()
 
-    with mock.patch.object(process, "_engine", mock.Mock(wraps=core, ask=ask_late)):
-        return near.write(far)
+    with near.standing_in(before_question=lambda: time.sleep(delay_s)):
+        with at_the_start_of_the_call(register_again):
+            return near.write(far)
 
 
-def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(near, far):
+def test_a_path_that_delays_every_question_never_leads_to_a_later_registration(watched, far):
+    near = watched
     assert near.write(far.register(), PAGE) == 0
     assert write_over_a_slow_path(near, far, 0.5, unknowable_s(near, far)) == -1
     assert far.read(0, PAGE) == bytes(PAGE)
     assert near.write(far) == 0
 
 
-def test_a_registration_that_is_concurrent_with_the_call_gets_the_whole_write_or_none(near, far):
-    assert near.write(far.register(), PAGE) == 0
-    near.engine._running().peer(far.name)._process._clock = None  # The path was never faster.
+def test_a_registration_that_is_concurrent_with_the_call_gets_the_whole_write_or_none(watched, far):
+    near = watched
+    with near.standing_in(before_question=lambda: time.sleep(0.4)):  # The path was never faster.
+        assert near.engine.send_probe(far.register().name) == 0
     outcome = write_over_a_slow_path(near, far, 0.4, 0), far.read(0, PAGE)
     assert outcome in ((0, near.read(0, PAGE)), (-1, bytes(PAGE)))
 
@@ -448,21 +456,21 @@ def test_unregistering_waits_for_our_own_transfers(near, far):
 def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(near, far):
     far.register(0, SIZE - 2 * PAGE).process.start_churning()
     assert near.engine.send_probe(far.name) == 0
-    running = near.engine._running()
-    process = running.peer(far.name)._process
+    core = near.engine._running().core
     meddled, finished = threading.Event(), threading.Event()
 
     def meddle():
         for turn in itertools.takewhile(lambda _: not finished.is_set(), itertools.count()):
             near.write(far, SIZE - PAGE)  # It may go either way.
             assert near.write(far.register(SIZE - 2 * PAGE, PAGE), SIZE - 2 * PAGE) == 0
-            table = _steps.run(process.read_table(process.ask_edition()))
-            ranges = [near.base], [far.base + SIZE - 2 * PAGE], [1]
-            stale = stile._core.Transfer(process.record, table, True, stile._core.Spans(*ranges))
+            stale = core.begin(far.name, True)
+            stale.take_spans(stile._core.Spans([near.base], [far.base + SIZE - 2 * PAGE], [1]))
+            core.prepare(stale, float("inf"))
             far.unregister(SIZE - 2 * PAGE)
             assert near.write(far, SIZE - 2 * PAGE) == -1
-            running.core.carry(stale, running.core.next_serial())  # As if it had gone meanwhile.
-            assert isinstance(stale.error(), stile.BadKey)
+            core.submit(stale)  # As if it had gone meanwhile.
+            assert stale.transfer().wait(PATIENCE_S)
+            assert isinstance(stale.transfer().error(), stile.BadKey)
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
             if turn == 30:
                 meddled.set()
@@ -615,7 +623,7 @@ def test_a_successors_managed_buffers_are_not_where_its_predecessors_were():
 
 @pytest.mark.parametrize("resting_bytes", [0, 64 * MIB])
 def test_managed_buffers_that_come_and_go_keep_to_one_stretch(monkeypatch, resting_bytes):
-    monkeypatch.setattr("stile.mooncake._running._MOST_RESTING_BYTES", resting_bytes)
+    monkeypatch.setitem(TUNING, "most_resting_bytes", resting_bytes)
     near, dice, held, seen = Near(), random.Random(1), [], []
     for _ in range(2000):
         held.append(near.engine.allocate_managed_buffer(dice.randint(1, MIB)))
@@ -627,23 +635,27 @@ def test_managed_buffers_that_come_and_go_keep_to_one_stretch(monkeypatch, resti
     assert max(seen) - min(seen) < 16 * MIB + resting_bytes or not is_heeded
 
 
-def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused_too(near):
-    peer = Worker(private_host())
-    assert near.engine.send_probe(peer.name) == peer.engine.register_memory(peer.base, PAGE) == 0
-    process = near.engine._running().peer(peer.name)._process
-    read = process._read
+def key_of(near, peer, published):
+    return stile.RegionHandle.parse(near.node.lookup(near.node.resolve(peer.name), published)).key
 
-    def read_and_be_overtaken(key, *part):
-        answer = yield from read(key, *part)
-        if key != process.table.key:  # The times come last.
+
+def test_addresses_that_are_learnt_just_as_their_process_is_replaced_are_refused_too(watched):
+    near, peer = watched, Worker(private_host())
+    assert near.engine.send_probe(peer.name) == peer.engine.register_memory(peer.base, PAGE) == 0
+    times = [key_of(near, peer, "mooncake.raw_times")]
+
+    def be_overtaken(key, _answer):
+        if key in times:  # They come last.
+            times.clear()
             restart(peer)
             assert peer.engine.register_memory(peer.base, SIZE) == 0
             assert near.write(peer, MIB) == -1
-        return answer
+            overtaken.set()
 
-    with mock.patch.object(process, "_read", read_and_be_overtaken):
+    overtaken = threading.Event()
+    with near.standing_in(after_answer=be_overtaken):
         assert near.write(peer) == -1
-    assert near.write(peer) == -1
+    assert overtaken.is_set() and near.write(peer) == -1
     assert not peer.pool[:PAGE].any()
 
 
@@ -809,17 +821,6 @@ def test_with_etcd_a_dead_peer_that_is_known_does_not_hide_whoever_has_all_its_p
         far.process.kill()
 
 
-def test_a_search_that_waits_for_the_one_before_it_begins_when_that_ends():
-    answer = threading.Event()
-    with mock.patch.object(_search, "_EVERY_S", 2 * PATIENCE_S):
-        first = _search.Search(answer.wait, None)
-        second = _search.Search(answer.wait, first)
-        time.sleep(0.1)
-        assert second.can_be_shared()
-        answer.set()
-        eventually(lambda: second.finished)
-
-
 def test_a_peer_that_has_lost_its_name_sends_those_who_know_it_to_its_successor(spawn, etcd):
     near, name = Near("127.0.0.1", etcd), private_host()
     old = Far(spawn, name, etcd).register()
@@ -938,15 +939,13 @@ def test_a_peer_whose_key_was_deleted_gets_nothing_once_a_successor_has_started(
 
 
 def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
-    limits = {"_COPY_LIFE_S": 0.01, "_MANY_NAMES": 2, "_NAME_LIFE_S": 0}
-    with mock.patch.multiple("stile.mooncake._running", **limits):
-        near = Near()
-        running = near.engine._running()
+    with mock.patch.dict(TUNING, copy_life_s=0.01, many_names=2, name_life_s=0):
+        near, keys = Watched(), []
         assert near.write(far.register()) == 0
-        record = running.peer(far.name)._process.record
-        eventually(lambda: time.sleep(0.05) or running.core.kept_copy(record) is None)
-        assert near.write(far) == 0
-        del record
+        time.sleep(0.05)
+        with near.standing_in(after_answer=lambda key, _: keys.append(key)):
+            assert near.write(far) == 0
+        assert key_of(near, far, "mooncake.raw_times") in keys  # It has read the table again.
         began = time.monotonic()
         for _ in range(10):
             passing = Worker()
@@ -957,8 +956,10 @@ def test_what_is_known_of_a_peer_that_goes_unused_is_let_go(far):
 
 
 def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_peer_in_between(
-    near, spawn, tmp_path, monkeypatch
+    spawn, tmp_path, monkeypatch
 ):
+    with mock.patch.dict(TUNING, many_names=1, name_life_s=0):
+        near = Near()
     lane, settings, other = f"{private_host()}:7000", tmp_path / "stile.toml", Worker()
     with HoldingRelay(lane, mark=bytes([1]) * 256) as relay:
         settings.write_text(f'[[lane]]\nlisten = "{lane}"\nadvertise = "{relay.address}"\n')
@@ -968,9 +969,7 @@ def test_a_failed_write_never_lands_on_a_later_one_though_no_name_led_to_its_pee
         assert near.write(far) == 0
         near.pool[:PAGE] = 1
         assert near.write(far) == -1
-        near.engine._running()._peers.clear()  # As when a successor has had the name.
-        gc.collect()
-        assert near.engine.send_probe(other.name) == 0
+        assert near.engine.send_probe(other.name) == 0  # So it forgets the other name.
         relay.refuse(False)
         near.pool[:PAGE] = 2
         assert near.write(far) == 0
@@ -1000,27 +999,30 @@ def test_a_fork_and_an_exit_with_a_transfer_in_flight_are_clean():
     assert "fork()" in output
 
 
-def test_no_thread_of_a_daemons_probes_is_yet_to_begin_as_the_interpreter_ends(far):
+def test_no_thread_of_a_daemons_probes_is_left_as_the_interpreter_ends(far):
     output = run_program(
         f"""
-        import _thread, atexit, logging, threading, time
+        import atexit, logging, os, threading, time
         logging.disable()
-        start, unbegun, probing = _thread.start_new_thread, set(), threading.Event()
-        atexit.register(lambda: time.sleep(0.05) or print(len(unbegun)))  # It runs last.
+        probing, before = threading.Event(), set(os.listdir("/proc/self/task"))
 
-        def start_slowly(call, arguments):
-            unbegun.add(call)
-            probing.set()
-            return start(lambda: (time.sleep(0.3), unbegun.remove(call), call(*arguments)), ())
+        @atexit.register  # It runs last.
+        def count():
+            give_up_at = time.monotonic() + 5  # One that has been joined can still be listed.
+            while (left := set(os.listdir("/proc/self/task")) - before):
+                if time.monotonic() > give_up_at:
+                    break
+                time.sleep(0.01)
+            print(len(left))
 
-        _thread.start_new_thread = start_slowly
         from stile.mooncake import TransferEngine
         engine = TransferEngine()
         engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "")
 
         def probe():
+            before.add(str(threading.get_native_id()))
             while engine.send_probe("{far.name}") == 0:
-                pass
+                probing.set()
 
         threading.Thread(target=probe, daemon=True).start()
         probing.wait()

@@ -8,7 +8,6 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import pytest
 import stile
@@ -19,14 +18,15 @@ from engines import (
     Brief,
     BriefNear,
     BriefSuccessor,
+    BriefWatched,
     Far,
     HalfRelay,
     Near,
     Patient,
     Relay,
+    no_new_threads,
 )
 from stile import Fault
-from stile.mooncake._process import Process
 from support import MIB, eventually, private_host, run_program
 
 VERDICT_S = 2
@@ -235,12 +235,13 @@ def test_an_exit_handlers_transfers_do_not_each_wait_for_an_etcd_that_hangs(spaw
     assert float(output) < VERDICT_S / 2
 
 
-def test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are(spawn, etcd):
+def test_with_no_thread_to_be_had_a_slow_member_of_etcd_is_heard_however_many_there_are(spawn, etcd):
     name = private_host()
     Far(spawn, name, etcd)
     with Relay(etcd, delay_s=0.04) as slow:
         near = Near("127.0.0.1", ",".join([slow.address] * 9))
-        with mock.patch.object(stile._work, "start_thread", return_value=None):
+        assert near.engine.send_probe("127.0.0.1") == 0  # Itself. So it has its other threads.
+        with no_new_threads():
             assert near.engine.send_probe(name) == 0
 
 
@@ -417,7 +418,7 @@ def test_nor_if_the_sender_has_lost_its_own_name(spawn, etcd_server):
 
 def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
     etcd, name = etcd_server.address, private_host()
-    near = BriefNear("127.0.0.1", etcd)
+    near = BriefWatched("127.0.0.1", etcd)
     with Relay(etcd) as its_way:
         old = Far(spawn, name, its_way.address, kind=Brief).register()
         old.name = name
@@ -427,14 +428,12 @@ def test_nor_if_its_clock_has_stood_still(spawn, etcd_server):
         Far(spawn, name, etcd, kind=BriefSuccessor)
         etcd_server.stop()
         old.process.thaw()
-        hear = Process.hear
 
-        def hear_a_stopped_clock(process, question):
-            answer = hear(process, question)
-            standing = answer.standing_and_clock[:-8]  # It begins with the last renewal's time.
-            return answer._replace(standing_and_clock=standing + standing[:8])
+        def hear_a_stopped_clock(_key, answer):
+            if len(answer) == 40:  # The edition, the standing, and both clocks.
+                answer[24:32] = answer[8:16]  # The standing begins with the last renewal's time.
 
-        with mock.patch.object(Process, "hear", hear_a_stopped_clock):
+        with near.standing_in(after_answer=hear_a_stopped_clock):
             assert near.write(old) == -1
         assert old.read(0, PAGE) == bytes(PAGE)
 

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from typing import NoReturn
 
 from .. import Closed, InvalidArgument, NotFound, _core
 from .._closing import Owner
-from .._values import expect
+from .._values import encodable, expect
 from ..compat._versions import refuse_unguarded_caller
 from ._codes import on_error
-from ._running import Running, check_numbers
+from ._running import Running
 from ._types import InnerTransferEngine, TransferNotify, unpack
 
 
@@ -36,12 +37,13 @@ class EngineBase(Owner):
         With "P2PHANDSHAKE" for `metadata_server`, peers call this engine "host:PORT", where
         `get_rpc_port()` gives the port. With "etcd://host:port" they call it `local_hostname`,
         and this call waits out the name lease, 12 seconds in all by default.
+        With "http://host:port/metadata" they call it that too, and there is no wait.
         It prefers the lanes that are on the cards of `device_name`. `protocol` is ignored.
         """
         if self._state is not None and not self._state.node.closed:
             raise InvalidArgument("the engine is initialized already")
         names = local_hostname, metadata_server, device_name or ""
-        self._state = Running(*(expect(str, name) for name in names))
+        self._state = Running(*map(encodable, names))
         return 0
 
     def initialize_ext(
@@ -77,7 +79,7 @@ class EngineBase(Owner):
         Once a peer has restarted, transfers by its old name are refused until this has succeeded.
         It says that nothing more is meant for the old process.
         """
-        self._running().peer(expect(str, peer_server_name)).probe()
+        self._running().core.probe(encodable(peer_server_name))
         return 0
 
     def refresh_session(self, peer_server_name: str) -> int:
@@ -113,6 +115,15 @@ class EngineBase(Owner):
     def disconnect_all_peers(self) -> int:
         """-1: it is for Ascend's transport."""
         raise InvalidArgument("it is for Ascend's transport")
+
+    @on_error(-1)
+    def reset_reshard_peers_quiescent(self, peers: Sequence[str]) -> int:
+        """-1: it is for NVLink's transport."""
+        raise InvalidArgument("it is for NVLink's transport")
+
+    def get_engine_ptr(self) -> NoReturn:
+        """Raises NotImplementedError. Any number would be taken for Mooncake's C++ object."""
+        raise NotImplementedError("this is Stile's engine, which Mooncake's C++ code cannot share")
 
     @on_error(-1)
     def enable_memory_registration_reuse(self) -> int:
@@ -158,7 +169,7 @@ class EngineBase(Owner):
     @on_error(0)
     def allocate_managed_buffer(self, length: int) -> int:
         """The address of new, registered memory, or 0."""
-        return self._running().allocate(length)
+        return self._running().core.allocate(length)
 
     @on_error(-1)
     def free_managed_buffer(self, buffer_addr: int, length: int) -> int:
@@ -169,7 +180,7 @@ class EngineBase(Owner):
     @on_error(0)
     def get_first_buffer_address(self, segment_name: str) -> int:
         """The address of the peer's oldest registered buffer, or 0. It counts as a probe."""
-        address = self._running().peer(expect(str, segment_name)).probe().oldest_address()
+        address = self._running().core.probe(encodable(segment_name))
         if address is None:
             raise NotFound(f"peer {segment_name} has registered no memory")
         return address
@@ -180,13 +191,11 @@ class EngineBase(Owner):
         data = memoryview(src_ptr.encode() if isinstance(src_ptr, str) else src_ptr).cast("B")
         if not 0 <= length <= len(data):
             raise InvalidArgument(f"{length} bytes cannot be taken from {len(data)}")
-        check_numbers([dest_address])
         self._running().core.write_bytes(dest_address, _core.Memory.of_buffer(data[:length]))
         return 0
 
     def read_bytes_from_buffer(self, source_address: int, length: int) -> bytes:
         """Copies bytes out of this engine's registered memory. Having no code, it raises."""
-        check_numbers([source_address, length])
         return self._running().core.read_bytes(source_address, length)
 
     def _running(self) -> Running:
@@ -194,5 +203,4 @@ class EngineBase(Owner):
             raise Closed("the engine has not been initialized")
         if self._state.node.closed:
             raise Closed("the engine has stopped, or this process has only inherited it by fork()")
-        self._state.deferred.keep_going()
         return self._state

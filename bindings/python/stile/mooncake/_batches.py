@@ -6,16 +6,11 @@ import itertools
 import operator
 from collections.abc import Callable, Sequence
 
-from .. import InvalidArgument, _core, _waiting, _work
-from .._values import expect
-from . import _clock
+from .. import InvalidArgument, _core, _waiting
+from .._values import encodable, expect
 from ._base import EngineBase
 from ._codes import LastStep, on_error
-from ._peer import Peer
-from ._process import Request
-from ._running import Running
-from ._setup import log
-from ._steps import run, run_for
+from ._running import log
 from ._types import TransferNotify, TransferOpcode, pack
 
 # Local addresses, remote addresses and sizes.
@@ -85,14 +80,11 @@ class BatchCalls(EngineBase):
         opcode: int,
         notify: TransferNotify | None = None,
     ) -> int:
-        running = self._running()
-        serial = running.core.next_serial()  # It is not meant for what we register from now on.
-        peer, request = _request(running, name, spans, opcode)
-        transfer = run(peer.bind(request))
+        core = self._running().core
+        call = _begin(core, name, spans, opcode)
         if notify is not None:
-            transfer.set_notification(pack(expect(TransferNotify, notify)))
-        running.core.carry(transfer, serial)
-        transfer.result()
+            call.set_notification(*pack(expect(TransferNotify, notify)))
+        core.carry(call)
         return 0
 
     def _submit(self, name: str, ranges: Ranges, opcode: int) -> LastStep:
@@ -100,26 +92,17 @@ class BatchCalls(EngineBase):
 
     def _submit_spans(self, name: str, spans: Callable[[], _core.Spans], opcode: int) -> LastStep:
         running = self._running()
-        serial = running.core.next_serial()
-        peer, request = _request(running, name, spans, opcode)
-        steps = peer.bind(request)
-        if _work.is_exiting():  # No thread can be relied on.
-            bound: _core.Transfer | None = run(steps)
-        else:
-            bound = run_for(steps, 0 if peer.is_slow else _PROMPT_S)
-        transfer = bound or _core.Transfer.unbound(request.write, request.spans)
-        batch_id = next(self._batch_ids)
+        call = _begin(running.core, name, spans, opcode)
+        running.core.prepare(call, _PROMPT_S)
+        transfer, batch_id = call.transfer(), next(self._batch_ids)
 
         def submit() -> int:
             running.batches[batch_id] = transfer
-            running.core.submit(transfer, serial)
-            if bound is None:
-                peer.is_slow = True
-                running.deferred.add(transfer, steps, lambda: peer.bind(request))
+            running.core.submit(call)
             return batch_id
 
         def cancel() -> None:  # Without its id, the caller could never wait for it.
-            running.core.cancel(transfer)
+            transfer.abandon()
             running.batches.pop(batch_id, None)
 
         return LastStep(submit, cancel)
@@ -137,14 +120,15 @@ class BatchCalls(EngineBase):
         return LastStep(take, lambda: batches.update(known))
 
 
-def _request(
-    running: Running, name: str, spans: Callable[[], _core.Spans], opcode: int
-) -> tuple[Peer, Request]:
-    began_at = _clock.unslewed()  # Before the ranges are read, which takes time.
+def _begin(
+    core: _core.Engine, name: str, spans: Callable[[], _core.Spans], opcode: int
+) -> _core.Call:
+    """The call's moment comes before its ranges are read, which takes time."""
     if (opcode := operator.index(opcode)) not in (TransferOpcode.Read, TransferOpcode.Write):
         raise InvalidArgument(f"{opcode} is no opcode")
-    ranges, peer = spans(), running.peer(expect(str, name))
-    return peer, peer.request(opcode == TransferOpcode.Write, ranges, began_at)
+    call = core.begin(encodable(name), opcode == TransferOpcode.Write)
+    call.take_spans(spans())
+    return call
 
 
 def _status(batch_id: int, finished: _core.Transfer | None) -> int:

@@ -7,8 +7,7 @@ from collections.abc import Callable
 from typing import NamedTuple, ParamSpec
 
 from .. import Error
-from ._running import NotRegistered, Overlap
-from ._setup import log
+from ._running import NotRegistered, Overlap, log
 
 _Arguments = ParamSpec("_Arguments")
 _CODES: dict[type[Error], int] = {NotRegistered: -3, Overlap: -7}

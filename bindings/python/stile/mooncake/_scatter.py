@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import operator
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
-from .. import InvalidArgument, _core
+from .. import _core
 from ._batches import BatchCalls
 from ._codes import on_error
 from ._ticket import ScatterTransferTicket
@@ -70,9 +69,9 @@ class ScatterCalls(BatchCalls):
         """Moves fragments of pairs of allocations. Each must fit in both capacities."""
 
         def spans() -> _core.Spans:  # It takes time, so it runs after the call's moment is taken.
-            local = _addresses(local_base_addresses, local_capacities, local_offsets, lengths)
-            remote = _addresses(remote_base_addresses, remote_capacities, remote_offsets, lengths)
-            return _core.Spans(local, remote, [size for sizes in lengths for size in sizes])
+            local = local_base_addresses, local_capacities, local_offsets
+            remote = remote_base_addresses, remote_capacities, remote_offsets
+            return _core.Spans.of_fragments(local, remote, lengths)
 
         if waits:
             return ScatterTransferTicket(self, self._scatter_sync(endpoint, spans, opcode) == 0)
@@ -91,21 +90,3 @@ class ScatterCalls(BatchCalls):
     submit_scatter_read = _fixing(_scatter, TransferOpcode.Read, False)
     scatter_transfer_sync_write_with_ticket = _fixing(_scatter, TransferOpcode.Write, True)
     scatter_transfer_sync_read_with_ticket = _fixing(_scatter, TransferOpcode.Read, True)
-
-
-def _addresses(
-    bases: Sequence[int], capacities: Sequence[int], offsets: _Lists, lengths: _Lists
-) -> list[int]:
-    counts = list(map(len, lengths))
-    if not len(bases) == len(capacities) == len(counts) or list(map(len, offsets)) != counts:
-        raise InvalidArgument("its lists are not equally long")
-    addresses = []
-    for base, capacity, starts, sizes in zip(bases, capacities, offsets, lengths, strict=True):
-        base, capacity = operator.index(base), operator.index(capacity)
-        if not 0 <= base <= base + capacity < 1 << 64:
-            raise InvalidArgument(f"no allocation at {base} has {capacity} bytes")
-        for start, size in zip(map(operator.index, starts), map(operator.index, sizes)):
-            if not 0 <= start <= start + size <= capacity:
-                raise InvalidArgument(f"{size} bytes from offset {start} do not fit in {capacity}")
-            addresses.append(base + start)
-    return addresses

@@ -9,9 +9,8 @@ from __future__ import annotations
 import operator
 from collections.abc import Sequence
 
-from .. import Error, _core, _cuda
+from .. import Error, InvalidArgument, _core, _cuda
 from ._batches import Ranges
-from ._running import check_numbers
 from ._scatter import ScatterCalls
 from ._types import TransferOpcode
 
@@ -76,7 +75,8 @@ class StreamCalls(ScatterCalls):
     def _after_stream(self, name: str, ranges: Ranges, opcode: int, stream: int) -> None:
         def spans() -> _core.Spans:  # Inside the call, so that it keeps to its registrations.
             checked = _core.Spans(*ranges)
-            check_numbers([stream])
+            if not 0 <= operator.index(stream) < 1 << 64:
+                raise InvalidArgument(f"{stream} is no stream")
             devices: list[int | None] = [*checked.devices()]
             for device in devices or [None]:
                 _cuda.finish_stream(operator.index(stream) or _cuda.LEGACY_STREAM, device)

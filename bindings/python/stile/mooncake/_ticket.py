@@ -7,7 +7,7 @@ import sys
 
 from .. import _core, _waiting
 from ._base import EngineBase
-from ._setup import log
+from ._running import log
 from ._types import ScatterTransferCompletionStatus
 
 
@@ -49,8 +49,6 @@ class ScatterTransferTicket:
     def _drain(self, timeout_s: float | None) -> ScatterTransferCompletionStatus:
         statuses, transfer = ScatterTransferCompletionStatus, self._transfer
         if not isinstance(transfer, bool):
-            if self._engine._state is not None:
-                self._engine._state.deferred.keep_going()
             if not _waiting.block(transfer.wait, timeout_s):
                 return statuses.COMPLETION_UNKNOWN
             if error := transfer.error():

@@ -5,7 +5,7 @@ from __future__ import annotations
 import enum
 from dataclasses import dataclass
 
-_LENGTH_BYTES = 4
+from .. import _core
 
 
 class _Enum(enum.IntEnum):
@@ -49,14 +49,12 @@ class TransferNotify:
     msg: str | bytes = ""
 
 
-def pack(notify: TransferNotify) -> bytes:
-    name = _encode(notify.name)
-    return len(name).to_bytes(_LENGTH_BYTES) + name + _encode(notify.msg)
+def pack(notify: TransferNotify) -> tuple[bytes, bytes]:
+    return _encode(notify.name), _encode(notify.msg)
 
 
 def unpack(data: bytes) -> TransferNotify:
-    end = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES])
-    return TransferNotify(_decode(data[_LENGTH_BYTES:end]), _decode(data[end:]))
+    return TransferNotify(*map(_decode, _core.unpack_notify(data)))
 
 
 def _encode(part: str | bytes) -> bytes:

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from ...mooncake import _names
+from ... import _core
 from .._patching import around
 from .scheduler import BY_ID, ONE_LAYOUT, report
 
@@ -46,7 +46,7 @@ class _Rank:
     def _tagged_port(self) -> int:
         """It leads to this engine alone, even where another comes by the same port."""
         running = self._worker.engine._running()
-        return _names.tagged(running.port, running.node.address.incarnation)
+        return _core.tagged_port(running.port, running.node.address.incarnation)
 
     def restart(self) -> None:
         worker, engine = self._worker, self._worker.engine

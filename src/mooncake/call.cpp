@@ -1,0 +1,32 @@
+#include "mooncake/call.hpp"
+
+namespace stile::mooncake {
+
+Call::Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std::uint32_t serial)
+    : peer_(std::move(peer)),
+      transport_(transport),
+      serial_(serial),
+      request_(std::make_shared<Request>(is_write ? Request::Kind::write : Request::Kind::read)),
+      intent_{.is_write = is_write,
+              .began_at = unslewed_time(transport.tuning),
+              .known = peer_->process()} {
+  intent_.awaited_probe = intent_.known && intent_.known->awaits_probe;
+}
+
+bool Call::bind_for(Duration time) {
+  if (binding_) return true;
+  if (!steps_) steps_.emplace(peer_->bind(intent_));
+  if (!steps_->run_for(time)) return false;
+  Steps<Result<Binding>> ended = std::move(*steps_);
+  steps_.reset();
+  binding_ = ended.take();
+  return true;
+}
+
+void Call::start(Pages local) {
+  Binding binding = std::move(**binding_);
+  binding_.reset();
+  transport_.start(*request_, std::move(binding), std::move(local), notification_);
+}
+
+}  // namespace stile::mooncake

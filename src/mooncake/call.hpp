@@ -1,0 +1,48 @@
+// A transfer on its way from the call that asks for it to its start.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "mooncake/peer.hpp"
+#include "mooncake/request.hpp"
+
+namespace stile::mooncake {
+
+/// One thread at a time may use it. Once its engine has gone, it is fit only to be destroyed.
+class Call {
+ public:
+  /// Its moment is now. `serial` is that of the next buffer that the engine will register.
+  Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std::uint32_t serial);
+
+  /// Before it is given to the engine. The moment has been taken, so it may be slow to make them.
+  void set_spans(Spans spans) { intent_.spans = std::move(spans); }
+  /// For the peer's Notifications, once all has arrived.
+  void set_notification(std::string data) { notification_ = std::move(data); }
+
+  /// Any thread may use this.
+  [[nodiscard]] const SharedRequest& request() const { return request_; }
+
+ private:
+  friend class Deferred;
+  friend class Engine;
+
+  /// Goes on learning the peer's keys. True once it has `binding_`, or the error in its place. If
+  /// it throws, the next try begins afresh.
+  [[nodiscard]] bool bind_for(Duration time);
+  /// Once it has a binding, which this uses up.
+  void start(Pages local);
+
+  const std::shared_ptr<Peer> peer_;
+  Transport& transport_;
+  const std::uint32_t serial_;
+  const SharedRequest request_;
+  Intent intent_;
+  std::optional<std::string> notification_;
+  Pages local_;  // While it is deferred.
+  std::optional<Result<Binding>> binding_;
+  std::optional<Steps<Result<Binding>>> steps_;  // Last, since they refer to the rest.
+};
+
+}  // namespace stile::mooncake

@@ -1,0 +1,178 @@
+#include "mooncake/http_directory.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "mooncake/http_store.hpp"
+#include "mooncake/table.hpp"
+#include "os/deadline.hpp"
+#include "os/thread.hpp"
+#include "values/text.hpp"
+
+namespace stile::mooncake {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kLookEvery = 1s;
+
+/// Mooncake's servers let only the first of two engines write a key with "rpc_meta" in it. The rest
+/// keeps it apart from the entries of Mooncake's own engines.
+std::string key_of(std::string_view name) {
+  return fmt::format("stile/rpc_meta/{}", name);
+}
+
+std::string to_value(const Address& address, RegionKey standing) {
+  return nlohmann::json{{"address", address.to_string()},
+                        {"standing", std::to_string(static_cast<std::uint64_t>(standing))}}
+      .dump();
+}
+
+Result<Directory::Entry> to_entry(std::string_view name, const std::string& value) {
+  const auto json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
+  const auto field = [&](const char* key) {
+    const auto found = json.find(key);
+    return found != json.end() && found->is_string() ? found->get<std::string>() : std::string();
+  };
+  const Result<Address> address = Address::parse(field("address"));
+  const auto standing = values::parse_digits<std::uint64_t>(field("standing"));
+  if (!address || address->incarnation == 0 || !standing) {
+    return fail(Errc::invalid_argument,
+                fmt::format("the metadata server's key {} is not that of an engine: {}",
+                            key_of(name), values::quote(value)));
+  }
+  return Directory::Entry{*address, address->incarnation, RegionKey{*standing}};
+}
+
+/// Succeeds only if that process is known to have ended.
+Status require_dead(Node& node, std::string_view name, const Directory::Entry& holder) {
+  const Result<std::string> table = node.lookup(holder.address, kTableName);
+  if (table) {
+    const Result<RegionHandle> handle = RegionHandle::parse(*table);
+    if (!handle || handle->owner != holder.claimant) return {};  // Another has its ports.
+    return fail(Errc::access_denied,
+                fmt::format("the engine at {} has the name {}", holder.address.to_string(), name));
+  }
+  const Errc code = table.error().code();
+  if (code == Errc::not_found || code == Errc::peer_restarted) return {};
+  if (code != Errc::peer_failed) return tl::unexpected(table.error());
+  if (!table.error().was_silence()) return {};
+  return fail(Errc::access_denied,
+              fmt::format("the engine at {} has the name {}, and is silent. If it is surely dead, "
+                          "DELETE the key {} at the metadata server",
+                          holder.address.to_string(), name, key_of(name)));
+}
+
+class HttpDirectory final : public Directory {
+ public:
+  explicit HttpDirectory(HttpStore store)
+      : Directory({.has_server = true, .is_remote = store.is_remote()}), store_(std::move(store)) {}
+
+  Status claim(Node& node, const std::string& name, const std::stop_token& stop) override {
+    Result<Region> region =
+        node.register_region(std::as_writable_bytes(std::span(standing_)), Rights::read);
+    if (!region) return tl::unexpected(region.error());
+    key_ = key_of(name);
+    value_ = to_value(node.address(), region->handle().key);
+    region_.emplace(std::move(*region));
+    if (Status vacant = vacate(node, name, stop); !vacant) return vacant;
+    may_have_entry_ = true;
+    const Result<bool> is_ours = write_entry(stop);
+    if (!is_ours) return tl::unexpected(is_ours.error());
+    if (!*is_ours) return fail(Errc::access_denied, "another engine has just taken " + name);
+    try {
+      keeper_ = os::start_thread<std::jthread>([this](const std::stop_token& end) { keep(end); });
+    } catch (const std::system_error& error) {
+      return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+    }
+    return {};
+  }
+
+  // An entry that is left behind costs its successor only a look at this node's ports.
+  void release() override {
+    keeper_ = {};
+    region_.reset();
+    if (!std::exchange(may_have_entry_, false)) return;
+    try {
+      const auto value = store_.get(key_, {});
+      if (value && *value == value_) std::ignore = store_.remove(key_, {});
+    } catch (const std::bad_alloc&) {
+      return;
+    }
+  }
+
+  Result<Entry> find(Node& /*node*/, const std::string& name,
+                     const std::stop_token& stop) override {
+    const auto value = store_.get(key_of(name), stop);
+    if (!value) return tl::unexpected(value.error());
+    if (*value) return to_entry(name, **value);
+    return fail(Errc::not_found,
+                fmt::format("the metadata server knows no engine of Stile's called {}", name));
+  }
+
+  [[nodiscard]] bool may_begin(std::string_view /*name*/, RegionKey /*standing*/,
+                               Duration /*asked_at*/, LeasedNames::Answer answer) const override {
+    return answer.front() != std::byte{0};
+  }
+
+ private:
+  Status vacate(Node& node, std::string_view name, const std::stop_token& stop) const {
+    const auto value = store_.get(key_, stop);
+    if (!value) return tl::unexpected(value.error());
+    if (!*value) return {};
+    Status dead = to_entry(name, **value).and_then([&](const Entry& holder) {
+      return require_dead(node, name, holder);
+    });
+    if (!dead) return dead;
+    // That took seconds, in which another successor may have been quicker.
+    return store_.get(key_, stop).and_then([&](const std::optional<std::string>& now) {
+      return now == *value ? store_.remove(key_, stop) : Status();
+    });
+  }
+
+  /// Unless there is one. Says whether the entry is then ours.
+  Result<bool> write_entry(const std::stop_token& stop) const {
+    const auto value = store_.get(key_, stop);
+    if (!value) return tl::unexpected(value.error());
+    return *value ? **value == value_ : store_.put(key_, value_, stop);
+  }
+
+  // Once lost, the name stays lost: senders have been told, and may have moved on.
+  void keep(const std::stop_token& stop) {
+    const os::Deadline deadline{stop};
+    for (deadline.sleep(kLookEvery); !stop.stop_requested(); deadline.sleep(kLookEvery)) {
+      try {
+        // A refusal to write is no proof of a rival. The next look finds that one's entry.
+        const auto value = store_.get(key_, stop);
+        if (value && !*value) std::ignore = store_.put(key_, value_, stop);
+        if (value && *value && **value != value_) return std::atomic_ref(standing_[0]).store(0);
+      } catch (const std::bad_alloc&) {
+        continue;
+      }
+    }
+  }
+
+  const HttpStore store_;
+  /// The first is 1 for as long as this engine has its name.
+  std::array<std::uint64_t, LeasedNames::kStandingBytes / sizeof(std::uint64_t)> standing_{1};
+  std::optional<Region> region_;
+  std::string key_;
+  std::string value_;
+  bool may_have_entry_ = false;
+  std::jthread keeper_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Directory>> open_http_directory(std::string_view url) {
+  return HttpStore::open(url).map([](HttpStore store) -> std::unique_ptr<Directory> {
+    return std::make_unique<HttpDirectory>(std::move(store));
+  });
+}
+
+}  // namespace stile::mooncake

@@ -1,0 +1,139 @@
+#include "mooncake/process.hpp"
+
+#include <array>
+#include <cstring>
+
+namespace stile::mooncake {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A registration that cannot be told from the call's own moment is taken to be meant, after so
+/// many more readings of the peer's clock, and unless it may be later than the call by more than
+/// this.
+constexpr int kMoreReadings = 2;
+constexpr auto kMostDoubt = 500ms;
+/// At a peer with no raw clock. Less would fail first contacts, whose lookups take time.
+constexpr auto kMostSlewedDoubt = 100ms;
+constexpr std::size_t kFirstReadBytes = 128 * kRowBytes;
+
+template <typename Number>
+Number number_in(std::span<const std::byte> bytes) {
+  Number number = 0;
+  std::memcpy(&number, bytes.data(), sizeof number);
+  return number;
+}
+
+}  // namespace
+
+Process::Process(Transport& transport, Found its_found, Instant its_found_at)
+    : found(std::move(its_found)),
+      found_at(its_found_at),
+      record(transport.record_of(found.table.owner)),
+      awaits_probe(found.is_successor),
+      transport_(transport) {}
+
+SharedQuestion Process::ask_edition(bool for_write) {
+  const Question::Part edition{found.table.key, 0, kEditionBytes};
+  const Question::Part clock{kNodeClock.key, found.has_raw_clock ? kTimeBytes : 0, kTimeBytes};
+  if (!found.standing) return transport_.ask(record, std::array{edition, clock}, for_write);
+  const Question::Part standing{*found.standing, 0, LeasedNames::kStandingBytes};
+  const Question::Part leases_clock{kNodeClock.key, 0, kTimeBytes};
+  return transport_.ask(record, std::array{edition, standing, leases_clock, clock}, for_write);
+}
+
+Result<Process::Answer> Process::hear(Question& question) {
+  return question.answer(transport_.tuning).map([&](std::span<const std::byte> bytes) {
+    const Duration reading(number_in<std::int64_t>(bytes.last(kTimeBytes)));
+    const PeerClock newer(question.asked_at_unslewed, reading, unslewed_time(transport_.tuning));
+    const std::lock_guard lock(mutex_);
+    if (!clock_) clock_ = newer;
+    clock_->improve(newer);
+    return Answer{number_in<std::uint64_t>(bytes),
+                  bytes.first(bytes.size() - kTimeBytes).subspan(kEditionBytes)};
+  });
+}
+
+Steps<Result<Process::Copy>> Process::read_table(SharedQuestion question) {
+  const Result<Answer> answer = hear(*question);
+  if (!answer) co_return tl::unexpected(answer.error());
+  const auto copy = std::make_shared<TableCopy>(answer->edition);
+  std::size_t size_bytes = kFirstReadBytes;
+  for (std::size_t start = kEditionBytes; start < kTableBytes;
+       start += size_bytes, size_bytes *= 4) {
+    size_bytes = std::min(size_bytes, kTableBytes - start);
+    const Result<SharedQuestion> rows = co_await read(found.table.key, start, size_bytes);
+    if (!rows) co_return tl::unexpected(rows.error());
+    if (!copy->add_rows(*(*rows)->answer(transport_.tuning))) break;
+  }
+  copy->read_at = unslewed_time(transport_.tuning);
+  if (copy->rows() != 0) {
+    const Result<SharedQuestion> times =
+        co_await read(found.times.key, 0, copy->rows() * kTimeBytes);
+    if (!times) co_return tl::unexpected(times.error());
+    copy->set_times(*(*times)->answer(transport_.tuning));
+  }
+  record->keep_copy(copy);
+  co_return copy;
+}
+
+Steps<Result<Binding>> Process::bind(SharedQuestion question, const Intent& intent) {
+  const Result<Answer> answer = hear(*question);
+  if (!answer) co_return tl::unexpected(answer.error());
+  const Spans& spans = intent.spans;
+  Copy copy = transport_.kept_copy(*record);
+  Result<AddressMap::Translation> there = fail(Errc::not_found);
+  if (copy && copy->edition == answer->edition)
+    there = copy->buffers().remote(spans.remote, spans.sizes_bytes);
+  if (!there) {
+    const Result<Copy> fresh = co_await read_table(question);
+    if (!fresh) co_return tl::unexpected(fresh.error());
+    copy = *fresh;
+    there = copy->buffers().remote(spans.remote, spans.sizes_bytes);
+    if (!there) co_return tl::unexpected(there.error());
+  }
+  if (copy->read_at > intent.began_at) {
+    const Status is_older = co_await require_older(copy->newest_among(*there), intent.began_at);
+    if (!is_older) co_return tl::unexpected(is_older.error());
+  }
+  Binding binding{record, std::move(there->pages), *question->request.transfer()};
+  co_return binding;
+}
+
+Steps<Result<SharedQuestion>> Process::read(RegionKey key, std::uint64_t offset,
+                                            std::size_t size_bytes) {
+  const Question::Part part{key, offset, size_bytes};
+  const SharedQuestion question = transport_.ask(record, std::span(&part, 1), false);
+  co_await until_done(question);
+  if (const std::optional<Error> error = question->request.error())
+    co_return tl::unexpected(*error);
+  co_return question;
+}
+
+// It fails if any round trip shows that a buffer was registered after the call began. None can show
+// that of one that was registered sooner after the call than a message takes to get there. It might
+// as well have been registered just before, with the clocks set otherwise.
+Steps<Status> Process::require_older(Duration made_at, Duration began_at) {
+  PeerClock theirs = clock();
+  for (int readings = 0; readings < kMoreReadings; ++readings) {
+    if (made_at <= theirs.least_at(began_at) || made_at > theirs.most_at(began_at)) break;
+    const SharedQuestion question = ask_edition();
+    co_await until_done(question);
+    if (const Result<Answer> heard = hear(*question); !heard)
+      co_return tl::unexpected(heard.error());
+    theirs = clock();
+  }
+  Duration latest = std::min(theirs.most_at(began_at), theirs.least_at(began_at) + kMostDoubt);
+  if (!found.has_raw_clock)
+    latest = std::min(latest, theirs.least_if_slewed_at(began_at) + kMostSlewedDoubt);
+  if (made_at <= latest) co_return Status();
+  co_return fail(Errc::not_found,
+                 "that memory was registered after the call began, or may have been");
+}
+
+PeerClock Process::clock() const {
+  const std::lock_guard lock(mutex_);
+  return *clock_;
+}
+
+}  // namespace stile::mooncake

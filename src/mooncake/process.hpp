@@ -1,0 +1,69 @@
+// What an engine knows of one process's memory, and how it asks.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "mooncake/clocks.hpp"
+#include "mooncake/search.hpp"
+#include "mooncake/spans.hpp"
+#include "mooncake/transport.hpp"
+
+namespace stile::mooncake {
+
+class Process;
+
+/// What a call means to move, and what was known when it began.
+struct Intent {
+  bool is_write = false;
+  Spans spans{};
+  Duration began_at{};  ///< By unslewed_time().
+  // A probe that is made later does not speak for this call.
+  std::shared_ptr<Process> known{};
+  bool awaited_probe = false;
+};
+
+/// One that has had a name. Any thread may use it. It must outlast its procedures, as must what
+/// they are given by reference.
+class Process {
+ public:
+  using Copy = std::shared_ptr<const TableCopy>;
+
+  struct Answer {
+    std::uint64_t edition;
+    std::span<const std::byte> standing_and_clock;  ///< Empty unless it has a standing.
+  };
+
+  Process(Transport& transport, Found its_found, Instant its_found_at);
+
+  /// For the table's edition, the peer's standing if it has one, and its clock.
+  [[nodiscard]] SharedQuestion ask_edition(bool for_write = false);
+  /// Once that is done. It learns what it can of the peer's clock.
+  [[nodiscard]] Result<Answer> hear(Question& question);
+
+  /// It has every buffer that was registered throughout the call. `question` must be done.
+  Steps<Result<Copy>> read_table(SharedQuestion question);
+  /// Gives not_found unless every remote byte is registered, and was when the call began.
+  /// `question` must be done.
+  Steps<Result<Binding>> bind(SharedQuestion question, const Intent& intent);
+
+  const Found found;
+  const Instant found_at;
+  const std::shared_ptr<PeerRecord> record;
+  /// Another has had its name. Callers may still mean that one, until they say otherwise.
+  std::atomic<bool> awaits_probe;
+
+ private:
+  /// Gives the question, which has been answered.
+  Steps<Result<SharedQuestion>> read(RegionKey key, std::uint64_t offset, std::size_t size_bytes);
+  Steps<Status> require_older(Duration made_at, Duration began_at);
+  /// Once an answer has been heard.
+  [[nodiscard]] PeerClock clock() const;
+
+  Transport& transport_;
+  mutable std::mutex mutex_;
+  std::optional<PeerClock> clock_;
+};
+
+}  // namespace stile::mooncake
