@@ -21,7 +21,7 @@ class Call {
   /// For the peer's Notifications, once all has arrived.
   void set_notification(std::string data) { notification_ = std::move(data); }
 
-  /// Any thread may use this.
+  /// Any thread may use this. Engine::carry() may put another in its place.
   [[nodiscard]] const SharedRequest& request() const { return request_; }
 
  private:
@@ -37,7 +37,7 @@ class Call {
   const std::shared_ptr<Peer> peer_;
   Transport& transport_;
   const std::uint32_t serial_;
-  const SharedRequest request_;
+  SharedRequest request_;
   Intent intent_;
   std::optional<std::string> notification_;
   Pages local_;  // While it is deferred.

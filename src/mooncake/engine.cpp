@@ -151,12 +151,26 @@ Result<std::shared_ptr<Call>> Engine::begin(std::string_view name, bool is_write
 }
 
 Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& interrupted) {
-  return prepare(*call, Duration::max(), interrupted)
-      .and_then([&] { return submit(call); })
-      .and_then([&] {
-        return see_out({&call->request(), 1}, interrupted);
-      })
-      .and_then([&] { return *call->request()->outcome(); });
+  const auto send = [&] {
+    return submit(call)
+        .and_then([&] {
+          return see_out({&call->request(), 1}, interrupted);
+        })
+        .and_then([&] { return *call->request()->outcome(); });
+  };
+  const std::shared_ptr<Process>& known = call->intent_.known;
+  std::optional<Binding> guess = known ? known->guess(call->intent_) : std::nullopt;
+  if (guess) {
+    call->binding_ = std::move(*guess);
+    Status outcome = send();
+    known->note_outcome(outcome.has_value());
+    if (outcome || outcome.error().code() != Errc::bad_key) return outcome;
+    // The address may have been registered anew before the call.
+    call->request_ = std::make_shared<Request>(call->request_->kind);
+  }
+  Status outcome = prepare(*call, Duration::max(), interrupted).and_then(send);
+  if (known) known->note_outcome(outcome.has_value());
+  return outcome;
 }
 
 Status Engine::prepare(Call& call, Duration prompt, const Interrupted& interrupted) {

@@ -123,6 +123,8 @@ void tune(Tuning& tuning, const std::string& name, py::handle value) {
     tuning.many_names = number_of(value);
   } else if (name == "most_resting" || name == "most_resting_bytes") {
     (name == "most_resting" ? tuning.most_resting : tuning.most_resting_bytes) = number_of(value);
+  } else if (name == "streak") {
+    tuning.streak = value.cast<unsigned>();
   } else if (name == "ports_file") {
     tuning.ports_file = value.cast<std::string>();
   } else if (name == "read_clock") {

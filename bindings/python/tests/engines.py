@@ -28,14 +28,13 @@ def outstanding(node):
 class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 
-    lease_s = None  # The default.
+    lease_s = 10  # The default.
     waits = False  # For a predecessor. That would end the races that tests set up for a new engine.
 
     def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
         self.engine = TransferEngine()
         with contextlib.ExitStack() as patches:
-            if self.lease_s:
-                patches.enter_context(mock.patch.dict(TUNING, name_lease_s=self.lease_s))
+            patches.enter_context(mock.patch.dict(TUNING, name_lease_s=self.lease_s))
             if metadata_server != "P2PHANDSHAKE" and not self.waits:
                 patches.enter_context(mock.patch.object(_core.Engine, "outlast_predecessor"))
             assert self.engine.initialize(name, metadata_server, "rdma", "") == 0

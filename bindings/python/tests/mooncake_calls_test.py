@@ -159,3 +159,9 @@ def test_a_tickets_status_prints_by_name_and_no_allocation_wraps_around(near, pe
     allocations = [2**64 - 1], [8], [peer.base], [8]
     ticket = near.engine.submit_scatter_write(peer.name, *allocations, [[0]], [[0]], [[0]])
     assert str(ticket.status) == "ScatterTransferCompletionStatus.FAILED_DRAINED"
+
+
+def test_calls_that_need_mooncakes_own_internals_are_refused(near, caplog):
+    assert near.engine.reset_reshard_peers_quiescent([near.name]) == -1 and "NVLink" in caplog.text
+    with pytest.raises(NotImplementedError, match="Stile"):
+        near.engine.get_engine_ptr()

@@ -1,0 +1,1 @@
+stile_test(mooncake stile_mooncake)
