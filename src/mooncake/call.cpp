@@ -13,6 +13,12 @@ Call::Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std:
   intent_.awaited_probe = intent_.known && intent_.known->awaits_probe;
 }
 
+bool Call::guess() {
+  std::optional<Binding> binding = intent_.known ? intent_.known->guess(intent_) : std::nullopt;
+  if (binding) binding_ = std::move(*binding);
+  return binding.has_value();
+}
+
 bool Call::bind_for(Duration time) {
   if (binding_) return true;
   if (!steps_) steps_.emplace(peer_->bind(intent_));

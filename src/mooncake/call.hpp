@@ -28,6 +28,8 @@ class Call {
   friend class Deferred;
   friend class Engine;
 
+  /// Whether it may go by the keys of the last transfer. It then has `binding_`.
+  [[nodiscard]] bool guess();
   /// Goes on learning the peer's keys. True once it has `binding_`, or the error in its place. If
   /// it throws, the next try begins afresh.
   [[nodiscard]] bool bind_for(Duration time);

@@ -31,7 +31,7 @@ void Deferred::add(std::shared_ptr<Call> call) {
   const std::lock_guard lock(mutex_);
   if (is_closed_) return;
   added_.push_back(std::move(call));
-  changed_.notify_one();
+  if (std::exchange(is_idle_, false)) changed_.notify_one();
 }
 
 void Deferred::close() {
@@ -48,7 +48,8 @@ void Deferred::tend() {
   Calls calls;
   std::unique_lock lock(mutex_);
   while (true) {
-    changed_.wait(lock, [&] { return is_closed_ || !calls.empty() || !added_.empty(); });
+    is_idle_ = calls.empty() && added_.empty();
+    changed_.wait(lock, [&] { return is_closed_ || !is_idle_; });
     if (is_closed_) return;
     calls.splice(calls.end(), added_);
     lock.unlock();
@@ -57,12 +58,13 @@ void Deferred::tend() {
     const Duration pause = kPauseForWork * (steady_now() - began_at);
     lock.lock();
     changed_.wait_for(lock, std::clamp(pause, kShortestPause, kLongestPause),
-                      [&] { return is_closed_ || calls.empty(); });
+                      [&] { return is_closed_; });
   }
 }
 
 bool Deferred::advance(Call& call) {
   try {
+    if (!call.request_->wait_for_guess({})) return false;
     if (!call.request_->is_pending()) return true;
     if (!call.bind_for({})) return false;
     if (*call.binding_) {

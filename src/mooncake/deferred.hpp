@@ -1,5 +1,5 @@
-// Transfers whose callers have their ids, though the peer has yet to tell its keys. One thread
-// takes their steps side by side.
+// Transfers whose callers have their ids, though the peer has yet to tell its keys, or to accept a
+// guess of them. One thread takes their steps side by side.
 #pragma once
 
 #include <condition_variable>
@@ -37,6 +37,7 @@ class Deferred {
   std::mutex mutex_;
   std::condition_variable changed_;
   Calls added_;
+  bool is_idle_ = true;  // Otherwise the thread soon looks again by itself.
   bool is_closed_ = false;
   std::thread thread_;
 };

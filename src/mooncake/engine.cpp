@@ -158,22 +158,22 @@ Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& inter
         })
         .and_then([&] { return *call->request()->outcome(); });
   };
-  const std::shared_ptr<Process>& known = call->intent_.known;
-  std::optional<Binding> guess = known ? known->guess(call->intent_) : std::nullopt;
-  if (guess) {
-    call->binding_ = std::move(*guess);
+  if (call->guess()) {
+    (*call->binding_)->is_guess = false;  // This thread sees to a wrong one, and needs no other.
     Status outcome = send();
-    known->note_outcome(outcome.has_value());
     if (outcome || outcome.error().code() != Errc::bad_key) return outcome;
-    // The address may have been registered anew before the call.
     call->request_ = std::make_shared<Request>(call->request_->kind);
   }
-  Status outcome = prepare(*call, Duration::max(), interrupted).and_then(send);
-  if (known) known->note_outcome(outcome.has_value());
-  return outcome;
+  return learn_keys(*call, Duration::max(), interrupted).and_then(send);
 }
 
 Status Engine::prepare(Call& call, Duration prompt, const Interrupted& interrupted) {
+  if (call.guess() && deferred_.is_ready()) return {};
+  call.binding_.reset();
+  return learn_keys(call, prompt, interrupted);
+}
+
+Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interrupted) {
   Instant defer_at = prompt == Duration::max() ? kNever : after(call.peer_->is_slow ? 0s : prompt);
   const auto is_prepared = [&](Duration time) {
     if (call.bind_for(std::min(time, defer_at - steady_now()))) return true;
@@ -193,15 +193,21 @@ Status Engine::submit(const std::shared_ptr<Call>& call) {
   lock.unlock();
   if (!local) return tl::unexpected(local.error());
   try {
-    if (!call->binding_) {
-      call->peer_->is_slow = true;
+    if (call->binding_ && !(*call->binding_)->is_guess) {
+      call->start(std::move(*local));
+    } else {
       call->local_ = std::move(*local);
+      if (call->binding_) {
+        call->start(call->local_);
+      } else {
+        call->peer_->is_slow = true;
+      }
       deferred_.add(call);
       return {};
     }
-    call->start(std::move(*local));
   } catch (...) {
-    request->cancel();  // It is listed, so others would wait for it.
+    request->abandon();  // It is listed, so others would wait for it.
+    wait_for([&](Duration time) { return request->wait(time); }, {});
     throw;
   }
   return request->transfer() != nullptr ? Status() : *request->outcome();

@@ -64,8 +64,8 @@ class Engine {
   /// Waits for the peer's keys for up to `prompt`, which spares most transfers another thread's
   /// help, and not at all for a peer that has been slower. With no thread to be had, it waits on.
   [[nodiscard]] Status prepare(Call& call, Duration prompt, const Interrupted& interrupted = {});
-  /// It never waits, and the transfer needs no further call in order to go on. If this fails or
-  /// throws, nothing was sent.
+  /// It never waits, and the transfer needs no further call in order to go on. If this fails,
+  /// nothing was sent. If it throws, the transfer has ended.
   [[nodiscard]] Status submit(const std::shared_ptr<Call>& call);
 
   /// From here on, addresses mean the process that has answered. Gives that of its oldest buffer.
@@ -94,6 +94,7 @@ class Engine {
 
   [[nodiscard]] Status while_open(const std::stop_token& stop,
                                   const std::function<Status(const std::stop_token&)>& call);
+  [[nodiscard]] Status learn_keys(Call& call, Duration prompt, const Interrupted& interrupted);
   // These three need the lock.
   [[nodiscard]] std::shared_ptr<Peer> peer_called(std::string_view name);
   [[nodiscard]] Result<Pages> admit(const Call& call);

@@ -1,6 +1,15 @@
 #include "mooncake/peer_records.hpp"
 
+#include <utility>
+
 namespace stile::mooncake {
+namespace {
+
+/// A write to a peer that has gone takes two seconds longer to fail than a question does. So only
+/// one that has only just answered, and is in steady use, is spared the question.
+constexpr std::chrono::milliseconds kLongestGapInStreak{100};
+
+}  // namespace
 
 Address PeerRecord::address() const {
   const std::lock_guard lock(mutex_);
@@ -27,6 +36,18 @@ void PeerRecord::keep_copy(std::shared_ptr<const TableCopy> copy) {
 void PeerRecord::drop_copy_unless_used_after(Instant moment) {
   const std::lock_guard lock(mutex_);
   if (copy_used_at_ <= moment) copy_.reset();
+}
+
+void PeerRecord::note_outcome(bool is_success) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = Instant::clock::now();
+  if (now - std::exchange(noted_at_, now) > kLongestGapInStreak) streak_ = 0;
+  streak_ = is_success ? streak_ + 1 : 0;
+}
+
+bool PeerRecord::has_streak(unsigned length) const {
+  const std::lock_guard lock(mutex_);
+  return !is_lost && streak_ > length && Instant::clock::now() - noted_at_ <= kLongestGapInStreak;
 }
 
 std::shared_ptr<PeerRecord> PeerRecords::of(std::uint64_t incarnation, Transfers& transfers) {

@@ -25,6 +25,11 @@ class PeerRecord {
   void keep_copy(std::shared_ptr<const TableCopy> copy);
   void drop_copy_unless_used_after(Instant moment);
 
+  void note_outcome(bool is_success);
+  /// Whether more than so many questions and transfers have succeeded, one soon after another, and
+  /// the last just now.
+  [[nodiscard]] bool has_streak(unsigned length) const;
+
   /// It has been seen to fall silent or go, and has answered no question since.
   std::atomic<bool> is_lost{false};
 
@@ -33,6 +38,8 @@ class PeerRecord {
   Address address_;
   std::shared_ptr<const TableCopy> copy_;
   Instant copy_used_at_;
+  std::uint64_t streak_ = 0;
+  Instant noted_at_;
 };
 
 class PeerRecords {

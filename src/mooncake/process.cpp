@@ -16,9 +16,6 @@ constexpr auto kMostDoubt = 500ms;
 /// At a peer with no raw clock. Less would fail first contacts, whose lookups take time.
 constexpr auto kMostSlewedDoubt = 100ms;
 constexpr std::size_t kFirstReadBytes = 128 * kRowBytes;
-/// A write to a peer that has gone takes two seconds longer to fail than a question does. So only
-/// one that has only just answered, and is in steady use, is spared the question.
-constexpr auto kLongestGapInStreak = 100ms;
 /// Beside a longer transfer, the question's time does not count.
 constexpr std::uint64_t kMostGuessedBytes = 4 << 20;
 
@@ -108,12 +105,8 @@ Steps<Result<Binding>> Process::bind(SharedQuestion question, const Intent& inte
 // A copy from before the call has no later registration. Of several buffers one might have gone,
 // and then nothing must be sent. A standing has to be asked for each time.
 std::optional<Binding> Process::guess(const Intent& intent) {
-  if (found.standing || intent.awaited_probe || record->is_lost) return std::nullopt;
-  {
-    const std::lock_guard lock(mutex_);
-    if (streak_ < transport_.tuning.streak || steady_now() - succeeded_at_ > kLongestGapInStreak)
-      return std::nullopt;
-  }
+  if (found.standing || intent.awaited_probe || !record->has_streak(transport_.tuning.streak))
+    return std::nullopt;
   std::uint64_t room_bytes = kMostGuessedBytes;
   for (const std::uint64_t size_bytes : intent.spans.sizes_bytes) {
     if (__builtin_sub_overflow(room_bytes, size_bytes, &room_bytes)) return std::nullopt;
@@ -122,15 +115,7 @@ std::optional<Binding> Process::guess(const Intent& intent) {
   if (!copy || copy->read_at > intent.began_at) return std::nullopt;
   auto there = copy->buffers().remote(intent.spans.remote, intent.spans.sizes_bytes);
   if (!there || there->buffers.size() != 1) return std::nullopt;
-  return Binding{record, std::move(there->pages)};
-}
-
-void Process::note_outcome(bool is_success) {
-  const std::lock_guard lock(mutex_);
-  const Instant now = steady_now();
-  if (!is_success || now - succeeded_at_ > kLongestGapInStreak) streak_ = 0;
-  if (streak_ < transport_.tuning.streak) ++streak_;
-  succeeded_at_ = is_success ? now : Instant();
+  return Binding{record, std::move(there->pages), {}, /*is_guess=*/true};
 }
 
 Steps<Result<SharedQuestion>> Process::read(RegionKey key, std::uint64_t offset,

@@ -51,8 +51,6 @@ class Process {
   /// The keys from the last copy of its table, for a short transfer in a streak of them. That is
   /// right if its one buffer is still registered, and otherwise the peer refuses it with bad_key.
   [[nodiscard]] std::optional<Binding> guess(const Intent& intent);
-  /// Of a transfer that its caller has waited for.
-  void note_outcome(bool is_success);
 
   const Found found;
   const Instant found_at;
@@ -70,8 +68,6 @@ class Process {
   Transport& transport_;
   mutable std::mutex mutex_;
   std::optional<PeerClock> clock_;
-  unsigned streak_ = 0;
-  Instant succeeded_at_;
 };
 
 }  // namespace stile::mooncake

@@ -21,10 +21,13 @@ class Request {
 
   explicit Request(Kind its_kind) : kind(its_kind) {}
 
-  /// Does nothing if it has been given up. If `issue` throws, it is as it was.
-  void start(std::shared_ptr<PeerRecord> peer,
+  /// Does nothing if it has been given up. If `issue` throws, it is as it was. On a guess it stays
+  /// pending until that has ended, and after that too if the peer has refused the key.
+  void start(std::shared_ptr<PeerRecord> peer, bool is_guess,
              const std::function<Result<Transfer>(const Address&)>& issue);
-  /// Ends it, unless it has started.
+  /// Waits for its guess, if it has one. False if the time ran out first.
+  [[nodiscard]] bool wait_for_guess(Duration timeout);
+  /// Ends it, unless it has started. A guess then counts as its start.
   void give_up(Error error);
   /// As Transfer's, whether it has started or not.
   void cancel();
@@ -49,6 +52,7 @@ class Request {
   Birth birth_;
   mutable std::mutex mutex_;
   std::shared_ptr<PeerRecord> peer_;
+  std::optional<Transfer> guess_;
   Doorbell decided_;  // It rings once, after one of these is set for good.
   std::optional<Transfer> transfer_;
   std::optional<Error> failure_;

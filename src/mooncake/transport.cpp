@@ -87,7 +87,7 @@ void Transport::issue(Request& request, Binding binding, Pages local, TransferOp
                ? transfers_.push(peer, std::move(local), std::move(binding.remote), options)
                : transfers_.pull(peer, std::move(binding.remote), std::move(local), options);
   };
-  request.start(std::move(binding.peer), std::cref(send));
+  request.start(std::move(binding.peer), binding.is_guess, std::cref(send));
 }
 
 }  // namespace stile::mooncake

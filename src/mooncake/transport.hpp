@@ -47,6 +47,7 @@ struct Binding {
   std::shared_ptr<PeerRecord> peer;
   Pages remote;
   std::optional<Transfer> opening{};  ///< The question that has brought its ticket.
+  bool is_guess = false;              ///< See Process::guess().
 };
 
 /// What every call gives once the engine has been closed.

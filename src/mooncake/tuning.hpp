@@ -25,8 +25,8 @@ struct Tuning {
   /// A managed buffer's address is not used again until so many others, or bytes, are freed.
   std::size_t most_resting = 1 << 16;
   std::size_t most_resting_bytes = std::size_t{16} << 30;
-  /// After so many transfers in quick succession, a short one is sent with no question before it.
-  unsigned streak = 16;
+  /// After so many answers in quick succession, a short transfer has no question before it.
+  unsigned streak = 32;
   /// See fresh_port.hpp. Empty for the user's own.
   std::string ports_file;
 

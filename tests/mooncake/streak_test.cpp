@@ -57,7 +57,40 @@ TEST_F(MooncakeStreak, AWrongGuessStillReachesARegistrationFromBeforeTheCallAndN
   });
 }
 
-TEST_F(MooncakeStreak, ButNeverOneFromAfterIt) {
+TEST_F(MooncakeStreak, SoDoesOneThatWasSubmittedThoughNobodyAsks) {
+  std::size_t turns = 0;
+  play_until_a_guess_is_refused([&] {
+    receiver.shut();
+    receiver.open();
+    const auto turn = static_cast<char>(++turns % 100);
+    sender.fill(0, turn);
+    const SharedRequest request = sender.submit(receiver, 0, kPatience);
+    for (const Instant give_up_at = after(kPatience); request->is_running();) {
+      ASSERT_LT(steady_now(), give_up_at);
+      std::this_thread::sleep_for(1ms);
+    }
+    EXPECT_FALSE(request->error());
+    EXPECT_TRUE(receiver.has(0, turn));
+  });
+}
+
+TEST_F(MooncakeStreak, AGuessThatIsAbandonedHasEndedOnlyOnceItLeavesItsBufferAlone) {
+  receiver.fill(0, 'x');
+  warm_up();
+  ASSERT_TRUE(sender.node->inject({.direction = FaultDirection::received}));
+  const std::shared_ptr<Call> call = sender.begin(receiver, 0, false);
+  const SharedRequest request = call->request();
+  ASSERT_TRUE(
+      sender.engine.prepare(*call, 0s).and_then([&] { return sender.engine.submit(call); }));
+  request->abandon();
+  ASSERT_TRUE(request->wait(kPatience));
+  EXPECT_TRUE(request->error());
+  sender.node->clear_faults();
+  EXPECT_TRUE(sender.engine.carry(sender.begin(receiver, 1, false)));
+  EXPECT_TRUE(sender.has(0, 0));
+}
+
+TEST_F(MooncakeStreak, AWrongGuessNeverReachesARegistrationFromAfterTheCall) {
   sender.fill(0, 'x');
   play_until_a_guess_is_refused([&] {
     const Instant began_at = steady_now();
