@@ -41,3 +41,5 @@ call the engine, between any two steps of Python code, and a repeat happened onl
 | Our buffers and table | `core/mooncake/buffers.cpp` | Each change is one call that runs no Python code |
 | Issuing, resets and repeats, for each process | `Transfers`: see [the engine on transfers](the-engine-on-transfers.md) | Its own thread drives it, and never takes the GIL. Callers only wait |
 | From a name to a process and its keys | `stile/mooncake/_peer.py`, `_process.py` | They have no lock, and replace what they know in one assignment |
+
+All of it has since [moved to C++](the-mooncake-engine-in-cpp.md).

@@ -12,5 +12,5 @@
 
 **Cost.** If all hang, a transfer during an exit waits half a second for each. Those in the next two seconds do not wait.
 
-**Test.** `test_during_an_exit_a_slow_member_of_etcd_is_heard_however_many_there_are` in
+**Test.** `test_with_no_thread_to_be_had_a_slow_member_of_etcd_is_heard_however_many_there_are` in
 bindings/python/tests/mooncake_timed_test.py, which fails without the fix.

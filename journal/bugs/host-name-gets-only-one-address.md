@@ -1,6 +1,6 @@
 # A host name meant its IPv4 address, even where that had no route
 
-**Status:** fixed in part: not for Mooncake's peers, if both families have routes.
+**Status:** fixed.
 
 **Found by** an independent model that tried failures that others have reported.
 
@@ -16,7 +16,7 @@ To try each in turn would report a dead host after four seconds. To take the fir
 
 **Cost.** A node that is only on IPv6 is found after two seconds. A dead host with both is reported 50 ms later.
 
-**What is left.** Mooncake's engine turns the name into one address before it calls `resolve`, since it puts that address in place of the one that a peer on wildcards has guessed. `resolve` does not say which family answered, so this needs an addition to the API. It was not tried.
+**Mooncake's engine** must know which address answered, since it puts that in place of the one that a peer on wildcards has guessed. So it tries the two in turn. A first contact with a dead host that has both takes four seconds.
 
 **Test.** `test_a_name_means_an_address_that_has_a_route` and the next two in bindings/python/tests/host_names_test.py.
-`…_reaches_an_engine_on_ipv6` in bindings/python/tests/known_issues_test.py shows what is left.
+`…_reaches_an_engine_on_ipv6` there is Mooncake's.

@@ -14,5 +14,5 @@ then made on its caller's thread. The thread that tends dropped endpoints is sta
 
 **Cost.** During an exit, a probe, or a transfer to a peer that has fallen silent, can wait out an etcd that hangs. [Other transfers](exit-handler-waits-for-etcd-each-transfer.md) do not.
 
-**Test.** `test_no_thread_of_a_daemons_probes_is_yet_to_begin_as_the_interpreter_ends` in bindings/python/tests/mooncake_test.py,
+**Test.** `test_no_thread_of_a_daemons_probes_is_left_as_the_interpreter_ends` in bindings/python/tests/mooncake_test.py,
 which fails without the fix.

@@ -10,4 +10,4 @@
 
 **Fix.** A search fails with `PeerRestarted` unless both are of one process.
 
-**Test.** bindings/python/tests/mooncake_search_test.py.
+**Test.** `ARestartDuringASearchFailsItAndNotEveryLaterCall` in tests/mooncake/engine_test.cpp.

@@ -8,9 +8,12 @@ Call::Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std:
       serial_(serial),
       request_(std::make_shared<Request>(is_write ? Request::Kind::write : Request::Kind::read)),
       intent_{.is_write = is_write,
+              .ordered_at = steady_now(),
               .began_at = unslewed_time(transport.tuning),
               .known = peer_->process()} {
-  intent_.awaited_probe = intent_.known && intent_.known->awaits_probe;
+  if (!intent_.known) return;
+  intent_.awaited_probe = intent_.known->awaits_probe;
+  intent_.known_clock = intent_.known->clock();
 }
 
 bool Call::guess() {

@@ -68,7 +68,7 @@ Steps<Result<Process::Copy>> Process::read_table(SharedQuestion question) {
     if (!rows) co_return tl::unexpected(rows.error());
     if (!copy->add_rows(*(*rows)->answer(transport_.tuning))) break;
   }
-  copy->read_at = unslewed_time(transport_.tuning);
+  copy->read_at = steady_now();
   if (copy->rows() != 0) {
     const Result<SharedQuestion> times =
         co_await read(found.times.key, 0, copy->rows() * kTimeBytes);
@@ -94,8 +94,8 @@ Steps<Result<Binding>> Process::bind(SharedQuestion question, const Intent& inte
     there = copy->buffers().remote(spans.remote, spans.sizes_bytes);
     if (!there) co_return tl::unexpected(there.error());
   }
-  if (copy->read_at > intent.began_at) {
-    const Status is_older = co_await require_older(copy->newest_among(*there), intent.began_at);
+  if (copy->read_at >= intent.ordered_at) {
+    const Status is_older = co_await require_older(copy->newest_among(*there), intent);
     if (!is_older) co_return tl::unexpected(is_older.error());
   }
   Binding binding{record, std::move(there->pages), *question->request.transfer()};
@@ -112,7 +112,7 @@ std::optional<Binding> Process::guess(const Intent& intent) {
     if (__builtin_sub_overflow(room_bytes, size_bytes, &room_bytes)) return std::nullopt;
   }
   const Copy copy = transport_.kept_copy(*record);
-  if (!copy || copy->read_at > intent.began_at) return std::nullopt;
+  if (!copy || copy->read_at >= intent.ordered_at) return std::nullopt;
   auto there = copy->buffers().remote(intent.spans.remote, intent.spans.sizes_bytes);
   if (!there || there->buffers.size() != 1) return std::nullopt;
   return Binding{record, std::move(there->pages), {}, /*is_guess=*/true};
@@ -131,27 +131,33 @@ Steps<Result<SharedQuestion>> Process::read(RegionKey key, std::uint64_t offset,
 // It fails if any round trip shows that a buffer was registered after the call began. None can show
 // that of one that was registered sooner after the call than a message takes to get there. It might
 // as well have been registered just before, with the clocks set otherwise.
-Steps<Status> Process::require_older(Duration made_at, Duration began_at) {
-  PeerClock theirs = clock();
+Steps<Status> Process::require_older(Duration made_at, const Intent& intent) {
+  const Duration began_at = intent.began_at;
+  PeerClock theirs = *clock();
   for (int readings = 0; readings < kMoreReadings; ++readings) {
     if (made_at <= theirs.least_at(began_at) || made_at > theirs.most_at(began_at)) break;
     const SharedQuestion question = ask_edition();
     co_await until_done(question);
     if (const Result<Answer> heard = hear(*question); !heard)
       co_return tl::unexpected(heard.error());
-    theirs = clock();
+    theirs = *clock();
   }
   Duration latest = std::min(theirs.most_at(began_at), theirs.least_at(began_at) + kMostDoubt);
-  if (!found.has_raw_clock)
+  if (!found.has_raw_clock) {
     latest = std::min(latest, theirs.least_if_slewed_at(began_at) + kMostSlewedDoubt);
+  } else if (intent.known.get() == this && intent.known_clock) {
+    // This bound is the lower only if our clock has stood still since, as a paused virtual
+    // machine's may. That may have been after the call began.
+    latest = std::min(latest, intent.known_clock->most_at(began_at));
+  }
   if (made_at <= latest) co_return Status();
   co_return fail(Errc::not_found,
                  "that memory was registered after the call began, or may have been");
 }
 
-PeerClock Process::clock() const {
+std::optional<PeerClock> Process::clock() const {
   const std::lock_guard lock(mutex_);
-  return *clock_;
+  return clock_;
 }
 
 }  // namespace stile::mooncake

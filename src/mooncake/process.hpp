@@ -18,10 +18,12 @@ class Process;
 struct Intent {
   bool is_write = false;
   Spans spans{};
-  Duration began_at{};  ///< By unslewed_time().
+  Instant ordered_at{};  ///< When it began, to compare with TableCopy::read_at.
+  Duration began_at{};   ///< The same, by unslewed_time().
   // A probe that is made later does not speak for this call.
   std::shared_ptr<Process> known{};
   bool awaited_probe = false;
+  std::optional<PeerClock> known_clock{};
 };
 
 /// One that has had a name. Any thread may use it. It must outlast its procedures, as must what
@@ -41,6 +43,8 @@ class Process {
   [[nodiscard]] SharedQuestion ask_edition(bool for_write = false);
   /// Once that is done. It learns what it can of the peer's clock.
   [[nodiscard]] Result<Answer> hear(Question& question);
+  /// Nothing, until an answer has been heard.
+  [[nodiscard]] std::optional<PeerClock> clock() const;
 
   /// It has every buffer that was registered throughout the call. `question` must be done.
   Steps<Result<Copy>> read_table(SharedQuestion question);
@@ -61,9 +65,7 @@ class Process {
  private:
   /// Gives the question, which has been answered.
   Steps<Result<SharedQuestion>> read(RegionKey key, std::uint64_t offset, std::size_t size_bytes);
-  Steps<Status> require_older(Duration made_at, Duration began_at);
-  /// Once an answer has been heard.
-  [[nodiscard]] PeerClock clock() const;
+  Steps<Status> require_older(Duration made_at, const Intent& intent);
 
   Transport& transport_;
   mutable std::mutex mutex_;

@@ -69,7 +69,7 @@ class TableCopy {
   explicit TableCopy(std::uint64_t its_edition) : edition(its_edition) {}
 
   const std::uint64_t edition;  ///< As it was before the first row was read.
-  Duration read_at{};           ///< When the last was, by unslewed_time().
+  Instant read_at;              ///< When the last was.
 
   /// False if the table ends among them.
   bool add_rows(std::span<const std::byte> rows);

@@ -176,10 +176,6 @@ void bind_memory(py::module_& module) {
 void bind_values(py::module_& module) {
   module.def("normal_address",
              [](std::string_view text) { return must(Address::parse(text)).to_string(); });
-  module.def("resolve_socket", [](const std::string& text) {
-    const Unlocked unlocked;
-    return must(SocketAddress::resolve(text)).to_string();
-  });
   module.def("parse_handle", [](std::string_view text) {
     const RegionHandle handle = must(RegionHandle::parse(text));
     return std::tuple(static_cast<std::uint64_t>(handle.key), handle.size_bytes,

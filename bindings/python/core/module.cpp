@@ -185,9 +185,7 @@ py::str to_text(std::string_view bytes) {
 py::object to_exception(const std::optional<Error>& error) {
   if (!error) return py::none();
   const py::str message = to_text(error->message());
-  py::object made = made_by([&] { return PyObject_CallOneArg(class_of(*error), message.ptr()); });
-  if (error->was_silence()) made.attr("_was_silence") = true;
-  return made;
+  return made_by([&] { return PyObject_CallOneArg(class_of(*error), message.ptr()); });
 }
 
 }  // namespace stile::python

@@ -20,8 +20,6 @@ class Error(Exception):
     code: ClassVar[str] = ""
     """The error's name in the C++ API and in the documents, such as "peer_failed"."""
 
-    _was_silence = False  # As Error::was_silence() in C++.
-
     unreleased: Sequence[UnreleasedBlock] = ()
     """From `Outbox.flush(until="released")`: the blocks that it is about, the oldest first."""
 

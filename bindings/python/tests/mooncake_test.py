@@ -341,12 +341,16 @@ def with_boot_time(near, now):
     return near.standing_in(read_clock=lambda it: now() if it == time.CLOCK_BOOTTIME else read(it))
 
 
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="docs/internals/mooncake-engine.md")
-def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(watched, far):
+IS_OPEN = pytest.mark.xfail(strict=True, raises=StillOpen, reason="docs/internals/mooncake-engine.md")
+
+
+@pytest.mark.parametrize("peer_is", ["known", pytest.param("new", marks=IS_OPEN)])
+def test_a_sender_whose_clock_stands_still_never_takes_a_later_registration(watched, far, peer_is):
     """The clock is a stand-in for a paused virtual machine's: it moves only when it is read."""
     near = watched
-    assert near.write(far.register(), PAGE) == 0
-    margin_s = unknowable_s(near, far)
+    asker = near if peer_is == "known" else Near()
+    assert asker.write(far.register(), PAGE) == 0
+    margin_s = unknowable_s(asker, far)
     readings = itertools.count(time.clock_gettime(time.CLOCK_BOOTTIME), 1e-7)
 
     def register_again():
@@ -470,7 +474,8 @@ def test_threads_succeed_while_lanes_die_and_a_neighbours_buffer_comes_and_goes(
             assert near.write(far, SIZE - 2 * PAGE) == -1
             core.submit(stale)  # As if it had gone meanwhile.
             assert stale.transfer().wait(PATIENCE_S)
-            assert isinstance(stale.transfer().error(), stile.BadKey)
+            # The peer refuses its key. In a streak that was a guess, and it then looks for another.
+            assert isinstance(stale.transfer().error(), stile.BadKey | stile.NotFound)
             near.node.inject(Fault.KILL, lane=turn % 3, seconds=0)
             if turn == 30:
                 meddled.set()
