@@ -8,6 +8,7 @@ a cluster key, and each case's bytes are checked.
 
 import argparse
 import importlib
+import itertools
 import multiprocessing
 import os
 import secrets
@@ -69,7 +70,10 @@ def serve(module: str, pipe: Connection) -> None:
     engine, pool = start(module)
     pipe.send((f"127.0.0.1:{engine.get_rpc_port()}", pool.ctypes.data))
     while request := pipe.recv():
-        pipe.send(refill(pool) if request == "refill" else checksum(pool, *request))
+        if request == "refill":
+            refill(pool)
+            request = [], 0
+        pipe.send(checksum(pool, *request))
 
 
 def repeat(engine: Any, call: str, batch: tuple[Any, ...], seconds: float) -> list[float]:
@@ -78,7 +82,7 @@ def repeat(engine: Any, call: str, batch: tuple[Any, ...], seconds: float) -> li
         result = method(*batch)
         assert (engine.get_batch_transfer_status([result]) if "async" in call else result) == 0
         times.append(time.perf_counter())
-    return np.diff(times).tolist()
+    return [end - began for began, end in itertools.pairwise(times)]
 
 
 def main() -> None:

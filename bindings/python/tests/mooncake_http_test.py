@@ -102,7 +102,7 @@ def test_the_scheme_may_be_given_apart(server) -> None:
     assert KEY in server.entries
 
 
-def test_neither_a_living_holder_nor_a_paused_one_loses_its_name(server, near, spawn, caplog) -> None:
+def test_neither_a_living_holder_nor_a_paused_one_is_succeeded(server, near, spawn, caplog) -> None:
     far = holder(spawn, server)
     assert initialize(server.url) == -1 and f"has the name {NAME}" in caplog.text
     far.process.freeze()
@@ -126,7 +126,7 @@ def test_of_two_that_claim_a_name_at_once_the_second_fails(server, caplog) -> No
     assert server.entries == {KEY: b"the first's"}
 
 
-def test_known_peers_need_no_server_and_return_to_one_that_has_restarted(server, near, spawn) -> None:
+def test_known_peers_need_no_server_and_return_to_one_that_restarts(server, near, spawn) -> None:
     far = holder(spawn, server)
     assert near.write(far) == 0
     with server.lock:
