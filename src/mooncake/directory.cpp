@@ -138,9 +138,9 @@ Result<std::unique_ptr<Directory>> open_etcd(std::string_view members, const Tun
     config.endpoints.push_back(std::string(scheme) +
                                socket.with_port(socket.port != 0 ? socket.port : kEtcdPort));
   }
-  return Registry::open(config).map([&](Registry registry) -> std::unique_ptr<Directory> {
-    return std::make_unique<Etcd>(std::move(registry), *lease, is_remote);
-  });
+  Result<Registry> registry = Registry::open(config);
+  if (!registry) return tl::unexpected(registry.error());
+  return std::make_unique<Etcd>(std::move(*registry), *lease, is_remote);
 }
 
 }  // namespace

@@ -68,6 +68,7 @@ class [[nodiscard]] Steps {
     void return_value(T result) { value.emplace(std::move(result)); }
     void unhandled_exception() { thrown = std::current_exception(); }
     std::suspend_always yield_value(const Pause& pause) {
+      // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): it does not see a promise being made.
       *progress = {Handle::from_promise(*this), pause};
       return {};
     }
