@@ -125,7 +125,8 @@ def test_descriptors_travel_without_being_unpickled(ranks):
     data = agent.get_serialized_descs(descs)
     for copy in (agent.deserialize_descs(data), pickle.loads(pickle.dumps(descs))):
         assert (type(copy), copy.getType(), list(copy)) == (nixl.nixlXferDList, "VRAM", pages)
-    for bad in (b"", data[:7], data[:-24], data[:50] + b"?" + data[51:], pickle.dumps(print)):
+    damaged = data[:50] + bytes([data[50] ^ 1]) + data[51:]
+    for bad in (b"", data[:7], data[:-24], damaged, pickle.dumps(print)):
         with pytest.raises(nixl.nixlMismatchError):
             agent.deserialize_descs(bad)
 
