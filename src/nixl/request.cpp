@@ -51,6 +51,7 @@ Status Request::post(Backend& backend, std::optional<std::string_view> message) 
   seen_running_at_ = times_.posted = Clock::now();
   dead_peers_ = backend.dead_peers();
   deadline_ = backend.deadline();
+  was_cancelled_ = false;
   if (!*last_ && last_->error().code() == Errc::peer_failed) return {};
   return last_->map([](const Posting&) {});
 }
@@ -72,7 +73,7 @@ Result<bool> Request::check() {
   *(*last_)->heard = true;
   if (times_.ended < times_.posted) {
     times_.ended = Clock::now();
-    if (*outcome && dead_peers_ && size_bytes() > 0) dead_peers_->forget(*plan_->peer);
+    if (*outcome && size_bytes() > 0) dead_peers_->forget(*plan_->peer);
     if (!*outcome && outcome->error().code() == Errc::peer_failed) note_silence(times_.ended);
   }
   return outcome->map([] { return true; });
@@ -82,7 +83,7 @@ Result<bool> Request::check() {
 // of the peer now.
 void Request::note_silence(Clock::time_point now) const {
   constexpr std::chrono::seconds kPromptly{1};
-  if (!dead_peers_ || now - seen_running_at_ > kPromptly) return;
+  if (was_cancelled_ || now - seen_running_at_ > kPromptly) return;
   if (now - times_.started < deadline_ - kPromptly) return;
   try {
     dead_peers_->add(*plan_->peer);
@@ -109,7 +110,7 @@ Request::Times Request::times() const {
 
 std::optional<Posting> Request::take_back() {
   const std::lock_guard lock(mutex_);
-  dead_peers_.reset();
+  was_cancelled_ = true;
   return last_ && *last_ ? std::optional(**last_) : std::nullopt;
 }
 

@@ -75,7 +75,8 @@ class Request {
   mutable std::mutex mutex_;
   std::optional<Result<Posting>> last_;
   Times times_;
-  std::shared_ptr<DeadPeers> dead_peers_;  // Unless the post has been cancelled.
+  std::shared_ptr<DeadPeers> dead_peers_;  // From the first post on.
+  bool was_cancelled_ = false;
   std::chrono::nanoseconds deadline_{};
   Clock::time_point seen_running_at_;
 };
