@@ -1,6 +1,7 @@
 # Each folder here is one GoogleTest executable, unless it has a CMakeLists.txt of its own.
 
 # Their nodes keep payload on the lanes (support/lanes_only.cpp). These suites of promises run again with movers.
+# The sanitizers have same_host/ for that.
 set(faults_with_movers *Fence.* *Release.* *ReleaseUnder.* *ExactlyOnce.* *LateWrite.* *Reset.* *Pages.*)
 set(node_with_movers Regions.* Grants.* *GrantsUnderFaults.* Cancellation.* Fork.* Lifetime.* LostMemory.*
   *Restart.* *Sizes.* LargeRequests.* TicketedWrites.* *TicketsUnderFaults.*)
@@ -30,7 +31,7 @@ function(stile_test name)
     PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 2)
   gtest_discover_tests(${name}_tests ${discovery} TEST_FILTER "*RateTimed.*"
     PROPERTIES TIMEOUT 180 LABELS timed PROCESSORS 4)
-  if(DEFINED ${name}_with_movers)
+  if(DEFINED ${name}_with_movers AND NOT STILE_SANITIZE)
     list(JOIN ${name}_with_movers ":" filter)
     gtest_discover_tests(${name}_tests TEST_PREFIX ${name}.movers. TEST_FILTER ${filter}
       DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES

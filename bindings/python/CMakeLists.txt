@@ -79,7 +79,7 @@ if(STILE_BUILD_TESTS)
         set_tests_properties(${entry} PROPERTIES LABELS timed PROCESSORS 2)
       endif()
     endforeach()
-    if(name MATCHES "\\.(transfers|inbox|grants|nixl|buffers|manual|cuda|mooncake_reuse)$")
+    if(name MATCHES "\\.(transfers|inbox|grants|nixl|buffers|manual|cuda|mooncake_reuse)$" AND NOT STILE_SANITIZE)
       add_test(NAME ${name}.movers
         COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
       set_tests_properties(${name}.movers PROPERTIES

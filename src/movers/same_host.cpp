@@ -113,8 +113,8 @@ class SameHostMover::Batch {
     [[nodiscard]] bool is_full() const { return count == kMostSlices; }
     void add(std::byte* start, std::size_t size) {
       iovec* const last = count > 0 ? &all.at(count - 1) : nullptr;
-      const auto address = [](void* pointer) { return std::bit_cast<std::uintptr_t>(pointer); };
-      if (last != nullptr && address(last->iov_base) + last->iov_len == address(start)) {
+      if (last != nullptr && reinterpret_cast<std::uintptr_t>(last->iov_base) + last->iov_len ==
+                                 reinterpret_cast<std::uintptr_t>(start)) {
         last->iov_len += size;
       } else {
         all.at(count++) = {start, size};

@@ -44,7 +44,9 @@ add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
 # Its time has yet to be judged on eight quiet cores.
-add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host --untimed)
+if(NOT STILE_SANITIZE)
+  add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host --untimed)
+endif()
 
 # It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
 if(NOT STILE_SANITIZE MATCHES thread)

@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::byte kReused{0};
 
-struct Lending : testing::Test {
-  Lending() { join_movers(origin, endpoint, region.handle().at(0)); }
+struct Joined {
+  Joined() { join_movers(origin, endpoint, region.handle().at(0)); }
 
   std::vector<std::byte> memory = pattern(kBlockBytes, 1);
   std::vector<std::byte> into = pattern(kPieceBytes, 2);
@@ -17,6 +17,8 @@ struct Lending : testing::Test {
   Region region = must(target.register_region(memory));
   Endpoint endpoint = origin.connect(target.address());
 };
+
+struct Lending : testing::Test, Joined {};
 
 // The loan cannot be confirmed meanwhile, since the handler has its connection and its session.
 TEST_F(Lending, AHandlerRevokesWhatItsOwnConnectionHasJustLent) {
@@ -75,24 +77,24 @@ TEST_F(LendingWhatHasGone, RefusesAPut) {
   EXPECT_EQ(error(), Errc::out_of_bounds);
 }
 
-TEST_F(Lending, NothingLandsAndNothingIsReadOnceARevocationUnderFireHasReturned) {
+// Each round has new nodes, since a lane that keeps losing its mover soon keeps to bytes.
+TEST(ARevocationUnderFire, LeavesNothingToLandOrToBeRead) {
   const std::vector<std::byte> source = pattern(kBlockBytes / 2, 3);
   std::vector<std::byte> back = pattern(kBlockBytes / 2, 4);
-  for (std::uint64_t round = 0; round < 100; ++round) {
-    fill_pattern(memory, round);
-    join_movers(origin, endpoint, region.handle().at(0));
-    Region doomed = must(target.register_region(memory));
-    const std::uint64_t before = counters_of(target).applied_bytes;
+  for (int round = 0; round < 40; ++round) {
+    Joined nodes;
+    const RegionHandle handle = nodes.region.handle();
+    const std::uint64_t before = counters_of(nodes.target).applied_bytes;
     for (int times = 0; times < 4; ++times) {
-      std::ignore = endpoint.put(source, doomed.handle().at(0));
-      std::ignore = endpoint.get(back, doomed.handle().at(source.size()));
+      must(nodes.endpoint.put(source, handle.at(0)));
+      must(nodes.endpoint.get(back, handle.at(source.size())));
     }
-    await("some has landed", [&] { return counters_of(target).applied_bytes > before; });
-    must(doomed.revoke());
-    std::ranges::fill(memory, kReused);
-    must(endpoint.reset(Tag{1}));
-    ASSERT_EQ(next_completion(origin.completions()).code, Errc::ok);
-    ASSERT_TRUE(untouched(memory));
+    await("some has landed", [&] { return counters_of(nodes.target).applied_bytes > before; });
+    must(nodes.region.revoke());
+    std::ranges::fill(nodes.memory, kReused);
+    must(nodes.endpoint.reset(Tag{1}));
+    ASSERT_EQ(next_completion(nodes.origin.completions()).code, Errc::ok);
+    ASSERT_TRUE(untouched(nodes.memory));
     ASSERT_EQ(std::ranges::count(back, kReused), 0);
   }
 }
