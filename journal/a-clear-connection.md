@@ -33,8 +33,10 @@ There the longest gap with no cut was 4.1 ms at the median, so most of what is l
 | **`--streams 4`** | **2.9, 3.8, 2.8** | **4.4** | 6,120, 5,485, 5,570 |
 
 That sandbox keeps its memory, so staging is cheap there, and the old pause was far below 32 ms. No run sent a byte twice before its cut.
+Nor did twelve nodes on four busy cores with no fault, before or after, in three runs of 2.7 GiB each.
 
-**Cost.** The default width goes from 12 connections to 15, since the three own connections' threads are then spare. A set number has one fewer on each lane for a fenced train; any loss by that is within the noise.
+**Cost.** The default width goes from 12 connections to 15, since the three own connections' threads are then spare. A set number has one fewer on each lane for a fenced train; on quiet cores any loss by that is within the noise.
+With `--streams 4` on four cores that were also running a linter, two runs did 603 and 525 blocks a second, against 720 and 668 before. That was not traced, and the default opens no streams there.
 
 **The roofline** is about 3 ms: 1 ms before a probe, 0.7 ms for its answer, up to a tick of 1 ms to ask a sibling again, and the copy of one share.
 
@@ -44,6 +46,7 @@ That sandbox keeps its memory, so staging is cheap there, and the old pause was 
 - **Judging a lane by its probe alone.** In the simulator a probe waited behind its own lane's puts in the link's queue, a sibling's did not, and a sound lane lost three streams. Deliveries by its streams now excuse it.
 - **Sending a dead stream's work by its own lane's connection,** which had not been judged yet. The lane now counts as tried.
 - **The cap, with nothing else,** had a starved target's fallback dialled, as [it did before](through-the-fence.md#what-a-stall-costs). Capping only while some own connection was idle did not cure that. The dialer now waits longer while a set number of streams is starved.
+- **A planted bug for the one verdict** was not caught by 100 seeds of the simulator's `cut` weather, where streams that are judged one by one still meet the 5 ms. Only the benchmark shows its gain.
 - **A flag on the wire** to tell the target not to stage was not needed: it can see that two own connections are not parked. An older origin's retransmission may then wait for 20 ms in place of 1.
 
 ## The fence
