@@ -82,7 +82,9 @@ Commit 9dcd0218, over the code before it:
 | `pair --depth 1` | **1.106 ±0.076** | **rate 0.926 ±0.056** |
 
 The last row is a loss: lone blocks that follow each other looked like a train, and [they do better on groups of cores](a-lone-block.md).
-So a thread now takes an idle core only while its node has blocks queued. A trace of system calls shows no claim at depth 1, and claims at both ends of a train. **That last change has not been timed on 32 cores.**
+So a thread now takes an idle core only while its node has blocks queued. A trace of system calls shows no claim at depth 1, and claims at both ends of a train.
+The wait of 100 ms was also narrowed, to targets whose puts wait at fences. A single call of many pages has no fences, and [gains a lot from streams](streams-by-load.md) within its 14 ms.
+**These two changes have not been timed on 32 cores.**
 
 ## The targets are missed
 

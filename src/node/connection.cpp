@@ -32,6 +32,7 @@ Task::Next Connection::run(std::uint32_t events) {
               .move = turn.move,
               .extra = turn.extra,
               .train = turn.train,
+              .fenced = turn.fenced,
               .in_handshake = turn.in_handshake,
               .batch = turn.bytes >= kBatchBytes,
               .bulk_bytes = turn.bulk_bytes};

@@ -37,6 +37,7 @@ class Connection : public Task {
     Move move = Move::stay;
     bool extra = false;
     bool train = false;
+    bool fenced = false;
     bool in_handshake = false;
     std::size_t bulk_bytes = 0;
   };

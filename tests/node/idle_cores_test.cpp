@@ -71,12 +71,15 @@ TEST_F(MadeUpMachine, AHalfBusyCoreIsNotIdleButItsTimeIsSpare) {
   EXPECT_EQ(spare.count(now_), 4U);
 }
 
-TEST_F(MadeUpMachine, ANodeWidensOnlyForTrainsThatLastAndAnIdleOneDoesNotObject) {
+TEST_F(MadeUpMachine, AFencedTrainMustLastBeforeItWidensAndAnIdleNodeDoesNotObject) {
   SpareCores spare(cores("0-15"), now_, root_.path());
   for (int train = 0; train < 2; ++train) {
     pass(1s, machine_);
     EXPECT_EQ(spare.count(now_), SpareCores::kUnknown);
+    spare.look(now_);
+    EXPECT_EQ(spare.count(now_), 8U);
     work(spare, 80ms, machine_);
+    spare.note_fence(now_);
     EXPECT_EQ(spare.count(now_), 0U);
     work(spare, 20ms, machine_);
     EXPECT_EQ(spare.count(now_), 8U);

@@ -112,7 +112,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   }
   // Not at its hello, or streams that bring nothing would start threads, which stay.
   if (turn.bulk_bytes > 0 && std::exchange(wants_a_thread_, false)) turn.move = Move::out;
-  turn.train = parked_until_ != kNever;
+  turn.train = turn.fenced = parked_until_ != kNever;
   // A channel that is not reading would never find the end of its stream.
   const bool reading = got != Step::unwanted;
   const bool hung_up = (events & (EPOLLHUP | EPOLLRDHUP | EPOLLERR)) != 0;

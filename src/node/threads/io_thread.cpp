@@ -294,6 +294,7 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
     scheduler_.wide_at_ = worked_at_;
   if (next.train && worked_at_ - scheduler_.train_at_.load() >= kSurveyEvery)
     scheduler_.train_at_ = worked_at_;
+  if (next.fenced) scheduler_.spare_cores_->note_fence(worked_at_);
   figures->pinning.note_copy(next.bulk_bytes, worked_at_);
   if (next.finished) return finish(task);
   if (hand_over(task, wanted_place(task, next))) return;

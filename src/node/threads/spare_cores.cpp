@@ -23,23 +23,26 @@ std::optional<os::Cores> SpareCores::look(Instant now) noexcept try {
   if (!lock) return std::nullopt;
   const Duration age = now - looked_at_.load();
   if (age < kLookEvery) return idle_;
-  if (age >= kStaleAfter) {
-    busy_since_ = now;
-    count_ = 0;
-  }
+  if (age >= kStaleAfter) busy_since_ = now;
   looked_at_ = now;
 
   const std::optional<os::IdleCores::Look> look = system_.since_last_look(now);
   idle_ = look ? look->idle : os::Cores();
-  if (now - busy_since_ >= kWorthWideningAfter)
-    count_ = look ? static_cast<unsigned>(look->spare / kCoresPerThread) : kUnknown;
+  count_ = look ? static_cast<unsigned>(look->spare / kCoresPerThread) : kUnknown;
   return idle_;
 } catch (const std::bad_alloc&) {
   return std::nullopt;
 }
 
+// Seldom written, since every thread reads it.
+void SpareCores::note_fence(Instant now) {
+  if (now >= fence_at_.load() + kLookEvery) fence_at_ = now;
+}
+
 unsigned SpareCores::count(Instant now) const {
-  return now < looked_at_.load() + kStaleAfter ? count_.load() : kUnknown;
+  if (now >= looked_at_.load() + kStaleAfter) return kUnknown;
+  const bool fenced = now < fence_at_.load() + kStaleAfter;
+  return fenced && now < busy_since_.load() + kWorthWideningAfter ? 0 : count_.load();
 }
 
 }  // namespace stile::node

@@ -56,8 +56,9 @@ class Task : public Queued {
     bool finished = false;
     bool again = false;  ///< There is more to do, after others have had a turn.
     Move move = Move::stay;
-    bool extra = false;  ///< It is an extra stream, so there were cores to spare when it opened.
-    bool train = false;  ///< Blocks are queued behind the one that it is working on.
+    bool extra = false;   ///< It is an extra stream, so there were cores to spare when it opened.
+    bool train = false;   ///< Blocks are queued behind the one that it is working on.
+    bool fenced = false;  ///< Its next put waits at a fence.
     /// It is part way through a handshake. If it is overdue too, the peer's next word goes to the
     /// front of that line, or in a crowd every handshake would be given up half done.
     bool in_handshake = false;
