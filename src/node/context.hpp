@@ -40,10 +40,6 @@ struct Context {
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
-  /// By STILE_ADMISSION=1. It keeps an overloaded link full of useful work, so turn it on if work
-  /// can outrun the links. It is off because a dead peer's held work can fail later than promise 6
-  /// allows (journal/admission-windows.md).
-  bool holds_work = false;
   std::size_t queue_depth = 0;
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 

@@ -4,8 +4,6 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <string_view>
 #include <vector>
 
 #include "memory/driver.hpp"
@@ -158,8 +156,6 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
   context.zero_copy = config.zero_copy;
-  const char* const admission = ::secure_getenv("STILE_ADMISSION");
-  context.holds_work = admission != nullptr && std::string_view(admission) == "1";
   context.queue_depth = config.queue_depth;
   context.incarnation =
       protocol::Incarnation{lanes::fingerprint(context.editions.common.pair->public_key())};

@@ -22,7 +22,6 @@ class ANodeWithAFullWindow : public testing::Test {
 
   // The late answers are dated ahead, so the limit outlasts any delay of the test's.
   void SetUp() override {
-    core->context->holds_work = true;
     using Of = protocol::Admission::Sample::Of;
     const Instant at = clock_now() + kPatience;
     admission().observe({Of::connect, Work::contact, {}, PeerKey{1}, 1ms}, at);

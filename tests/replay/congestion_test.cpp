@@ -1,8 +1,6 @@
 // Real processes behind links that are too small (journal/admission-windows.md).
 #include <unistd.h>
 
-#include <cstdlib>
-
 #include "replay/replay_fixture.hpp"
 
 namespace stile::bench::replay {
@@ -12,10 +10,6 @@ class CongestionRateTimed : public Replay {
  protected:
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "network namespaces need root";
-    ::setenv("STILE_ADMISSION", "1", 1);  // NOLINT(concurrency-mt-unsafe): it has no other thread.
-  }
-  void TearDown() override {
-    ::unsetenv("STILE_ADMISSION");  // NOLINT(concurrency-mt-unsafe)
   }
 
   json play(std::string_view scene) {

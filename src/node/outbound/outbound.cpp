@@ -255,7 +255,7 @@ bool Outbound::ingest(Instant now) {
     more |= resumed;
   }
   if (issued) {
-    if (!turn_ && context_->holds_work && origin_.has_work()) {
+    if (!turn_ && origin_.has_work()) {
       turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name(),
                                              peer_->search().deadline);
     }
