@@ -40,6 +40,7 @@ struct Context {
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
+  Dscp dscp;
   std::size_t queue_depth = 0;
   std::chrono::system_clock::time_point started_at = std::chrono::system_clock::now();
 

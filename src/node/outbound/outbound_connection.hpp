@@ -25,7 +25,8 @@ class OutboundConnection final : public Connection {
     const lanes::Socket& socket =
         static_cast<const OutboundConnection*>(channel.driver)->link_->stream().socket();
     const auto age = socket.unacknowledged_for();
-    return age ? protocol::TcpState{socket.round_trip(), *age} : protocol::TcpState{};
+    if (!age) return {};
+    return {socket.round_trip(), *age, socket.round_trip_deviation()};
   }
   /// Likewise, for one that is not.
   [[nodiscard]] static bool has_unread_handshake(const protocol::OriginChannel& channel) {
@@ -77,8 +78,9 @@ class OutboundConnection final : public Connection {
   bool blocked_ = false;
   std::atomic<bool> has_link_{false};  // For other threads.
   ShortBursts bursts_;
-  bool connecting_ = false;  // The protocol is to be told when TCP has connected.
-  bool sound_ = false;       // The protocol needs no read of it that finds nothing.
+  Priority marked_ = Priority::normal;  // Whose DSCP its packets have.
+  bool connecting_ = false;             // The protocol is to be told when TCP has connected.
+  bool sound_ = false;                  // The protocol needs no read of it that finds nothing.
 };
 
 }  // namespace stile::node
