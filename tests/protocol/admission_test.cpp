@@ -36,6 +36,13 @@ class ANode : public testing::Test {
     hear(4, 150ms, 3, work);
     ASSERT_TRUE(admission.is_limited(work));
   }
+  /// So many peers answer messages from behind a long queue that loses packets.
+  void jam(int peers = 8) {
+    hear(1, 1ms);
+    meet_a_queue(150ms);
+    for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1s, 1ms, now);
+    hear(peers, 150ms, peers, Work::message);
+  }
   Claim& ask(std::uint64_t peer, PeerKey machine = kCard) {
     admission.ask(claims.emplace_back(), Work::contact, {PeerKey{peer}, machine}, now);
     return claims.back();
@@ -44,7 +51,7 @@ class ANode : public testing::Test {
     return std::ranges::count(claims, State::placed, &Claim::state);
   }
   void set_demand(std::uint8_t each) {
-    for (const Work work : {Work::contact, Work::train})
+    for (const Work work : {Work::contact, Work::train, Work::message})
       admission.change_demand({work, demand}, {work, each});
     demand = each;
   }
@@ -191,6 +198,29 @@ TEST_F(ANode, GetsPastDeadPeersWhileLateAnswersKeepComing) {
 TEST_F(ANode, LimitsOnlyTheKindOfWorkThatIsLate) {
   overload(Work::train);
   EXPECT_FALSE(admission.is_limited(Work::contact));
+  EXPECT_FALSE(admission.is_limited(Work::message));
+}
+
+TEST_F(ANode, LimitsNoMessagesIfItsPeersAreFewEnoughToBeAsked) {
+  jam(7);
+  EXPECT_FALSE(admission.is_limited(Work::message));
+  jam(8);
+  EXPECT_TRUE(admission.is_limited(Work::message));
+}
+
+TEST_F(ANode, NorBehindAQueueThatLosesNothing) {
+  hear(1, 1ms);
+  meet_a_queue(300ms);
+  hear(12, 300ms, 12, Work::message);
+  EXPECT_FALSE(admission.is_limited(Work::message));
+}
+
+TEST_F(ANode, NorIfItIsItselfLateAndALaneHasFailed) {
+  hear(1, 1ms);
+  meet_a_queue(20ms);
+  for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1s, 1ms, now);
+  hear(12, 150ms, 12, Work::message);
+  EXPECT_FALSE(admission.is_limited(Work::message));
 }
 
 TEST_F(ANode, GivesMorePlacesForPromptAnswersAndFewerForLateOnes) {
@@ -311,6 +341,47 @@ TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceIfItIsConnectedAndSoFailsInTwoS
   send();
   drive(1990ms);
   EXPECT_EQ(rig.from.state().held, Held::no);
+  EXPECT_FALSE(rig.from.origin.failure());
+  drive(20ms);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceToFailInTwoSecondsOnceItsPeerHasHungUp) {
+  jam();
+  admission.ask(claims.emplace_back(), Work::message, {PeerKey{1}, kCard}, now);
+  rig.from.add(1);
+  send();
+  drive(1s);
+  ASSERT_EQ(rig.from.state().held, Held::by_own_node);
+  peer_lives = false;
+  for (unsigned lane = 0; lane < 3; ++lane) rig.from.kill(rig.from.lane(lane));
+  drive(1990ms);
+  EXPECT_FALSE(rig.from.origin.failure());
+  drive(20ms);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, SendsOneFlightOfMessagesInEachTurnOfAJam) {
+  jam();
+  rig.from.add(1);
+  send();
+  admission.ask(claims.emplace_back(), Work::message, {PeerKey{1}, kCard}, now);
+  rig.from.add(2);
+  send();
+  drive(100ms);
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1));
+  EXPECT_EQ(claims[0].state(), State::placed);
+  admission.leave(claims[0], now);
+  drive(10ms);
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1, 2));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, FailsInTwoSecondsIfAJammedLinkIsCut) {
+  jam();
+  peer_lives = false;
+  rig.from.add(1);
+  send();
+  drive(1990ms);
   EXPECT_FALSE(rig.from.origin.failure());
   drive(20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));

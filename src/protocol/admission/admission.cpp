@@ -17,6 +17,9 @@ constexpr std::size_t kSpareTurns = 3;
 /// Enough contacts to keep a thread busy while each waits for its peer.
 constexpr int kLeastForCores = 12;
 
+/// Fewer can all be asked several times a second, on any link that passes work at all.
+constexpr int kPeersInAJam = 8;
+
 // Other threads read these all the time, and their cache line should be left alone.
 template <typename T>
 void publish(std::atomic<T>& to, T value) {
@@ -79,6 +82,9 @@ void Admission::time_out(Applicant& applicant, Instant now, bool has_connected) 
   remove(applicant);
   if (!has_connected && !loses_dials(now) && now >= own.window.is_jammed_until())
     own.spare_turns += kSpareTurns;
+  // If nobody answers at all, the link is cut and not full, and each connected peer can be asked.
+  if (applicant.work_ == Work::message && now - own.answered_at >= own.window.timeout())
+    own.spare_turns = SIZE_MAX;
   own.window.handle_timeout(!own.line.empty(), now);
   serve(applicant.work_, nullptr, now);
 }
@@ -112,17 +118,25 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   if (!is_connect || *delay >= Window::kNoQueue)
     own.machines.note(sample.from.machine, *delay, now);
   if (is_connect && !own.window.is_late(*delay)) return *delay;
-  const bool is_busy = own.demand > Window::kLittleWork;
-  own.window.observe({sample.from.peer, sample.took, *delay, is_connect, is_busy, loses_dials(now)},
-                     !own.line.empty(), now);
+  if (!is_connect) own.answered_at = now;
+  Window::Answer answer{sample.from.peer, sample.took, *delay, is_connect};
+  answer.is_busy = own.demand > Window::kLittleWork;
+  answer.is_lossy = loses_dials(now);
+  if (sample.work == Work::message) {
+    dials_since_loss_ = std::min(dials_since_loss_ + 1, kDialsBetweenLosses);  // As a dial would.
+    if (!own.window.is_limited())
+      answer.is_busy = answer.is_lossy =
+          *delay >= Window::kNoQueue && shows_a_jam(answer.peer, now);
+  }
+  own.window.observe(answer, !own.line.empty(), now);
   serve(sample.work, nullptr, now);
   return *delay;
 }
 
-void Admission::observe_round_trip(PeerKey card, Duration took, Instant now) {
-  const std::lock_guard lock(mutex_);
-  const std::optional<Duration> delay = bases_.delay(card, took, now);
-  if (delay && *delay < Window::kNoQueue) queued_.shorten_to(std::max(took, kFabricGrace));
+// Holding a connected peer's work delays the finding of its silence, so it takes all the evidence.
+bool Admission::shows_a_jam(PeerKey late_peer, Instant now) {
+  return late_peers_.note(late_peer, now) >= kPeersInAJam && loses_dials(now) &&
+         queued_.median_round_trip() >= kOnset / 2;
 }
 
 // The queue may have gone only because endpoints are sparing, so they stay so for a while.
@@ -165,6 +179,7 @@ void Admission::note_loss(Instant now) {
 // smaller than their number would only starve first contacts. And one contact at a time leaves
 // cores idle, so only a queue in the network can ask for that.
 std::size_t Admission::places(Work work) const {
+  if (work == Work::message) return intake(work).window.size();
   const int least = work == Work::contact && !is_limited_by_a_queue(work) ? kLeastForCores : 0;
   return std::max<std::size_t>(intake(work).window.size(), std::max(established_.load(), least));
 }

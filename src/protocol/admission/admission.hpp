@@ -1,4 +1,4 @@
-// Which of a node's first contacts may be at work, while the node is overloaded.
+// Which of a node's endpoints may be at work, while the node is overloaded.
 //
 // Work that starts regardless makes answers late, late answers make retries, and retries make more
 // work. So each kind of work has a window of places, and a line for them. While a window has no
@@ -14,20 +14,22 @@
 
 #include "protocol/admission/base_delays.hpp"
 #include "protocol/admission/line.hpp"
+#include "protocol/admission/peer_count.hpp"
 #include "protocol/admission/queued_machines.hpp"
 #include "protocol/admission/window.hpp"
 
 namespace stile::protocol {
 
-/// The kinds of first contact. Apart, so that short work never waits for a train's place.
+/// Apart, so that short work never waits for a train's place, nor connected peers for strangers.
 enum class Work : std::uint8_t {
-  contact,  ///< Short work, a lookup or a reset.
-  train,
+  contact,  ///< A first contact with short work, a lookup or a reset.
+  train,    ///< One with bulk.
+  message,  ///< Short work of an established endpoint. Only a jammed link limits it.
 };
 
 /// What one endpoint adds to its node's load.
 struct Demand {
-  /// A first contact that waits, or is on its way to a peer that answers: one, or its blocks.
+  /// Work that waits, or is on its way to a peer that answers: one, or its blocks.
   Work work{};
   std::uint8_t amount = 0;
   /// It is at work beyond its first contact.
@@ -114,8 +116,6 @@ class Admission {
 
   /// Returns the answer's delay, or the whole round trip if that is not known.
   Duration observe(const Sample& sample, Instant now);
-  /// Of an established endpoint. It can only show that a queue has gone.
-  void observe_round_trip(PeerKey card, Duration took, Instant now);
   /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
   /// The kernel's `round_trip` is zero if it has none.
   void observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now);
@@ -139,6 +139,7 @@ class Admission {
     Window window;
     QueuedMachines machines;
     Line line;
+    Instant answered_at{};
     std::size_t placed = 0;
     std::size_t spare_turns = 0;  // So many more may start, beyond the window.
   };
@@ -154,6 +155,7 @@ class Admission {
     return now < lossy_until_ && sees_a_queue(now);
   }
   void note_loss(Instant now);
+  [[nodiscard]] bool shows_a_jam(PeerKey late_peer, Instant now);
   void remove(Applicant& applicant);
   [[nodiscard]] std::size_t places(Work work) const;
   void serve(Work work, const Applicant* asker, Instant now);
@@ -166,11 +168,12 @@ class Admission {
   static constexpr Duration kHarmful = 4 * kLapse;
 
   std::mutex mutex_;
-  std::array<Intake, 2> intakes_{Intake(kHarmful), Intake(kOnset)};  // By Work.
+  std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kOnset), Intake(kOnset)};  // By Work.
   std::atomic<int> established_{0};
   Witnesses queued_;  // Of any queue in the network.
   std::atomic<Instant> is_queued_until_{};
   QueuedMachines queued_machines_;
+  PeerCount late_peers_;  // In answering messages.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.

@@ -12,6 +12,8 @@ using Order = SharedDeadline::Member::Order;
 /// A contact has four steps, and each may take nearly a timeout.
 constexpr int kTimeoutsWithoutProgress = 4;
 constexpr int kMostRetries = 2;
+/// Time for TCP to retransmit three times, behind a queue that doubles its timeout.
+constexpr Duration kGraceInAJam = 3s;
 /// A first contact covers at most so many pieces, which is two blocks with their adds.
 constexpr std::uint64_t kContactPieces = 66;
 /// A train counts for its blocks, but no single one makes a node busy.
@@ -45,17 +47,23 @@ Duration Turn::grace(Instant now) const {
   if (phase_ == Phase::placed &&
       (admission_.is_limited_by_a_queue(kind_) || admission_.is_full(kind_)))
     return admission_.timeout(kind_);
+  // TCP will retransmit, and dials would only join the jam.
+  if (kind_ == Work::message && admission_.is_limited(kind_) &&
+      admission_.is_behind_a_queue(kind_, to_.machine, now - kLastChance, now))
+    return kGraceInAJam;
   return admission_.grace(to_.machine, now);
 }
 
 bool Turn::advance(Instant now) {
   if (follow_kind(now)) return ask(now);
+  if (kind_ == Work::message && (phase_ != Phase::held || must_move_on()))
+    return pace_messages(now);
   switch (phase_) {
     case Phase::held:
       if (state() == State::placed) return start(Phase::placed, now);
       if (deadline_.order() == Order::ask) {
         admission_.leave(*this, now);
-        return start(Phase::free, now);
+        return start(without_a_place(), now);
       }
       deadline_.begin_hold(now);  // Anew, after a reset.
       return false;
@@ -69,7 +77,32 @@ bool Turn::advance(Instant now) {
     case Phase::established:
       break;
   }
+  return origin_.release();
+}
+
+// What is issued while a flight is under way leaves with the next, so fewer packets carry more.
+bool Turn::pace_messages(Instant now) {
+  if (must_move_on()) {
+    admission_.leave(*this, now);
+    return origin_.is_connected() ? ask(now) : start(Phase::established, now);
+  }
+  if (phase_ == Phase::placed) watch_place(now);
+  look_for_loss(now);
+  if (!admission_.is_limited(kind_)) return origin_.release();
+  // What has left cannot go back into the line, as a contact does. But it has as many tries.
+  if (retries_ < kMostRetries && origin_.is_waiting() && dials_ != Dials::are_refused &&
+      now >= origin_.fails_at() - kLastChance &&
+      admission_.is_behind_a_queue(kind_, to_.machine, now - kLastChance, now)) {
+    ++retries_;
+    origin_.handle_siblings_proof(now);
+  }
+  if (origin_.unsent() > origin_.floor()) origin_.hold();
   return false;
+}
+
+void Turn::establish(Instant now) {
+  if (kind_ == Work::contact) kind_ = Work::message;
+  enter(Phase::established, now);
 }
 
 // True if it has to ask for a place. A block may be issued in several calls, and so begin as
@@ -82,13 +115,14 @@ bool Turn::follow_kind(Instant now) {
                                   (is_making_contact() && now - origin_.moved_at() < kLapse));
   admission_.leave(*this, now);
   kind_ = origin_.has_bulk() ? Work::train : Work::contact;
-  if (!may_wait) enter(Phase::established, now);
-  return may_wait;
+  if (may_wait) return true;
+  establish(now);
+  return kind_ == Work::message;
 }
 
 bool Turn::ask(Instant now) {
   if (admission_.is_limited(kind_)) admission_.ask(*this, kind_, to_, now);
-  if (state() == State::none) return start(Phase::free, now);
+  if (state() == State::none) return start(without_a_place(), now);
   if (state() == State::placed) return start(Phase::placed, now);
   if (phase_ != Phase::held) {
     if (phase_ == Phase::free && retries_ < kMostRetries) ++retries_;
@@ -114,12 +148,13 @@ void Turn::watch_place(Instant now) {
       now - moved_at < kTimeoutsWithoutProgress * timeout && origin_.held_since() == kNever)
     return;
   admission_.time_out(*this, now, origin_.heard_at() > since_);
-  enter(Phase::free, now);
+  enter(without_a_place(), now);
 }
 
 void Turn::look_for_loss(Instant now) {
-  if (dials_ == Dials::unknown && admission_.is_wary(kind_) && origin_.is_waiting() &&
-      now - origin_.moved_at() >= kAskAgain && origin_.heard_at() == Instant{} &&
+  const Instant heard_since = kind_ == Work::message ? origin_.moved_at() : Instant{};
+  if (dials_ == Dials::unknown && admission_.sees_a_queue(now) && origin_.is_waiting() &&
+      now - origin_.moved_at() >= kAskAgain && origin_.heard_at() <= heard_since &&
       admission_.observe_silence(kind_, to_.machine, origin_.moved_at(), now))
     dials_ = Dials::are_lost;
 }
@@ -139,9 +174,11 @@ bool Turn::may_try_later(Instant now) const {
 
 void Turn::settle(Instant now) noexcept {
   deadline_.leave_if_done(now);
+  // Only follow() may set the origin going again.
+  if (must_move_on()) return handle_placed();
   if (origin_.has_work() && !has_made_contact()) return;
   admission_.leave(*this, now);
-  if (origin_.has_work()) return enter(Phase::established, now);
+  if (origin_.has_work()) return establish(now);
   enter(Phase::idle, now);
   retries_ = 0;
   was_placed_ = was_welcomed_ = false;
@@ -161,9 +198,11 @@ void Turn::enter(Phase phase, Instant now) {
 // Nothing is counted while all is well. A search for a silent peer is no demand on any queue.
 Demand Turn::weigh(Instant now) const {
   if (phase_ == Phase::established) {
-    return {.is_established =
-                (admission_.is_wary(Work::contact) || admission_.is_wary(Work::train)) &&
-                (!origin_.is_waiting() || now - origin_.silent_since() < kStableAfter)};
+    return {
+        .work = kind_,
+        .amount = static_cast<std::uint8_t>(kind_ == Work::message && admission_.is_wary(kind_)),
+        .is_established = (admission_.is_wary(Work::contact) || admission_.is_wary(Work::train)) &&
+                          (!origin_.is_waiting() || now - origin_.silent_since() < kStableAfter)};
   }
   if (!admission_.is_wary(kind_) || (phase_ != Phase::held && origin_.heard_at() == Instant{}))
     return {};
@@ -186,7 +225,8 @@ void Turn::handle_connected(PeerKey card, Duration took, Duration round_trip, In
 
 // Few are reported while all is well, since that takes the node's lock.
 bool Turn::is_news(Instant now) const {
-  if (!is_making_contact()) return admission_.sees_a_queue(now);
+  if (kind_ == Work::message) return admission_.sees_a_queue(now) || admission_.is_limited(kind_);
+  if (!is_making_contact()) return false;
   return now - sampled_at_ >= kLapse || admission_.is_wary(kind_);
 }
 
@@ -218,13 +258,12 @@ std::optional<Duration> Turn::time_bundle(Instant now) {
 
 void Turn::observe(PeerKey card, Duration took, const OriginChannel& channel) {
   const Instant now = sampled_at_ = channel.heard.at();
-  if (!is_making_contact()) return admission_.observe_round_trip(card, took, now);
   const Duration delay = admission_.observe(
       {times_bundles(channel) ? Of::bundle : Of::answer, kind_, to_, card, took}, now);
   // A queue that has used up most of the two seconds leaves no time for a lost packet. Only the
   // first welcome counts, since a path can pass handshakes and nothing else.
-  if (!channel.heard.an_answer() && !std::exchange(was_welcomed_, true) && delay >= kLapse &&
-      admission_.sees_a_queue(now))
+  if (is_making_contact() && !channel.heard.an_answer() && !std::exchange(was_welcomed_, true) &&
+      delay >= kLapse && admission_.sees_a_queue(now))
     origin_.handle_siblings_proof(channel.dial.greeted_at());
 }
 

@@ -1,7 +1,8 @@
 // One endpoint's part in admission: when it asks for a place, and when it gives that up.
 //
-// Only a *first contact* needs one: work that begins with no connection, until what was issued by
-// the time it connected is done. After that the endpoint is *established*, and is never held.
+// A *first contact* needs one. That is work which begins with no connection, until what was issued
+// by the time it connected is done. After that the endpoint is *established*. Its trains are never
+// held, and its messages only on a jammed link, where it has a place for one flight at a time.
 // One that waits for a place is *held*. It has no timer and dials nothing, and its two seconds are
 // its peer's (search/shared_deadline.hpp).
 #pragma once
@@ -30,7 +31,7 @@ class Turn : public Applicant {
   /// After every call of the origin's: true if settle() has something to do.
   [[nodiscard]] bool is_unsettled() const {
     return phase_ != Phase::idle &&
-           (!origin_.has_work() || has_made_contact() || deadline_.is_done());
+           (!origin_.has_work() || has_made_contact() || deadline_.is_done() || must_move_on());
   }
   void settle(Instant now) noexcept;
   /// It has other lanes now. The old peer must still exist.
@@ -84,11 +85,21 @@ class Turn : public Applicant {
   };
 
   [[nodiscard]] bool is_making_contact() const {
-    return phase_ == Phase::free || phase_ == Phase::placed;
+    return kind_ != Work::message && (phase_ == Phase::free || phase_ == Phase::placed);
   }
   [[nodiscard]] bool has_made_contact() const {
     return is_making_contact() && origin_.floor() >= contact_end_;
   }
+  /// A message's flight has ended and more waits, or a held one's peer has hung up.
+  [[nodiscard]] bool must_move_on() const {
+    return kind_ == Work::message && origin_.is_set_aside() &&
+           (phase_ != Phase::held || !origin_.is_connected());
+  }
+  [[nodiscard]] bool pace_messages(Instant now);
+  [[nodiscard]] Phase without_a_place() const {
+    return kind_ == Work::message ? Phase::established : Phase::free;
+  }
+  void establish(Instant now);
   [[nodiscard]] Duration grace(Instant now) const;
   [[nodiscard]] bool advance(Instant now);
   [[nodiscard]] bool follow_kind(Instant now);
