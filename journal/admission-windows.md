@@ -1,5 +1,7 @@
 # Windows of admission
 
+[A later entry](the-clock-is-the-peers.md) turned them on by default, and changed who is held.
+
 ## The problem
 
 Every endpoint started at once, and searched every lane on its own clock. On a full link, delay made dials and probes, and those made delay.
@@ -106,7 +108,7 @@ What failed on the way:
 - **A machine that is clear after one prompt answer,** and spare turns for peers that had connected. Cores at 5x fell to 48%.
 - **Waiting for 400 ms with messages too.** They seldom dial, so they showed no loss, and 680 failed at 2x.
 
-## Why it is off by default
+## Why it was off by default
 
 Promise 6 gives a peer with no working lane 2.25 s, and a hold stops that clock. With the windows on, and before the change above:
 

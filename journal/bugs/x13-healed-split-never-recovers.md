@@ -1,6 +1,6 @@
 # After a partition healed, a cluster of first contacts never recovered
 
-**Status:** fixed in part: [a fuller link](healed-split-overloads-a-link.md) still collapses.
+**Status:** fixed.
 
 **Found by** an independent model that tested stress.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Each waiting endpoint took the full queue for an outage, and dialled some 60 times.
 
-**Fix.** [One dial schedule](../one-dial-schedule.md), which waits as long as the node's dials are known to take. [A fuller link](healed-split-overloads-a-link.md) still collapses.
+**Fix.** [One dial schedule](../one-dial-schedule.md), which waits as long as the node's dials are known to take. [A fuller link](healed-split-overloads-a-link.md) needs admission too.
 
 **Test.** `ASplitThatHeals.LeavesNoQueueOnALinkThatIsHalfFull` and `OneSchedule.*` in tests/protocol.
