@@ -68,11 +68,32 @@ What failed on the way:
 
 ## The scenes
 
-RESULTS
+| A split: drained after; last failure after the heal | 1.2 s | 3 s | 10 s | 3 s at 80% |
+|---|---|---|---|---|
+| 4 KiB, cold, at 50% | 3.8 s; 1.2 s | 4.7 s; 1.7 s | 4.9 s; 1.8 s | 12.1 s; 1.3 s |
+| 4 KiB, warm, 16 ranks | 4.6 s; 1.2 s | 4.5 s; 2.7 s | 3.3 s; 1.0 s | 5.9 s; 2.9 s |
+| 2 MiB, cold | Not run | 2.0 s; none | Not run | 6.9 s; none |
+| 2 MiB, warm | Not run | Not run | Not run | 7.5 s; none |
+
+| Overload: goodput; live work failed | Twice | Five times |
+|---|---|---|
+| Packets, cold | 105%; 2 of 5,893 | 106%; 1 of 14,248 |
+| Packets, warm, 16 ranks | 250%; none | 209%; 1,896 of 24,453 |
+| Bytes, cold | 106%; none | 92%; none |
+| Cores, cold | Not run | 65%; none |
+
+| History, on eight cores | Limit | With admission | Without |
+|---|---|---|---|
+| Saturated: longest standstill in a silent fabric | 1 s | 460 ms. Two runs that lacked cores, and were not judged, had 965 and 1,168 | 609 to 726 ms |
+| Congested: a train's longest standstill | 3 s | 1,638 ms | 1,800 ms |
+| The same under ASan, which lacked cores and was not judged | 3 s | 1,311 and 1,486 ms | Not run |
+
+A quarter of 128 nodes on four machines were killed and restarted, with cold adds at 75% of the links' packets and the cores oversubscribed. Of some 7,000 adds for live peers, 325 failed, and 2,318 without admission.
+Work for the dead failed after up to 13.5 s, since a node with 96 peers asks each only in its turn. Without admission that took 2.3 s.
 
 ## What is left
 
-- Live work can fail at a sudden onset, as the tables show.
+- Live work can fail at a sudden onset, and in a mass restart.
 - A node at twice its link that is then cut off fails held first contacts after up to 5.7 s, and messages after 4.8 s. It takes two seconds to tell the cut from a longer queue.
 - At five times the cores, goodput is 65%. The benchmark's own threads take 27% of them, to make 27,500 endpoints a second and to poll their counters.
 - A held endpoint has its whole state, and the line has no bound but the application's.
