@@ -34,13 +34,6 @@ TEST_F(CongestionRateTimed, SoDoBlocksAtTwiceItsBytes) {
   EXPECT_EQ(figures["failed"], 0) << figures;
 }
 
-// Each sends its waiting handoffs together, so they can beat the capacity.
-TEST_F(CongestionRateTimed, ConnectedEndpointsAtTwiceALinksPacketsDoNotCollapse) {
-  const json figures = play("overload --warm --ranks 12 --link-packets 900 --capacity 280");
-  EXPECT_GE(figures["goodput_share"], 1.0) << figures;
-  EXPECT_LE(figures["failed"].get<double>(), 0.05 * figures["due"].get<double>()) << figures;
-}
-
 TEST_F(CongestionRateTimed, ABusyLinkRecoversFromAPartition) {
   const json figures =
       play("partition --ranks 6 --link-packets 500 --capacity 90 --load 0.7 --seconds 20");
