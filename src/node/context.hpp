@@ -44,10 +44,6 @@ struct Context {
   protocol::Tuning tuning;
   ZeroCopy zero_copy{};
   Dscp dscp;
-  /// By STILE_ADMISSION=1. It keeps an overloaded link full of useful work, so turn it on if work
-  /// can outrun the links. It is off because a dead peer's held work can fail later than promise 6
-  /// allows (journal/admission-windows.md).
-  bool holds_work = false;
   /// Off by STILE_CREDITS=0, to compare with TCP's own sharing (journal/bulk-credits.md).
   bool gives_credits = true;
   std::size_t queue_depth = 0;

@@ -4,8 +4,6 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <string_view>
 #include <vector>
 
 #include "memory/driver.hpp"
@@ -164,8 +162,6 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.zero_copy = config.zero_copy;
   context.dscp = config.dscp;
   context.movers.start(config);
-  const char* const admission = ::secure_getenv("STILE_ADMISSION");
-  context.holds_work = admission != nullptr && std::string_view(admission) == "1";
   const char* const credits = ::secure_getenv("STILE_CREDITS");
   context.gives_credits = credits == nullptr || std::string_view(credits) != "0";
   context.queue_depth = config.queue_depth;
