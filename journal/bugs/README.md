@@ -1,18 +1,16 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 24 are open, 91 fixed in part and 678 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 91 fixed in part and 684 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
 - [Four simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
-- [A stopped peer's late handshake can make its standby pass for a neighbour](late-handshake-makes-a-standby-a-neighbour.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
-- [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
@@ -32,6 +30,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
+- [A sender whose clock stood still wrote into a later buffer](mooncake-stopped-clock-takes-later-registration.md)
 - [A queue that others keep holds work for healthy and dead peers](foreign-queue-holds-work.md)
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
@@ -105,14 +105,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After a peer restarted, thousands of endpoints' resets failed](restart-fails-the-resets-of-a-crowd.md)
 - [On a saturated node `peer_failed` took over 4 s](k22-saturated-node-reports-failure-late.md)
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
-- [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
 - [A replaced process finished a copy on each thread](replaced-process-finishes-several-copies.md)
 - [X4: a NIXL WRITE that has failed lands over the receiver's own data](x4-nixl-failed-write-lands-late.md)
 - [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
 - [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 - [A write to a dead process's buffer landed in its successor, with no probe](dead-peers-later-buffer-is-not-refused.md)
-- [A host name meant its IPv4 address, even where that had no route](host-name-gets-only-one-address.md)
 - [Deregistering a view broke transfers to the pool around it](nixl-inner-deregistration-breaks-pool.md)
 - [One slow sender let dead senders keep an inbox's slots](one-slow-sender-keeps-dead-senders-slots.md)
 - [A standby ousted the living holder when etcd returned empty](standby-ousts-living-holder-in-emptied-etcd.md)
@@ -128,6 +126,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
+- [On a saturated node, work waited for dead fabric lanes while the fallback stood idle](work-waits-for-dead-fabric-lanes.md)
+- [Under `OMP_PROC_BIND`, a node got one I/O thread, on the main thread's core](openmp-binding-leaves-one-io-thread.md)
+- [A stopped peer's late handshake can make its standby pass for a neighbour](late-handshake-makes-a-standby-a-neighbour.md)
+- [A host name meant its IPv4 address, even where that had no route](host-name-gets-only-one-address.md)
+- [What an earlier fault had left behind put `peer_failed` off by most of a second](an-earlier-fault-puts-off-peer-failed.md)
 - [The check of the fault handler let a stopped receiver write late](handler-check-opens-a-late-write.md)
 - [One reset connection made a first write give up on a paused peer](mooncake-reset-ends-the-wait-for-a-paused-peer.md)
 - [Every stage of a vLLM pipeline would read the first stage's layers](vllm-pipeline-stages-read-the-first-stage.md)
