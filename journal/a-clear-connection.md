@@ -37,6 +37,7 @@ Nor did twelve nodes on four busy cores with no fault, before or after, in three
 
 **Cost.** The default width goes from 12 connections to 15, since the three own connections' threads are then spare. A set number has one fewer on each lane for a fenced train; on quiet cores any loss by that is within the noise.
 With `--streams 4` on four cores that were also running a linter, two runs did 603 and 525 blocks a second, against 720 and 668 before. That was not traced, and the default opens no streams there.
+In three paired rounds of the main job on those cores, with probation and shared records too, a block took 1.02 (±0.09) times the CPU time, and a train 1.00 (±0.04) times as long. With `--streams 4` both were 1.03, well within the noise.
 
 **The roofline** is about 3 ms: 1 ms before a probe, 0.7 ms for its answer, up to a tick of 1 ms to ask a sibling again, and the copy of one share.
 
