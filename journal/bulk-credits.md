@@ -34,9 +34,10 @@ Now it takes three samples to raise the rate, and it falls when half as much bud
 
 | | Handoffs a second | Train p50, s | p99, s | CPU, s |
 |---|---|---|---|---|
-| `STILE_CREDITS=0`, twice | 150, 150 | 1.15, 1.15 | 3.95, 4.19 | 15.0, 16.0 |
+| `STILE_CREDITS=0`, three runs | 150 to 151 | 1.15 to 1.16 | 3.87 to 4.19 | 15.0 to 16.9 |
 | Four senders are a contest; slack up to 32 ms, with probes for a higher rate | 135 | 1.29 | 5.04 | 21.0 |
 | ...but give up after three samples with more slack than budget, and begin only on a link that is as full as it has been | 148 | 1.25 | 4.28 | 17.6 |
+| **...and eight senders are a contest** | 149 | 1.11 | 4.14 | 16.8 |
 
 So the old loss came back at first, for the old reason: a sender that has credit is busy with another receiver, and a metered flow loses to an unmetered one in the sender's queue. Credits now step aside there.
 To gain in an all-to-all, senders would have to order their own link too. That is not built.
@@ -51,6 +52,8 @@ On four cores that check keeps every promise of safety, but is too starved to ju
 ## What it costs
 
 A metered piece is a bundle, a credit and an acknowledgement of its own, so the CPU time of `mix` rises, as the table shows. Without a contest, a read from another machine costs a virtual call and a few loads, and an endpoint has one more pointer.
+
+Nodes that are short of cores take long over each credit, which looks like a slow sender, so they give credits up. With six tests on four cores, or under TSan, that happened again and again.
 
 The [pacing delay](../docs/internals/protocol.md#a-crowded-link) stays. It governs nodes of 0.3, and whatever credits step aside from.
 

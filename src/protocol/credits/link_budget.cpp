@@ -16,7 +16,7 @@ constexpr Duration kRateRemembered = 4s;
 constexpr Duration kLongestSample = 4s;
 /// Each attempt that fails leaves the link partly idle for a moment.
 constexpr Duration kShortestCreditBackoff = 1s;
-constexpr Duration kLongestCreditBackoff = 32s;
+constexpr Duration kLongestCreditBackoff = 8s;
 constexpr Duration kSuccessAfter = 2s;
 
 }  // namespace
