@@ -13,7 +13,7 @@ All figures are of real processes with a key on four cores of a shared machine, 
 | The rate is the lesser of two samples, and never falls | 8.7 | 133 to 136 | 30 | 355 to 419 | 1.11 | 0.95 | 16 to 18 |
 | It takes three, and falls | 8.1 | 12.4 | 30 | 33 | 1.05 | 0.95 | 19.6 |
 | ...and nobody waits for over two rounds | 8.0 | 11 to 14 | 44 | 48 to 59 | 1.11 | 0.95 | 18 to 20 |
-| **...or three** | 8.6 | 9.8 | 30 | 33 | 1.11 | 0.96 | 15.5 |
+| **...or three** | 8.4 to 8.6 | 9.8 to 10.2 | 30 | 31 to 33 | 1.05 to 1.11 | 0.95 to 0.96 | 15.5 to 22 |
 
 Each version is one run unless a range is given.
 

@@ -394,6 +394,7 @@ class Origin {
   [[nodiscard]] Range next_run();
   [[nodiscard]] bool may_leave(Sequence sequence, const OriginChannel& channel) const;
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
+  void begin_stripe(Range run, Instant now);
   void compose_bundle(OriginChannel& channel, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);

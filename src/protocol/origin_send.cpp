@@ -83,21 +83,22 @@ Range Origin::next_run() {
   return run;
 }
 
+void Origin::begin_stripe(Range run, Instant now) {
+  stripe_ = plan_stripe(run);
+  if (std::max(stripe_.bytes, queue_[run.begin].payload_bytes()) > wire::kMaxInlineBytes) {
+    begin_trials(paths_, tuning_, way_, now);  // Gets bring no reports.
+    if (!is_metered())
+      alarm_.observe_block(paths_, striper(), std::max(stripe_.bytes, tuning_.opening_bytes), now);
+  }
+}
+
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Range run = channel.is_up() && paths_.carries(paths_[channel]) ? next_run() : Range{};
   if (run.empty() || !takers_of(run.begin)[paths_.place(channel)]) {
     channel.invited = false;
     return;
   }
-  if (!stripe_.range.contains(run.begin)) {
-    stripe_ = plan_stripe(run);
-    if (std::max(stripe_.bytes, queue_[run.begin].payload_bytes()) > wire::kMaxInlineBytes) {
-      begin_trials(paths_, tuning_, way_, now);  // Gets bring no reports.
-      if (!is_metered())
-        alarm_.observe_block(paths_, striper(), std::max(stripe_.bytes, tuning_.opening_bytes),
-                             now);
-    }
-  }
+  if (!stripe_.range.contains(run.begin)) begin_stripe(run, now);
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
   const bool retransmit = run.begin < unsent_;
