@@ -20,8 +20,8 @@ mean of 20,000, and three runs were within 2%. No two pages were neighbours. Eac
 | 64 of 32 KiB | 7.6 µs | 5.3 µs |
 | 512 of 4 KiB | 31 µs | 31 µs |
 
-So 32 KiB pages need not become one operation to meet the aim. A node's threads, system calls and mover come on top, and have not
-been measured. The same-host mover copies twice on the CPU, and its prototype took 0.23 to 0.32 ms a block, so it will not meet it.
+So 32 KiB pages need not become one operation to meet the aim. A node's threads, system calls and mover come on top, and are
+measured [elsewhere](same-host-mover.md). The same-host mover copies twice on the CPU, and its prototype took 0.23 to 0.32 ms a block, so it will not meet it.
 
 Without a mover the main job is no slower. These are handoffs a second from `stile-bench pair --depth 4`, with a key, for 2 s each in
 turn, on four cores of a busy machine. The newer build has other changes too.

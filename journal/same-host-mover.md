@@ -25,7 +25,20 @@ Small pages are by `PR_SET_THP_DISABLE`. The four cores were of a busy virtual m
 | Gets of such pages, huge | 1.75 | 0.74 | 0.42 | 1,862 and 4,177 |
 | The same, small | 1.44 | 1.06 | 0.74 | 2,264 and 2,894 |
 
-The first measurement chose the threshold. It had two runs of 0.7 s each, with no threshold, and gives the mover's CPU time over TCP's:
+Those are medians of two runs of 0.7 s. Three more, on a machine that was busier still, gave ratios of 0.48 and 0.89 for the puts (worst
+runs 0.71 and 1.67 ms), and 0.66 for both kinds of 32 KiB page. So half is met for blocks in huge pages, and is in doubt for scattered ones.
+
+**In small pages one stream of puts is slower than over TCP,** by 15 to 25% in three of four measurements, though it takes less CPU time. A pull
+cannot begin before its fence, while a stream is read ahead, and the sender's cores do none of the copying. Fetching into the private
+buffer ahead of the fence might hide that, and has not been tried. Nothing tells a node cheaply what pages a source is in.
+
+**Stile's own time misses its aim of 0.09 ms at each end.** By `perf`, leaving out `process_vm_readv` and the copy into place, a block
+took 0.19 ms at the target and 0.20 at the origin, and in pages of 32 KiB 0.26 and 0.27. That is one run each, and includes the kernel, the
+benchmark's own threads and the profiler. The pure protocol takes under 0.01, so the rest is wakeups and system calls, on three lanes for every block.
+
+With movers off, the main job made 1,079, 1,024 and 1,103 handoffs a second, against 1,056, 1,234 and 917 for the commit before, in turn.
+
+The first measurement also chose the threshold. It had none, and gives the mover's CPU time over TCP's:
 
 | Pages | Huge | Small |
 |---|---|---|
