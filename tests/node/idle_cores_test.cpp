@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/file.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <map>
 #include <thread>
@@ -162,6 +165,23 @@ TEST_F(AThreadWithATrain, HasAnIdleCoreToItselfUntilItPauses) {
   pinning_->note_pause();
   EXPECT_EQ(Cores::allowed(), allowed_);
   EXPECT_TRUE(lock(own.end() - 1));
+}
+
+TEST_F(AThreadWithATrain, FreesItsCoreThoughAForkedChildLivesOn) {
+  pass(1s, allowed_);
+  pinning_->update(train(), now_);
+  ASSERT_TRUE(pinning_->excludes_others());
+  const unsigned core = Cores::allowed().end() - 1;
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    for (;;) ::pause();
+  }
+
+  pinning_->note_pause();
+  EXPECT_TRUE(lock(core));
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
 }
 
 TEST_F(AThreadWithATrain, GivesItsCoreBackWhenOnlyLightWorkFollows) {
