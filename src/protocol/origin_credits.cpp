@@ -73,7 +73,7 @@ void Origin::append_demand(OriginChannel& channel) {
   if (!meters_->puts.is_on()) return;
   ByteQueue& frames = channel.output.frames();
   frames.append_value(wire::Header{.type = wire::FrameType::demand,
-                                   .priority = static_cast<std::int8_t>(channel.priority),
+                                   .priority = wire::bits_of(channel.priority) & 3U,
                                    .body_bytes = sizeof(wire::Demand)});
   frames.append_value(put_demand());
   ++questions_;

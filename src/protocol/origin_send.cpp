@@ -181,7 +181,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
                    .flush = flush,
                    .one_lane = dialer_.keeps_to_one_lane(),
                    .credit = credit_.asks(),
-                   .priority = static_cast<std::int8_t>(channel.priority),
+                   .priority = wire::bits_of(channel.priority) & 3U,
                    .count = static_cast<std::uint16_t>(flight.range.size()),
                    .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
   launch(channel, flight, payload_bytes);

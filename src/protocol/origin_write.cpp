@@ -61,7 +61,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
     channel.output.frames().append_value(
         wire::Header{.type = wire::FrameType::probe,
                      .credit = credit_.asks(),
-                     .priority = static_cast<std::int8_t>(channel.priority),
+                     .priority = wire::bits_of(channel.priority) & 3U,
                      .body_bytes = sizeof(wire::Probe)});
     channel.output.frames().append_value(wire::Probe{queue_.floor(), lease_.grant(now)});
     ++questions_;

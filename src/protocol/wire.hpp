@@ -62,7 +62,7 @@ struct Header {
   /// In a welcome: a device was given up with a put of this endpoint's, which may yet land.
   bool hung_put : 1 = false;
   /// In a bundle, probe or demand, once both ends have agreed to it: the endpoint's, as a Priority.
-  std::int8_t priority : 2 = 0;
+  std::uint8_t priority : 2 = 0;
   std::uint8_t unused : 2 = 0;
   /// Descriptors in a bundle, ranges in an ack.
   std::uint16_t count = 0;
@@ -70,8 +70,13 @@ struct Header {
   std::uint32_t body_bytes = 0;
 };
 
+/// A header has the lowest two.
+[[nodiscard]] constexpr std::uint8_t bits_of(Priority priority) {
+  return static_cast<std::uint8_t>(priority);
+}
+
 [[nodiscard]] constexpr Priority priority_in(const Header& header) {
-  return header.priority < 0 ? Priority::bulk : Priority{header.priority};
+  return header.priority > 1 ? Priority::bulk : static_cast<Priority>(header.priority);
 }
 
 /// The first frame on every connection.

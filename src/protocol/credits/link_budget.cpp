@@ -61,7 +61,7 @@ void LinkBudget::follow_slack(std::uint64_t delivered_bytes, Duration elapsed, b
   slack_bytes_ = std::max(slack_bytes_ + missed / 2, -static_cast<std::int64_t>(base_bytes() / 2));
 }
 
-void LinkBudget::handle_trickle(unsigned priority_index, Instant now) {
+void LinkBudget::handle_trickle(std::size_t priority_index, Instant now) {
   if (!is_awake()) {
     if (now < backs_off_until_) return;
     state_ = State::watching;
