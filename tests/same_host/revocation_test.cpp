@@ -8,9 +8,11 @@ namespace {
 constexpr std::byte kReused{0};
 
 struct Joined {
-  Joined() { join_movers(origin, endpoint, region.handle().at(0)); }
+  explicit Joined(std::size_t size_bytes = kBlockBytes) : memory(pattern(size_bytes, 1)) {
+    join_movers(origin, endpoint, region.handle().at(0));
+  }
 
-  std::vector<std::byte> memory = pattern(kBlockBytes, 1);
+  std::vector<std::byte> memory;
   std::vector<std::byte> into = pattern(kPieceBytes, 2);
   Node target = must(Node::start(one_lane()));
   Node origin = must(Node::start(one_lane()));
@@ -79,15 +81,18 @@ TEST_F(LendingWhatHasGone, RefusesAPut) {
 
 // Each round has new nodes, since a lane that keeps losing its mover soon keeps to bytes.
 TEST(ARevocationUnderFire, LeavesNothingToLandOrToBeRead) {
-  const std::vector<std::byte> source = pattern(kBlockBytes / 2, 3);
-  std::vector<std::byte> back = pattern(kBlockBytes / 2, 4);
+  constexpr std::size_t kTimes = 4;
+  constexpr std::size_t kBytes = kBlockBytes / 2;
+  const std::vector<std::byte> source = pattern(kBytes, 3);
+  std::vector<std::byte> back = pattern(kTimes * kBytes, 4);
   for (int round = 0; round < 40; ++round) {
-    Joined nodes;
+    Joined nodes((kTimes + 1) * kBytes);
     const RegionHandle handle = nodes.region.handle();
     const std::uint64_t before = counters_of(nodes.target).applied_bytes;
-    for (int times = 0; times < 4; ++times) {
-      must(nodes.endpoint.put(source, handle.at(0)));
-      must(nodes.endpoint.get(back, handle.at(source.size())));
+    // Nothing orders them, so two into one place would race.
+    for (std::size_t offset = 0; offset < back.size(); offset += kBytes) {
+      must(nodes.endpoint.put(source, handle.at(offset)));
+      must(nodes.endpoint.get(Bytes(back).subspan(offset, kBytes), handle.at(back.size())));
     }
     await("some has landed", [&] { return counters_of(nodes.target).applied_bytes > before; });
     must(nodes.region.revoke());
