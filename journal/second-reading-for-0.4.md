@@ -32,3 +32,20 @@ Now a call raises at most once, and only if the last one to that name is in doub
 The old forgery planted five raises, which a node with enough predecessors excused. The new ones bring their own predecessor.
 
 The Python history excused a write for a dead process if its sender had never used that buffer. That excuse is gone.
+
+## Credits, movers, admission and the engines
+
+Another independent model read the later changes, and ran nothing. No limit, seed or workload of an older test was eased, but for these.
+
+| Change | Does it hide a defect? |
+|---|---|
+| The tests default to `STILE_MOVERS=0` | It could. Old tests see what they saw, but with movers no deadline is judged, and the suites of chaos, takeovers, calls, memory shortage, hostile peers, libfabric and the engines' dead senders do not run. The repeated suites require no pulled byte, and a connection with a fault lends nothing |
+| A wait for credit is no standstill, in weathers with links | It could in `assault` and `gridlock`, where the check of starvation is off too. Only `--credits` has the excuse, and no test passes that flag, so links are simulated without the default's credits |
+| The new tests of priority ask for three urgent blocks to one, not five, and for no order under a sanitizer | Not known. They try for a minute, and none requires that they fail without credits |
+| Held work may fail 2 s after its hold, not its release | No. That is the new promise. Its lateness is bounded only while a sibling asks, and not in `crush` |
+| A NIXL read may fail before its deadline | No. Two rules with forgeries judge it, though a history need have no such read |
+| The four tests of a hang-up went with their rule | No, the issue is listed. But the standstill for which [the rule was undone](a-hang-up-ends-the-lease.md#why-it-was-undone) had [another cause](bugs/work-waits-for-dead-fabric-lanes.md) too |
+| The planted bug `streams-outlive-their-lane` is gone | No. It was new, and `FailOverWithNothingStagedAndOneVerdictForTheLane` requires that the streams close |
+
+The Mooncake tests keep their moments and verdicts. Two no longer show that their scene came about: that a name was forgotten, and that no thread could start.
+A refused piece counts as movement only when the origin's floor has passed it. `ARevocationUnderFire` had unordered puts into one place, and now gives each its own.
