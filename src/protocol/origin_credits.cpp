@@ -72,9 +72,9 @@ bool Origin::bundle_needs_demand(Sequence first) const {
 void Origin::append_demand(OriginChannel& channel) {
   if (!meters_->puts.is_on()) return;
   ByteQueue& frames = channel.output.frames();
-  frames.append_value(wire::Header{.type = wire::FrameType::demand,
-                                   .priority = wire::bits_of(channel.priority) & 3U,
-                                   .body_bytes = sizeof(wire::Demand)});
+  frames.append_value(
+      wire::Header{.type = wire::FrameType::demand, .body_bytes = sizeof(wire::Demand)}.with(
+          channel.priority));
   frames.append_value(put_demand());
   ++questions_;
 }

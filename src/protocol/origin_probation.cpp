@@ -54,9 +54,9 @@ bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   const auto body_bytes = static_cast<std::uint32_t>(frames.size() - sizeof(wire::Header));
   frames.overwrite(0, wire::Header{.type = wire::FrameType::bundle,
                                    .one_lane = dialer_.keeps_to_one_lane(),
-                                   .priority = wire::bits_of(channel.priority) & 3U,
                                    .count = static_cast<std::uint16_t>(puts.size()),
-                                   .body_bytes = body_bytes});
+                                   .body_bytes = body_bytes}
+                          .with(channel.priority));
   channel.progress.note_composed(channel.progress.written_bytes() + frames.size() + bytes);
   questions_ += static_cast<std::uint32_t>(puts.size());
   paths_[channel].sent_bytes += bytes;

@@ -181,9 +181,9 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
                    .flush = flush,
                    .one_lane = dialer_.keeps_to_one_lane(),
                    .credit = credit_.asks(),
-                   .priority = wire::bits_of(channel.priority) & 3U,
                    .count = static_cast<std::uint16_t>(flight.range.size()),
-                   .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))});
+                   .body_bytes = static_cast<std::uint32_t>(frame_bytes - sizeof(wire::Header))}
+          .with(channel.priority));
   launch(channel, flight, payload_bytes);
   if (meters_) end_metered_bundle(channel, demand_at, frame_at);
 }

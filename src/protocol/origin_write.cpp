@@ -58,11 +58,9 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (channel.probe.is_owed()) {
     channel.probe.note_composed(now);
     if (meters_) append_demand(channel);
-    channel.output.frames().append_value(
-        wire::Header{.type = wire::FrameType::probe,
-                     .credit = credit_.asks(),
-                     .priority = wire::bits_of(channel.priority) & 3U,
-                     .body_bytes = sizeof(wire::Probe)});
+    channel.output.frames().append_value(wire::Header{
+        .type = wire::FrameType::probe, .credit = credit_.asks(), .body_bytes = sizeof(wire::Probe)}
+                                             .with(channel.priority));
     channel.output.frames().append_value(wire::Probe{queue_.floor(), lease_.grant(now)});
     ++questions_;
     ++counters_.control_frames;

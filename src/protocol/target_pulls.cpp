@@ -109,7 +109,7 @@ void Target::end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now) 
   applied_.insert(puts);
   counters_.applied_operations += puts.size();
   counters_.applied_bytes += size_bytes;
-  unreported_bytes_ += size_bytes;
+  unreported_bytes_ += static_cast<std::uint32_t>(size_bytes);
   handle_activity(channel, now);
   lease_.read(host_.clock);
   follow_up(channel);

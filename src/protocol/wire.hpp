@@ -68,12 +68,13 @@ struct Header {
   std::uint16_t count = 0;
   /// What follows, apart from a bundle's bulk payloads.
   std::uint32_t body_bytes = 0;
-};
 
-/// A header has the lowest two.
-[[nodiscard]] constexpr std::uint8_t bits_of(Priority priority) {
-  return static_cast<std::uint8_t>(priority);
-}
+  [[nodiscard]] constexpr Header with(Priority its_priority) const {
+    Header header = *this;
+    header.priority = static_cast<std::uint8_t>(its_priority) & 3U;
+    return header;
+  }
+};
 
 [[nodiscard]] constexpr Priority priority_in(const Header& header) {
   return header.priority > 1 ? Priority::bulk : static_cast<Priority>(header.priority);
