@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "node/admission/endpoint_turn.hpp"
+#include "node/compact_vector.hpp"
 #include "node/completions.hpp"
 #include "node/context.hpp"
 #include "node/outbound/failure_report.hpp"
@@ -240,7 +241,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     LaneReply reply = LaneReply::none;
     std::uint8_t hang_ups = 0;  // In the present silence.
   };
-  std::vector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
+  CompactVector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
+  std::uint64_t resets_ = 0;
 
   alignas(64) [[no_unique_address]] mutable Mutex mutex_;
   bool attending_ : 1 = false;  // Lanes look at the submissions, and nobody is woken for them.
@@ -262,7 +264,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.
   std::vector<Command> commands_;
-  std::uint64_t resets_ = 0;
   Instant trim_at_ = kNever;
   std::uint64_t taken_ever_ = 0;
   IoThread* last_woken_ = nullptr;  // The thread of a lane that has been given something to do.

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/compact_vector.hpp"
 #include "node/lane_news.hpp"
 #include "node/peers/partners.hpp"
 #include "node/peers/peer_lanes.hpp"
@@ -50,7 +51,7 @@ class OutboundHealth {
   LaneNews& news_;
   const PeerLanes& peer_;
   const Partners& partners_;
-  std::vector<Lane> lanes_;
+  CompactVector<Lane> lanes_;
   std::uint64_t replacements_ = 0;
   Instant worked_at_;
   bool failed_ = false;  // Every lane has been told to be down, and none has worked since.

@@ -26,7 +26,7 @@ constexpr std::uint8_t kHangUpsOfARefusal = 3;
 
 void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view message,
                                        LaneReply reply) const noexcept {
-  std::vector<LaneError>& errors = outbound_.lane_errors_;
+  CompactVector<LaneError>& errors = outbound_.lane_errors_;
   const std::size_t at = protocol::raw(lane);
   try {
     errors.resize(std::max(errors.size(), at + 1));

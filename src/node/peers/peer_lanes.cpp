@@ -167,7 +167,8 @@ void PeerLanes::turn_to(protocol::Incarnation process) {
     formers_.push_back(std::move(former));
   }
   laid_out_for_ = process;
-  std::erase_if(formers_, [&](const Former& each) { return each.process == process; });
+  const auto stale = std::ranges::remove(formers_, process, &Former::process);
+  formers_.erase(stale.begin(), stale.end());
   if (formers_.size() > kMostFormers) formers_.erase(formers_.begin() + 1);
 }
 

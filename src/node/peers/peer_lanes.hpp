@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
+#include "node/compact_vector.hpp"
 #include "node/peers/peer_identity.hpp"
 #include "node/ports/port_table.hpp"
 #include "protocol/ids.hpp"
@@ -175,7 +176,7 @@ class PeerLanes {
   protocol::Incarnation expected_ = protocol::Incarnation::unknown;
   Layout layout_;  // It has no address while that is the original.
   protocol::Incarnation laid_out_for_ = protocol::Incarnation::unknown;
-  std::vector<Former> formers_;  // The first, and the latest few.
+  CompactVector<Former> formers_;  // The first, and the latest few.
 };
 
 }  // namespace stile::node
