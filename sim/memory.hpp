@@ -56,10 +56,10 @@ class Memory final : public protocol::Regions, protocol::AccessCheck {
   tl::expected<std::unique_ptr<protocol::LandingBuffer>, Errc> take_buffer(
       protocol::Device& device) override;
 
-  /// False of a landing's buffer.
+  /// False of a landing's buffer, which may lie just behind it.
   [[nodiscard]] bool holds(Bytes bytes) const {
     return std::less_equal<>()(bytes_.data(), bytes.data()) &&
-           std::less_equal<>()(bytes.data(), bytes_.data() + bytes_.size());
+           std::less<>()(bytes.data(), bytes_.data() + bytes_.size() + (bytes.empty() ? 1 : 0));
   }
 
   struct Place {
