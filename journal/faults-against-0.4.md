@@ -47,3 +47,32 @@ One run reported lost notifications because its own reader fell behind. The read
 ## Not judged
 
 GPUs, RDMA, libfabric and MPI, NIXL's plugin, stamped lists beyond LMCache's use, slewed clocks, a kernel that refuses `rseq` (only glibc's was turned off), a new boot id, sanitizers, real machines, and more than 32 live peers.
+
+## Again, with movers, credits, probation and admission on
+
+Another independent model repeated the check on e3fecd9d, and a part of it on 5337fab3, with Mooncake's engine in C++. Its verdicts are model-labelled.
+It ran at idle priority on a busy machine, so it judged safety and hangs. Times are given only beside the release's in the same scene.
+
+| Promise | Run | Outcome |
+|---|---|---|
+| A buffer that is given back or revoked is not touched, and nothing lands late | 56,000 puts, gets and transfers, spoilt or protected at once after success, failure, cancel and reset, with forks. On one host, on several with poor lanes, and into a full link. 186 faults in 12 runs, four with the release | Held. The checker caught forged words |
+| A reader's notification, `unregister_memory` and `close()` each end the reading | On one host: 6,400 notifications by four APIs, 1,650 unregistrations, 500 closes, 220 faults | Held |
+| The main job | 69,000 blocks, 44 faults, half the time with the release | Held |
+| A dead sender's write lands on no later one | 74,000 NIXL and Mooncake transfers, 78 kills, on one host and several | Held, but for three that involved the release |
+| Mooncake through restarts, by ports, etcd and a stand-in HTTP server | 34,000 transfers, 155 faults | Held |
+| The inbox, on one host | 42,000 blocks, 55 restarts | Held |
+| Odd memory and processes on one host | Read-only, `MADV_DONTFORK`, truncated, unmapped, protected and slow pages. A change of user, other PID and time namespaces, 1,600 sliced transfers | As the release, but see below |
+| NIXL's partial metadata, listen port, monitors and reads of dead peers | 2,800 reads among reordered metadata, 87 calls and 1,100 monitored transfers under faults, five outages | Held |
+| Credits and admission fail no live peer, and hang nothing | 68,000 blocks and adds in 25 runs, from up to 300 endpoints | Held |
+| Every interface at once, with the release | 70 s | No objection on memory, order or delivery. Those on errors that were read were documented behaviour |
+
+| Found, on e3fecd9d | The release | Then |
+|---|---|---|
+| A get from a peer on the same host, one of whose pages takes 45 s to fault in. The peer is killed or paused, or the endpoint is reset or closed | 2 s, or at once | No outcome until the page came. If a dead NIXL writer's source has such a page, the next writer of those bytes waits for it too |
+| Blocks of 512 KiB on new endpoints, to three hosts that are each behind 60 Mbit/s and a deep buffer | 166 Mbit/s | 52 Mbit/s, with admission holding 148 of 150. At 30 Mbit/s one waited 65 s. At 300 Mbit/s, with 2 MiB and a shorter buffer, nothing was lost |
+| A seccomp filter that kills on `process_vm_readv` | No effect | The process dies at a same-host peer's first long put |
+| An engine with another cluster key asks for a living engine's name in an HTTP server | No such server | It got the name, and the holder gave it up |
+
+Behind a foreign queue, one run in seven took 13.6 s to fail dead peers. That was not traced.
+Two objections were the scenes' own, and nobody has checked their repair. A read ended before its peer's pause took effect. And an operation that meets a missing page halfway gives `cancelled`, as in the release, where the scene wanted `out_of_bounds`.
+Not judged: memory that the kernel will not show to another process, DSCPs, credits' gains, sanitizers, GPUs, RDMA and libfabric.
