@@ -10,6 +10,7 @@
 
 #include "mooncake/http_store.hpp"
 #include "mooncake/table.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "os/deadline.hpp"
 #include "os/thread.hpp"
 #include "values/text.hpp"
@@ -49,6 +50,21 @@ Result<Directory::Entry> to_entry(std::string_view name, const std::string& valu
   return Directory::Entry{*address, address->incarnation, RegionKey{*standing}};
 }
 
+/// Whether each of its lanes refuses connections, or leads to another process. An error does not
+/// tell that from a node that lives and turns us away, as for our key or our version.
+bool is_absent(Node& node, const Directory::Entry& holder) {
+  std::byte standing{};  // It outlives the endpoint that writes to it.
+  const CompletionQueue queue;
+  Endpoint endpoint = node.connect(holder.address, queue);
+  const RemoteAddress at{holder.standing.value_or(RegionKey{}), 0, holder.claimant};
+  if (!endpoint.get({&standing, 1}, at, Tag{})) return false;
+  for (;;) {
+    const std::optional<Completion> done = queue.wait(1ms);
+    if (node::FailureReport::of(endpoint).is_absent) return true;
+    if (done) return done->code == Errc::peer_restarted;
+  }
+}
+
 /// Succeeds only if that process is known to have ended.
 Status require_dead(Node& node, std::string_view name, const Directory::Entry& holder) {
   const Result<std::string> table = node.lookup(holder.address, kTableName);
@@ -61,11 +77,14 @@ Status require_dead(Node& node, std::string_view name, const Directory::Entry& h
   const Errc code = table.error().code();
   if (code == Errc::not_found || code == Errc::peer_restarted) return {};
   if (code != Errc::peer_failed) return tl::unexpected(table.error());
-  if (!table.error().was_silence()) return {};
+  const bool was_silence = table.error().was_silence();
+  if (!was_silence && is_absent(node, holder)) return {};
+  const std::string state =
+      was_silence ? "is silent" : fmt::format("cannot be asked ({})", table.error().message());
   return fail(Errc::access_denied,
-              fmt::format("the engine at {} has the name {}, and is silent. If it is surely dead, "
+              fmt::format("the engine at {} has the name {}, and {}. If it is surely dead, "
                           "DELETE the key {} at the metadata server",
-                          holder.address.to_string(), name, key_of(name)));
+                          holder.address.to_string(), name, state, key_of(name)));
 }
 
 class HttpDirectory final : public Directory {

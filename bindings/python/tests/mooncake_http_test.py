@@ -10,6 +10,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from engines import PAGE, SIZE, Far, Near, Worker
+from stile import ClusterKey
 from stile.mooncake import TransferEngine
 from support import PATIENCE_S, eventually
 
@@ -109,6 +110,18 @@ def test_neither_a_living_holder_nor_a_paused_one_is_succeeded(server, near, spa
     assert initialize(server.url) == -1 and f"DELETE the key {KEY}" in caplog.text
     far.process.thaw()
     assert near.write(far) == 0
+
+
+def test_a_holder_that_refuses_our_key_is_not_succeeded(
+    server, near, spawn, monkeypatch, tmp_path, caplog
+) -> None:
+    far = holder(spawn, server)
+    entry = server.entries[KEY]
+    ClusterKey.generate().save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    assert initialize(server.url) == -1 and f"DELETE the key {KEY}" in caplog.text
+    assert "cluster key" in caplog.text
+    assert server.entries[KEY] == entry and near.write(far) == 0
 
 
 def test_a_dead_holder_is_succeeded_and_its_addresses_are_refused(server, near, spawn) -> None:
