@@ -64,7 +64,7 @@ A handler holds its session's lock. The protocol gives up a loan's pin only unde
 | The connection keeps the real pin, and the protocol a stand-in | Chosen |
 
 So `close()` and `stage()` may come from any thread. The same-host mover then waits only for the copy into place. A read that is
-waiting for a slow page of the peer's holds up no revocation.
+waiting for a slow page of the peer's holds up no revocation. It did hold up all else, [at first](bugs/peers-stuck-page-hangs-a-get.md).
 
 ## What went wrong
 

@@ -27,6 +27,15 @@ class Owner {
   /// The calling thread's, until poll() returns. A node has thousands of movers, and only those
   /// that are inside poll() need a buffer.
   [[nodiscard]] virtual std::span<std::byte, kScratchBytes> scratch() = 0;
+  /// Makes a system call that the peer can block for ever. False if it was not made.
+  ///
+  /// The connection may end meanwhile, and the mover with it. This then throws instead of
+  /// returning. So the call, and the destructors on the way, may touch only the stack and
+  /// scratch().
+  [[nodiscard]] virtual bool wait_for_peer(const std::function<void()>& call) {
+    call();
+    return true;
+  }
 
  protected:
   ~Owner() = default;

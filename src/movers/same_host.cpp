@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "os/timely.hpp"
@@ -127,9 +128,13 @@ class SameHostMover::Batch {
     const std::array into{iovec{scratch_, size_bytes_}, iovec{&guard, sizeof guard}};
     sources_.all.at(sources_.count) = {std::bit_cast<void*>(mover_.peers_guard_.address),
                                        sizeof guard};
-    const ssize_t got = ::process_vm_readv(mover_.peer_, into.data(), into.size(),
-                                           sources_.all.data(), sources_.count + 1, 0);
-    return got == static_cast<ssize_t>(size_bytes_ + sizeof guard) &&
+    ssize_t got = 0;
+    const auto read = [&, peer = mover_.peer_] {
+      got = ::process_vm_readv(peer, into.data(), into.size(), sources_.all.data(),
+                               sources_.count + 1, 0);
+    };
+    return mover_.owner_.wait_for_peer(std::ref(read)) &&
+           got == static_cast<ssize_t>(size_bytes_ + sizeof guard) &&
            guard == mover_.peers_guard_.value;
   }
 

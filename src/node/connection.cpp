@@ -18,6 +18,7 @@ Connection::~Connection() = default;
 Task::Next Connection::run(std::uint32_t events) {
   if (detached_) return linger(events);
   if (ran_out_of_memory_ || hanging_up_) return hang_up();
+  if (mover_ && mover_->give_up_if_left_behind()) return hang_up();
   resume();
   if (link_ && is_cut_off()) {
     // Nothing can leave, so the kernel need not keep trying.

@@ -2,7 +2,10 @@
 
 #include <array>
 #include <bit>
+#include <tuple>
 #include <utility>
+
+#include "node/threads/runner.hpp"
 
 namespace stile::node {
 namespace {
@@ -189,6 +192,20 @@ void MoverDriver::back_off(Instant now) const noexcept {
 std::span<std::byte, movers::kScratchBytes> MoverDriver::scratch() {
   static_assert(movers::kScratchBytes <= 2 * lanes::kBatchBytes);
   return scratch_.of_this_thread().first<movers::kScratchBytes>();
+}
+
+bool MoverDriver::wait_for_peer(const std::function<void()>& call) {
+  lanes::Scratch kept;  // The kernel may fill the thread's buffer after this connection has gone.
+  std::ignore = kept.of_this_thread();
+  is_waiting_for_peer_ = true;
+  const bool was_made = Runner::wait_for_peer(call);
+  is_waiting_for_peer_ = false;
+  return was_made;
+}
+
+bool MoverDriver::give_up_if_left_behind() {
+  if (is_waiting_for_peer_) give_up("a page of the peer's is slow; the work is sent again");
+  return is_waiting_for_peer_;
 }
 
 }  // namespace stile::node

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -50,6 +51,9 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   /// Gives how many bytes they brought. False from is_sound() after this ends the connection.
   std::size_t work();
   [[nodiscard]] bool is_sound() const { return !is_over_; }
+  /// Ahead of each run. True if the last never came back from the peer's memory, and has been left
+  /// behind there (runner.hpp). That ends the connection.
+  [[nodiscard]] bool give_up_if_left_behind();
   [[nodiscard]] bool has_message() const { return !outbox_.empty() && !is_taken_; }
   [[nodiscard]] bool has_ended_pulls() const { return !ended_.empty(); }
   /// From any thread: its pulls wait for our own thread, which is no fault of the lane's.
@@ -80,6 +84,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   };
 
   std::span<std::byte, movers::kScratchBytes> scratch() override;
+  bool wait_for_peer(const std::function<void()>& call) override;
 
   [[nodiscard]] bool is_of_use() const;
   [[nodiscard]] bool wants(const Place& place);
@@ -104,6 +109,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   bool has_declined_ = false;  // At either end. The connection keeps to bytes.
   bool has_opened_ = false;
   bool is_over_ = false;
+  bool is_waiting_for_peer_ = false;
   bool is_taken_ = false;  // The outbox.
   std::atomic<bool> awaits_thread_{false};
   Instant joins_at_{};  // When it began to, or else the soonest that it may.

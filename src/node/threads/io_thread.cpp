@@ -24,7 +24,6 @@
 #include "node/threads/scheduler.hpp"
 #include "node/threads/work_log.hpp"
 #include "os/spin.hpp"
-#include "os/thread.hpp"
 #include "os/uncancellable.hpp"
 #include "values/check.hpp"
 
@@ -85,10 +84,7 @@ Status IoThread::start() {
   };
   trade();
   try {
-    thread_ = os::start_thread([this] {
-      work();
-      first_has_ended_ = true;
-    });
+    first_.start([this] { work(); });
   } catch (const std::bad_alloc&) {
     trade();
     throw;
@@ -101,13 +97,14 @@ Status IoThread::start() {
 }
 
 void IoThread::join() {
-  if (thread_.joinable()) thread_.join();
+  first_.join_or_leave();
   ready_.clear();
   timers_.clear();
 }
 
 void IoThread::join_if_ended() {
-  if (first_has_ended_ && has_started() && thread_.joinable()) thread_.join();
+  if (has_started() && first_.join_if_ended() && first_.was_left_behind())
+    scheduler_.watchdog_.note_surplus_gone();
 }
 
 void IoThread::deliver(Task& task, Signals* signals) {
@@ -150,7 +147,11 @@ void IoThread::stand_in(std::uint64_t turn) {
   if (!turn_.compare_exchange_strong(turn, turn + 1)) {
     return scheduler_.watchdog_.note_surplus_gone();
   }
-  running_->away_ = true;
+  if (Runner::relieve(*runner_)) {
+    running_->wake();
+  } else {
+    running_->away_ = true;
+  }
   running_since_.store(kNever, std::memory_order_relaxed);
   core_wait_.restart();
   // A crowd may be waiting to block as that run did, each at the cost of a thread's start. So
@@ -160,6 +161,7 @@ void IoThread::stand_in(std::uint64_t turn) {
 }
 
 void IoThread::work() {
+  runner_ = Runner::current();
   system_id_ = ::gettid();
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();

@@ -12,10 +12,12 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/set.hpp>
+#include <memory>
 #include <optional>
 #include <thread>
 
 #include "node/threads/load.hpp"
+#include "node/threads/runner.hpp"
 #include "node/threads/task.hpp"
 #include "os/cores.hpp"
 #include "os/file.hpp"
@@ -127,8 +129,7 @@ class IoThread {
   os::File epoll_;
   os::File clock_;
   os::File bell_;
-  std::thread thread_;
-  std::atomic<bool> first_has_ended_ = false;
+  Runner first_;
   std::atomic<bool> started_{false};
 
   // The thread sets `asleep_` and then looks in the inbox; others do it the other way round. So
@@ -146,6 +147,7 @@ class IoThread {
   std::atomic<pid_t> system_id_{0};
 
   alignas(64) ReadyQueue ready_;
+  std::shared_ptr<Runner::State> runner_;
   Task* running_ = nullptr;
   std::size_t ready_with_lanes_ = 0;
   Timers timers_;

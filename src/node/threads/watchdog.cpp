@@ -47,7 +47,7 @@ void Watchdog::stop() {
   }
   alarm_.notify_one();
   thread_.join();
-  for (StandIn& each : stand_ins_) each.thread.join();
+  for (Runner& each : stand_ins_) each.join_or_leave();
   stand_ins_.clear();
 }
 
@@ -76,9 +76,9 @@ void Watchdog::watch() {
     tick = surplus_ > 0 ? kHurriedTick : std::max(kTimeout - longest_run.value_or(0ms), kTick);
     if (surplus_ > surplus_before) tick = kTimeToStandIn;
     quiet_for += tick;
-    std::erase_if(stand_ins_, [](StandIn& each) {
-      if (!each.ended) return false;
-      each.thread.join();
+    std::erase_if(stand_ins_, [&](Runner& each) {
+      if (!each.join_if_ended()) return false;
+      if (each.was_left_behind()) note_surplus_gone();
       return true;
     });
 
@@ -124,11 +124,8 @@ bool Watchdog::relieve(IoThread& thread, std::uint64_t turn) noexcept {
   if (now < start_failed_at_ + kRetryStartAfter) return false;
   ++surplus_;
   try {
-    std::list<StandIn> one(1);
-    one.front().thread = os::start_thread([&thread, turn, &ended = one.front().ended] {
-      thread.stand_in(turn);
-      ended = true;
-    });
+    std::list<Runner> one(1);
+    one.front().start([&thread, turn] { thread.stand_in(turn); });
     stand_ins_.splice(stand_ins_.end(), one);
     return true;
   } catch (const std::bad_alloc&) {

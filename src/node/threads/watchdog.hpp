@@ -14,6 +14,7 @@
 #include <span>
 #include <thread>
 
+#include "node/threads/runner.hpp"
 #include "stile/error.hpp"
 #include "values/time.hpp"
 
@@ -29,21 +30,17 @@ class Watchdog {
   Watchdog& operator=(const Watchdog&) = delete;
 
   [[nodiscard]] Status start();
-  /// Once the I/O threads have been told to stop. Waits for the stand-ins too.
+  /// Once the I/O threads have been told to stop. Waits for the stand-ins too, as Runner does.
   void stop();
 
   /// From an I/O thread that has just shown that it is in a run.
   void note_run() {
     if (dormant_.load()) rouse();
   }
-  /// From a thread that ends because another has its place.
+  /// From a thread that ends because another has its place, or for it if it was left behind.
   void note_surplus_gone() { --surplus_; }
 
  private:
-  struct StandIn {
-    std::thread thread;
-    std::atomic<bool> ended{false};
-  };
   struct Sighting {
     std::uint64_t turn = 0;
     Duration unchanged_for{};  // The end in our own ticks, since the process may have been stopped.
@@ -68,7 +65,7 @@ class Watchdog {
   bool stopping_ = false;
 
   // Its own thread's.
-  std::list<StandIn> stand_ins_;
+  std::list<Runner> stand_ins_;
   Instant start_failed_at_ = Instant::min();
 };
 
