@@ -17,10 +17,12 @@ std::atomic<pid_t> stuck_thread{0};
 
 }  // namespace
 
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's are
-// reserved.
-ssize_t process_vm_readv(pid_t pid, const iovec* into, unsigned long into_count, const iovec* from,
-                         unsigned long from_count, unsigned long flags) noexcept {
+/// In this program it takes the place of the C library's.
+ssize_t read_or_stick(pid_t pid, const iovec* into, unsigned long into_count, const iovec* from,
+                      unsigned long from_count, unsigned long flags) asm("process_vm_readv");
+
+ssize_t read_or_stick(pid_t pid, const iovec* into, unsigned long into_count, const iovec* from,
+                      unsigned long from_count, unsigned long flags) {
   if (into->iov_len > 0 && next_read_sticks.exchange(false)) {
     stuck_thread = ::gettid();
     while (stuck_thread != 0) ::usleep(10'000);
