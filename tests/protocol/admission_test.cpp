@@ -267,6 +267,40 @@ TEST_F(ANode, LiftsItsLimitOnceNothingWaitsAndNothingIsLate) {
   EXPECT_FALSE(admission.is_limited(Work::contact));
 }
 
+/// Twenty wait, and every bundle is late.
+class ANodeWithSlowTrains : public ANode {
+ protected:
+  void SetUp() override {
+    ANode::SetUp();
+    overload(Work::train);
+    for (std::uint64_t peer = 0; peer < 20; ++peer)
+      admission.ask(claims.emplace_back(), Work::train, {PeerKey{peer}, kCard}, now);
+    ASSERT_EQ(placed(), 1);
+  }
+  /// While each is on its way, another train takes so long to connect to that machine.
+  void send_bundles(int count, Duration to_connect, PeerKey machine = kCard) {
+    for (int at = 0; at < count; ++at) {
+      const auto peer = PeerKey(10 + at % 3);
+      admission.observe({Of::connect, Work::train, {peer, machine}, kCard, to_connect},
+                        now += 150ms);
+      admission.observe({Of::bundle, Work::train, {peer, kCard}, kCard, 300ms}, now += 150ms);
+    }
+  }
+};
+
+TEST_F(ANodeWithSlowTrains, StartsMoreWhileTheyFindALinkIdleAndFewerOnceItIsFull) {
+  send_bundles(28, 1ms);
+  ASSERT_EQ(placed(), 8);
+  send_bundles(28, 20ms);
+  for (int at = 0; at < 8; ++at) admission.leave(claims[at], now);
+  EXPECT_EQ(placed(), 1);
+}
+
+TEST_F(ANodeWithSlowTrains, StartsNoMoreForAnIdleLinkThatNothingWaitsFor) {
+  send_bundles(28, 1ms, PeerKey{7});
+  EXPECT_EQ(placed(), 1);
+}
+
 class AnEndpointOfAnOverloadedNode : public ANode {
  protected:
   struct OwnTurn final : Turn {

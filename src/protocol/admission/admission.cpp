@@ -26,6 +26,11 @@ void publish(std::atomic<T>& to, T value) {
   if (to.load(std::memory_order_relaxed) != value) to.store(value, std::memory_order_relaxed);
 }
 
+// As far as the window's present limit is concerned.
+bool is_held_for(PeerKey machine, const QueuedMachines& machines, const Window& window) {
+  return machines.is_slow(machine, window.limited_since() - Witnesses::kBelievedFor);
+}
+
 }  // namespace
 
 void Admission::change_demand(Demand from, Demand to) {
@@ -53,9 +58,7 @@ void Admission::ask(Applicant& applicant, Work work, Addressee to, Instant now) 
   const std::lock_guard lock(mutex_);
   Intake& own = intake(work);
   serve(work, nullptr, now);
-  if (!own.window.is_limited()) return;
-  if (!own.machines.is_slow(to.machine, own.window.limited_since() - Witnesses::kBelievedFor))
-    return;
+  if (!own.window.is_limited() || !is_held_for(to.machine, own.machines, own.window)) return;
   applicant.work_ = work;
   applicant.state_ = State::waiting;
   own.line.join(applicant, to.peer);
@@ -113,15 +116,25 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   note_network(sample, *delay, now);
   Intake& own = intake(sample.work);
   const bool is_connect = sample.of == Of::connect;
-  if ((sample.work == Work::train) != (sample.of == Of::bundle)) return *delay;
+  const bool is_train = sample.work == Work::train;
+  // Work waits, and a link that it waits for is idle. A link that has never shown a queue may have
+  // too short a one to measure, so a prompt connect says nothing of that.
+  if (is_train && is_connect && *delay < Window::kNoQueue && !own.line.empty() &&
+      is_limited_by_a_queue(Work::train) &&
+      is_held_for(sample.from.machine, own.machines, own.window))
+    own.answered_at = now;
+  if (is_train != (sample.of == Of::bundle)) return *delay;
   // A connect can be prompt though the peer is far behind.
   if (!is_connect || *delay >= Window::kNoQueue)
     own.machines.note(sample.from.machine, *delay, now);
   if (is_connect && !own.window.is_late(*delay)) return *delay;
-  if (!is_connect) own.answered_at = now;
+  if (!is_connect && !is_train) own.answered_at = now;
   Window::Answer answer{sample.from.peer, sample.took, *delay, is_connect};
   answer.is_busy = own.demand > Window::kLittleWork;
   answer.is_lossy = loses_dials(now);
+  // On a slow link even a lone train is late. If a link was idle meanwhile, fewer trains would only
+  // leave more of it unused (journal/bugs/admission-starves-cold-trains.md).
+  if (is_train && now - own.answered_at < sample.took) answer.is_busy = answer.is_lossy = false;
   if (sample.work == Work::message) {
     dials_since_loss_ = std::min(dials_since_loss_ + 1, kDialsBetweenLosses);  // As a dial would.
     if (!own.window.is_limited())

@@ -139,7 +139,7 @@ class Admission {
     Window window;
     QueuedMachines machines;
     Line line;
-    Instant answered_at{};
+    Instant answered_at{};  // For trains, only a connect that finds its link idle counts.
     std::size_t placed = 0;
     std::size_t spare_turns = 0;  // So many more may start, beyond the window.
   };
