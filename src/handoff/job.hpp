@@ -22,7 +22,7 @@ class Feeder;
 using AutoUnlink = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
 template <typename Tag>
 using ListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, AutoUnlink>;
-using MemberHook = ListHook<struct Member>;  ///< Among its peer's unfinished transfers.
+using MemberHook = ListHook<struct OfPeer>;  ///< Among its peer's unfinished transfers.
 using QueueHook = ListHook<struct InLine>;   ///< In the backlog, or among the announcements.
 using SizeHook = boost::intrusive::set_base_hook<AutoUnlink>;
 /// Among those that are riding out an outage.
