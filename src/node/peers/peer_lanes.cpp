@@ -167,8 +167,8 @@ void PeerLanes::turn_to(protocol::Incarnation process) {
     formers_.push_back(std::move(former));
   }
   laid_out_for_ = process;
-  const auto stale = std::ranges::remove(formers_, process, &Former::process);
-  formers_.erase(stale.begin(), stale.end());
+  const auto is_stale = [&](const Former& each) { return each.process == process; };
+  formers_.erase(std::remove_if(formers_.begin(), formers_.end(), is_stale), formers_.end());
   if (formers_.size() > kMostFormers) formers_.erase(formers_.begin() + 1);
 }
 
