@@ -5,7 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-- [Four simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
+- [A few simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)

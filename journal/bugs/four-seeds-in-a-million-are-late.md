@@ -14,3 +14,5 @@
 The ledger now counts it as movement when the origin's floor passes a piece that had cause to be refused. For every other piece the rule is as it was.
 
 The planted bug `duplicate-replies-land-at-once` had gone uncaught by its checker in over 100,000 seeds, since two replies seldom leave a mixture that shows. The ledger now refuses the second copy itself, and catches it by seed 7,178.
+
+With credits, probation and the clear connection, two seeds of the million fail: 712549 as above, and 552320 (`stormy`). There work stands still for 2,104 ms, while several lanes pass only a packet or two at a time. Its cause has not been found.

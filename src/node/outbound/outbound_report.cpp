@@ -36,7 +36,7 @@ void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view m
     errors[at].at = clock_now();
     errors[at].reply = reply;
     errors[at].message = message;
-  } catch (const std::bad_alloc&) {
+  } catch (const std::exception&) {  // Memory has run out.
     if (at < errors.size()) errors[at].message.clear();
     static_assert(kMaxLanes <= 16);
     outbound_.starved_lanes_ |= 1U << at;
