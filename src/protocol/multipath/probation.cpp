@@ -9,6 +9,17 @@ namespace {
 
 using Kind = LaneFinding::Kind;
 
+/// Between the trials of a lane that keeps failing them, the others carry so many of the largest,
+constexpr std::uint64_t kWorkPerTrial = 64;
+/// unless there is too little work to keep its record alive so.
+constexpr Duration kLongestBetweenTrials = LaneRecord::kRemembered / 4;
+
+std::uint64_t sent_bytes(const PathSet& paths) {
+  std::uint64_t bytes = 0;
+  for (const Path& lane : paths.lanes()) bytes += lane.sent_bytes;
+  return bytes;
+}
+
 LaneId lane_at(std::size_t at) {
   return LaneId{static_cast<std::uint8_t>(at)};
 }
@@ -154,9 +165,15 @@ void Probation::choose_bench(Direction way, Duration stuck_for, Instant now) {
   if (stuck_for >= (std::ranges::any_of(paths_.lanes(), stands_in) ? kLapse : kFabricGrace)) {
     for (Path& lane : paths_.lanes()) lane.benched = false;
   }
-  const bool is_due =
-      poor && now >= std::max(records_->lanes.at(raw(*poor)).trial_at(), records_->rationed_until);
+  const bool is_due = poor && can_afford_a_trial(records_->lanes.at(raw(*poor)), now);
   records_->due_for_trial = is_due ? poor : std::nullopt;
+}
+
+// By the clock alone, copies would be a large part of light traffic.
+bool Probation::can_afford_a_trial(const LaneRecord& record, Instant now) const {
+  if (now < std::max(record.trial_at(), records_->rationed_until)) return false;
+  return !record.is_failing() || now >= records_->tried_at + kLongestBetweenTrials ||
+         sent_bytes(paths_) - records_->sent_bytes >= kWorkPerTrial * 4 * tuning_.bundle_bytes;
 }
 
 OriginChannel* Probation::due_for_trial() const {
@@ -184,6 +201,8 @@ void Probation::begin_trial(OriginChannel& channel, std::size_t bytes, Instant n
   records_->trial = {
       .lane = channel.lane, .generation = channel.generation, .began_at = now, .bytes = bytes};
   records_->due_for_trial.reset();
+  records_->tried_at = now;
+  records_->sent_bytes = sent_bytes(paths_);
   paths_.probe(channel, now);
 }
 

@@ -77,12 +77,15 @@ class Probation {
     std::optional<LaneId> due_for_trial;
     std::optional<Trial> trial;
     Instant rationed_until{};  // While the work goes on, no trial begins before.
+    Instant tried_at{};
+    std::uint64_t sent_bytes = 0;  // By all lanes, until then.
   };
 
   void note(LaneId lane, const LaneFinding& finding, Instant now);
   [[nodiscard]] bool is_on_trial(const OriginChannel& channel) const;
   [[nodiscard]] bool is_own_fault(const OriginChannel& channel, Instant now) const;
   [[nodiscard]] bool is_long_work(Instant now) const { return now - work_began_at_ >= kLapse; }
+  [[nodiscard]] bool can_afford_a_trial(const LaneRecord& record, Instant now) const;
   [[nodiscard]] Duration longest_trial(const Trial& trial) const;
   [[nodiscard]] std::optional<LaneId> on_probation(Instant now) const;
 
