@@ -38,5 +38,7 @@ A lane under a sixth of the others' rate no longer adds its little to short trai
 - **Probation for all work.** In 18 of 600 uneven seeds, two losses on a full link benched a sound lane, and a long train took a third longer. Such a train hardly feels the striper's own trials, so probation now ends 100 ms into any work, and later strikes do not count.
   An endpoint that is never idle therefore meets a poor lane as it did before.
 - **A trial of 1 MiB whenever the lane was free** sent 2.2 to 2.8% of a stream twice, where the tests allow 2. It is now sized and spaced by the other lanes' rate while the work lasts.
+- **Spacing by the clock alone** still failed that test once, at 2.01%, under TSan. A stream whose receiver is the bottleneck is a series of lone blocks, and each idle moment ended the ration. That run was not traced.
+  With a receiver that sleeps 70 ms for each block, one run of two sent 2.5% twice. A lane that keeps failing now waits for 64 MiB of work, or 2 s, and the worst of eight runs with sleeps of 20 to 70 ms was 0.7%. Below 160 MB/s a repair is seen later than 400 ms. The results above are from before this.
 - **A term of 640 ms from the first relapse** kept a lane that had flapped away for longer than 400 ms. It is 320, and 800 only once that has proved too short.
 - **Eight bytes in each connection and path** took an idle peer past its bound of 11,900 bytes. The state now lies in padding, or apart.
