@@ -15,6 +15,7 @@
 #include "etcd_settings.hpp"
 #include "ping.hpp"
 #include "show.hpp"
+#include "slow_transfers.hpp"
 #include "status.hpp"
 #include "stile/config.hpp"
 #include "stile/control.hpp"
@@ -44,7 +45,11 @@ struct Flags {
   std::uint64_t interval_us = 1'000'000;
   std::optional<std::uint64_t> frames;
   std::string peer;
-  unsigned pings = 10;
+  PingFlags ping;
+  TransfersFlags transfers;
+  std::string lane_action;
+  unsigned lane = 0;
+  std::uint64_t drain_us = 30'000'000;
   ClusterSize cluster;
 };
 
@@ -158,9 +163,46 @@ void add_ping_flags(CLI::App& command, Flags& flags) {
   command.add_option("-c,--config", flags.agent.config_file, "Use this node's key and cards")
       ->type_name("FILE");
   command.add_option("--key-file", flags.agent.key_file, kKeyFileHelp)->type_name("FILE");
-  command.add_option("-n,--count", flags.pings, "Round trips on each lane")
+  command.add_option("-n,--count", flags.ping.count, "Round trips on each lane")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000).description(""));
+  CLI::Option* bandwidth =
+      command.add_flag("--bandwidth", flags.ping.bandwidth,
+                       "Load each lane for three seconds, and check its rate, loss and MTU");
+  command
+      .add_option("--min-rate", flags.ping.least_megabytes_per_second,
+                  "What each fabric lane must carry, each way")
+      ->type_name("MB/s")
+      ->needs(bandwidth)
+      ->check(CLI::Range(0.001, 1e6).description(""));
+}
+
+/// Gives the commands, each of which needs a control socket.
+std::vector<CLI::App*> add_operator_commands(CLI::App& app, Flags& flags) {
+  CLI::App* transfers =
+      app.add_subcommand("transfers", "Show where the time of a node's running transfers goes");
+  transfers->add_flag("--slowest", flags.transfers.slowest, "Those of the last five minutes too");
+  transfers->add_option("-n,--count", flags.transfers.count, "The most to show")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 64).description(""));
+  transfers->add_flag("--json", flags.json, "Print JSON");
+
+  CLI::App* lane = app.add_subcommand("lane", "Take a running node's lane out of use, or back");
+  lane->add_option("action", flags.lane_action)
+      ->required()
+      ->check(CLI::IsMember({"disable", "enable"}));
+  lane->add_option("lane", flags.lane, "Its number, as in stile status")
+      ->required()
+      ->check(CLI::Range(0, static_cast<int>(kMaxLanes) - 1).description(""));
+
+  CLI::App* drain = app.add_subcommand(
+      "drain", "Stop new work to and from a running node, for good, and wait for the rest");
+  drain->add_option("--for", flags.drain_us, "How long to wait")
+      ->type_name("TIME")
+      ->default_str("30s")
+      ->transform(as_microseconds())
+      ->check(CLI::Range(std::uint64_t{0}, std::uint64_t{86'400'000'000}).description(""));
+  return {transfers, lane, drain};
 }
 
 void add_doctor_flags(CLI::App& command, Flags& flags) {
@@ -198,7 +240,7 @@ void make_numbers_decimal(CLI::App& command) {
     return text;
   };
   for (const char* flag : {"--for", "--after-bytes", "--interval", "--count", "--io-threads",
-                           "--busy-poll-us", "--hosts", "--ranks"}) {
+                           "--busy-poll-us", "--hosts", "--ranks", "lane"}) {
     if (CLI::Option* option = command.get_option_no_throw(flag)) {
       option->transform(without_leading_zeros);
     }
@@ -231,7 +273,9 @@ void add_commands(CLI::App& app, Flags& flags) {
   CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
   add_fault_flags(*fault, flags.fault);
 
-  for (CLI::App* command : {status, top, fault}) {
+  std::vector<CLI::App*> controlling = add_operator_commands(app, flags);
+  controlling.insert(controlling.end(), {status, top, fault});
+  for (CLI::App* command : controlling) {
     command->add_option("-s,--control-socket", flags.control_socket, "The node's control socket")
         ->type_name("FILE")
         ->capture_default_str();
@@ -303,7 +347,7 @@ Status run(std::string_view command, const Flags& flags) {
   }
   if (command == "ping") {
     return settle(flags.agent).and_then([&](const AgentSettings& settings) {
-      return run_ping(settings.node, flags.peer, flags.pings);
+      return run_ping(settings.node, flags.peer, flags.ping);
     });
   }
   const std::filesystem::path socket = find_control_socket(flags.control_socket);
@@ -314,6 +358,9 @@ Status run(std::string_view command, const Flags& flags) {
                             flags.control_socket));
   }
   const ControlClient node(socket);
+  if (command == "transfers") return print_transfers(node, flags.transfers, flags.json);
+  if (command == "lane") return node.set_lane_enabled(flags.lane, flags.lane_action == "enable");
+  if (command == "drain") return node.drain(std::chrono::microseconds(flags.drain_us));
   if (command == "top")
     return run_top(node, {std::chrono::microseconds(flags.interval_us), flags.frames});
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "address_forms.hpp"
+#include "link_verdict.hpp"
 #include "stile/node.hpp"
 
 namespace stile::tools {
@@ -199,9 +200,43 @@ void warn_of_shared_cards(const Config& config, const Snapshot& ours, const Addr
   }
 }
 
+/// One lane at a time, since they share this machine's cores.
+std::vector<Result<LinkFigures>> probe_lanes(const Config& config, const Snapshot& ours,
+                                             const Address& peer,
+                                             std::span<const Result<std::string>> pings) {
+  std::vector<Result<LinkFigures>> links;
+  links.reserve(pings.size());
+  for (std::size_t at = 0; at < pings.size(); ++at) {
+    const auto probe = [&](const LaneConfig& from) {
+      Config alone = config;
+      alone.lanes = {from};
+      alone.io_threads = 0;
+      return Node::start(alone).and_then(
+          [&](Node node) { return probe_link(node, peer.lanes[at].socket); });
+    };
+    links.push_back(pings[at]
+                        ? way_out(config, ours, ours.endpoints.at(0).lanes[at]).and_then(probe)
+                        : tl::unexpected(pings[at].error()));
+  }
+  return links;
+}
+
+/// A fallback is expected to be slower, and to have smaller packets.
+std::vector<std::string> faults_of(std::span<const Result<LinkFigures>> links, std::size_t lane,
+                                   const Address& peer, PingFlags flags) {
+  if (!links[lane]) return {std::string(links[lane].error().message())};
+  if (peer.lanes[lane].fallback) return find_faults(*links[lane], {}, 0);
+  std::vector<LinkFigures> fabric;
+  for (std::size_t at = 0; at < links.size(); ++at) {
+    if (links[at] && !peer.lanes[at].fallback) fabric.push_back(*links[at]);
+  }
+  return find_faults(*links[lane], fabric, flags.least_megabytes_per_second * 1e6);
+}
+
 }  // namespace
 
-Status run_ping(Config config, std::string_view peer, unsigned count) {
+Status run_ping(Config config, std::string_view peer, PingFlags flags) {
+  config.movers = false;  // A peer on this host would read our memory, and no lane be tried.
   free_ports(config.lanes);
   config.ports.clear();  // On a dead rank's port, it would answer itself.
   config.io_threads = 1;
@@ -219,22 +254,35 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
   std::size_t width = 0;
   for (const LaneAddress& lane : address->lanes) {
     const auto from = way_out(config, ours, ours.endpoints.at(0).lanes[pings.size()]);
-    pings.push_back(
-        std::async(std::launch::async, ping_lane, config, from, *address, lane.socket, count));
+    pings.push_back(std::async(std::launch::async, ping_lane, config, from, *address, lane.socket,
+                               flags.count));
     width = std::max(width, lane.socket.to_string().size());
   }
   std::vector<Result<std::string>> results;
   results.reserve(pings.size());
   for (auto& ping : pings) results.push_back(ping.get());
   check_whole_address(*node, whole, results);
+  std::vector<Result<LinkFigures>> links;
+  if (flags.bandwidth) {
+    whole.close();
+    links = probe_lanes(config, ours, *address, results);
+  }
   std::size_t working = 0;
+  std::size_t sound = 0;
   for (std::size_t at = 0; at < results.size(); ++at) {
     const auto& result = results[at];
     const LaneAddress& lane = address->lanes[at];
+    const bool is_probed = result && flags.bandwidth;
+    const auto faults =
+        is_probed ? faults_of(links, at, *address, flags) : std::vector<std::string>();
     working += result ? 1 : 0;
+    sound += result && faults.empty() ? 1 : 0;
+    const char* const verdict = faults.empty() ? "ok" : "faulty";
     fmt::print("lane {}  {:<{}}  {:<8}  {:<6}  {}\n", at, lane.socket.to_string(), width,
-               lane.fallback ? "fallback" : "fabric", result ? "ok" : "failed",
+               lane.fallback ? "fallback" : "fabric", result ? verdict : "failed",
                result ? *result : result.error().message());
+    if (is_probed && links[at]) fmt::print("        {}\n", describe_link(*links[at]));
+    for (const std::string& fault : faults) fmt::print("        {}\n", fault);
   }
   warn_of_shared_cards(config, ours, *address);
   if (address->lanes.size() == 1 && working == 0) {
@@ -244,7 +292,9 @@ Status run_ping(Config config, std::string_view peer, unsigned count) {
                             peer));
   }
   if (working == 0) return fail(Errc::peer_failed, fmt::format("no lane to {} works", peer));
-  return {};
+  if (!flags.bandwidth || sound == results.size()) return {};
+  return fail(Errc::peer_failed,
+              fmt::format("only {} of the {} lanes to {} are sound", sound, results.size(), peer));
 }
 
 }  // namespace stile::tools

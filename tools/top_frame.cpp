@@ -78,6 +78,11 @@ std::uint64_t bytes_of(const PeerSample& peer) {
   return bytes;
 }
 
+/// One that has just left stays for a frame, with its last bytes.
+bool is_present(const PeerSample& peer) {
+  return !peer.departed || peer.waiting_operations > 0 || bytes_of(peer) > 0;
+}
+
 /// The peer's lane that our lane `own` talks to; the first, if there are several.
 const LaneSample* lane_of(const PeerSample& peer, std::size_t own) {
   const auto found = std::ranges::find(peer.lanes, own, &LaneSample::own_lane);
@@ -103,9 +108,11 @@ class Frame {
 
   [[nodiscard]] Lines summary() const {
     const Counters& counters = sample_.counters;
+    const auto departed = std::ranges::count(sample_.peers, false, is_present);
     return {
-        fmt::format("node {}  endpoints {}  origins {}",
-                    sample_.address.lanes.front().socket.to_string(), census(false), census(true)),
+        fmt::format("node {}  endpoints {}  origins {}{}",
+                    sample_.address.lanes.front().socket.to_string(), census(false), census(true),
+                    departed == 0 ? "" : fmt::format("  ({} departed)", departed)),
         fmt::format("out/s  bytes {:<5}  operations {:<5}  errors {:<5}  reissued {}",
                     rate(counters.payload_bytes), rate(counters.operations), rate(counters.errors),
                     rate(counters.reissued_operations)),
@@ -161,7 +168,7 @@ class Frame {
       for (const char* state : {"up", "slow", "silent", "down", "connecting", "idle"}) {
         row.push_back(std::to_string(std::ranges::count_if(sample_.peers, [&](const auto& peer) {
           const LaneSample* found = lane_of(peer, lane);
-          return found != nullptr && found->state == state;
+          return found != nullptr && found->state == state && is_present(peer);
         })));
       }
       rows.push_back(std::move(row));
@@ -172,7 +179,10 @@ class Frame {
   [[nodiscard]] Lines peers(ScreenSize size) const {
     std::vector<const PeerSample*> shown;
     shown.reserve(sample_.peers.size());
-    for (const PeerSample& peer : sample_.peers) shown.push_back(&peer);
+    for (const PeerSample& peer : sample_.peers) {
+      if (is_present(peer)) shown.push_back(&peer);
+    }
+    const std::size_t present = shown.size();
     std::ranges::sort(shown, std::greater(), [](const PeerSample* peer) {
       return std::tuple(peer->failed, !peer->trouble.empty(), bytes_of(*peer), peer->inbound,
                         ~peer->id);
@@ -186,7 +196,7 @@ class Frame {
       if (width_of(lines) <= size.columns) break;
     }
     add_notes(lines, shown, size.columns);
-    if (const std::size_t more = sample_.peers.size() - shown.size(); more > 0) {
+    if (const std::size_t more = present - shown.size(); more > 0) {
       lines.push_back(fmt::format("... and {} more", more));
     }
     return lines;

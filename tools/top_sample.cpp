@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace stile::tools {
 namespace {
@@ -85,8 +86,12 @@ Result<Sample> parse_sample(std::string_view status) {
       sample.lanes.push_back({lane.at("sent_bytes"), lane.at("received_bytes")});
     }
     for (const Json& port : json.at("ports")) sample.ports.push_back(parse_port(port));
-    for (const Json& peer : json.at("endpoints")) sample.peers.push_back(parse_peer(peer, false));
-    for (const Json& peer : json.at("origins")) sample.peers.push_back(parse_peer(peer, true));
+    const auto departed = json.value("departed_endpoints", std::set<std::uint64_t>());
+    for (const Json& peer : json.at("endpoints"))
+      sample.peers.emplace_back(parse_peer(peer, false)).departed =
+          departed.contains(peer.at("id"));
+    for (const Json& peer : json.at("origins"))
+      sample.peers.emplace_back(parse_peer(peer, true)).departed = peer.at("connections") == 0;
   } catch (const Json::exception& error) {
     return fail(Errc::system,
                 fmt::format("the node runs another version of Stile ({})", error.what()));

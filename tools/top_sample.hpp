@@ -35,6 +35,7 @@ struct PeerSample {
   std::string trouble;  ///< Its error, or else what is wrong with its first bad lane.
   bool failed = false;
   std::vector<LaneSample> lanes;
+  bool departed = false;
 };
 
 struct Sample {

@@ -64,3 +64,11 @@ const stile_queue* stile_node_queue(const stile_node* node) {
 stile_status stile_node_publish(stile_node* node, const char* name, const char* value) {
   return guard({node, name, value}, [&] { return node->node.publish(name, value); });
 }
+
+stile_status stile_node_set_lane_enabled(stile_node* node, unsigned lane, bool enabled) {
+  return guard({node}, [&] { return node->node.set_lane_enabled(lane, enabled); });
+}
+
+stile_status stile_node_drain(stile_node* node, int64_t timeout_ns) {
+  return guard({node}, [&] { return node->node.drain(timeout(timeout_ns)); });
+}

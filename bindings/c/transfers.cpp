@@ -55,6 +55,7 @@ Status start(decltype(&Transfers::push) call, Transfers& transfers, const char* 
   if (given != nullptr && given->deadline_ns != 0) options.deadline = timeout(given->deadline_ns);
   if (given != nullptr) options.after = given->after;
   if (given != nullptr) options.priority = priority_of(given->priority);
+  if (given != nullptr && given->label != nullptr) options.label = given->label;
 
   auto object = std::make_unique<stile_transfer>();  // First, so that a failure starts nothing.
   return Address::parse(peer)
@@ -149,6 +150,21 @@ int stile_transfer_state(const stile_transfer* transfer) {
 
 uint64_t stile_transfer_landed_bytes(const stile_transfer* transfer) {
   return transfer != nullptr ? transfer->get().landed_bytes() : 0;
+}
+
+stile_status stile_transfer_get_stats(const stile_transfer* transfer, stile_transfer_stats* stats) {
+  static_assert(std::extent_v<decltype(stats->lane_bytes)> == kMaxLanes);
+  return guard({transfer, stats}, [&] {
+    const TransferStats own = transfer->get().stats();
+    *stats = {.queued_ns = own.queued.count(),
+              .held_ns = own.held.count(),
+              .moving_ns = own.moving.count(),
+              .retrying_ns = own.retrying.count(),
+              .resent_bytes = own.resent_bytes,
+              .lane_count = own.lane_bytes.size()};
+    std::copy(own.lane_bytes.begin(), own.lane_bytes.end(), std::begin(stats->lane_bytes));
+    return Status();
+  });
 }
 
 void stile_transfer_free(stile_transfer* transfer) {

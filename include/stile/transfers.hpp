@@ -7,6 +7,9 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "stile/address.hpp"
 #include "stile/doorbell.hpp"
@@ -27,6 +30,7 @@ struct Job;
 
 struct TransferOptions {
   static constexpr std::chrono::seconds kLeastDeadline{2};
+  static constexpr std::size_t kMostLabelBytes = 128;
 
   /// Up to 4 KiB for the peer's Notifications, sent once every page has landed. It is copied.
   /// It arrives at most once, and exactly once if the transfer says ok.
@@ -56,6 +60,9 @@ struct TransferOptions {
   /// Transfers to one peer share an endpoint, which has the priority of the most urgent of them. An
   /// urgent pull also does as `urgent` says.
   Priority priority = Priority::normal;
+  /// UTF-8, such as a request's id, for its stats and `stile transfers`. It is copied, and not
+  /// sent.
+  std::string_view label{};
 };
 
 enum class TransferState : std::uint8_t {
@@ -63,6 +70,27 @@ enum class TransferState : std::uint8_t {
   held,      ///< By its event, or since the peer has no room for its notification yet.
   retrying,  ///< The peer is silent, and the deadline has not passed.
   done,
+};
+
+/// Where a transfer's time went, so far.
+struct TransferStats {
+  std::string label;
+  SocketAddress peer;  ///< The first lane of its address.
+  bool is_push = true;
+  std::uint64_t size_bytes = 0;
+  std::optional<Errc> outcome;  ///< Empty until it is done.
+  std::chrono::system_clock::time_point started_at;
+
+  std::chrono::nanoseconds queued{};    ///< Behind other transfers, before any of it was issued.
+  std::chrono::nanoseconds held{};      ///< As in TransferState.
+  std::chrono::nanoseconds moving{};    ///< From then on, unless it was held or retrying.
+  std::chrono::nanoseconds retrying{};  ///< As in TransferState.
+
+  // Transfers to one peer share an endpoint, and these two count all that it sent meanwhile.
+  std::vector<std::uint64_t> lane_bytes;  ///< By the lane's place in the peer's address.
+  std::uint64_t resent_bytes = 0;
+
+  [[nodiscard]] std::chrono::nanoseconds total() const { return queued + held + moving + retrying; }
 };
 
 /// Copies stand for the same transfer, and any thread may use them. Dropping the last one does not
@@ -96,6 +124,7 @@ class Transfer {
   [[nodiscard]] TransferState state() const;
   /// How many of its bytes, from the first on, are known to have landed.
   [[nodiscard]] std::uint64_t landed_bytes() const;
+  [[nodiscard]] TransferStats stats() const;
 
  private:
   friend class Transfers;
@@ -133,6 +162,10 @@ class Transfers {
   /// Reads the peer's pages into local ones. Its notification tells the peer that they are read.
   [[nodiscard]] Result<Transfer> pull(const Address& peer, Pages from, Pages to,
                                       const TransferOptions& options = {});
+
+  /// Up to 32 of the node's running transfers, and 32 of those that have ended in the last four to
+  /// five minutes: those that have taken longest, in that order.
+  [[nodiscard]] static std::vector<TransferStats> slowest(const Node& node);
 
   /// Abandons what is unfinished, and waits for each peer to confirm that no failed push can land
   /// any more: until it has been silent for two seconds, or for `grace` if it was silent already.

@@ -1,11 +1,16 @@
-// A request is {"status":{}}, {"inject":FAULT} or {"clear_faults":{}}.
+// A request is {"status":{}}, {"transfers":{}}, {"inject":FAULT}, {"clear_faults":{}},
+// {"enable_lane":N}, {"disable_lane":N} or {"drain":{}}.
 // Its reply is {"ok":RESULT} or {"error":{"code":...,"message":...}}.
 #include "stile/control.hpp"
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "control/messages.hpp"
+#include "control/operator.hpp"
 #include "control/socket.hpp"
+#include "node/node_core.hpp"
 #include "os/uncancellable.hpp"
 #include "stile/node.hpp"
 
@@ -19,10 +24,22 @@ using values::JsonValue;
 /// it looked, or have had no memory for its reply.
 constexpr std::string_view kOutcomeUnknown = "; the request may have taken effect";
 
+/// It does not wait, since the socket has other clients. Its own asks again.
+Result<JsonText> step_drain(Node& node, const ControlServer::Audit& audit) {
+  if (audit && !node::NodeCore::of(node).context->leaving.is_self()) audit(R"({"drain":{}})");
+  return node.drain({}).map([] { return JsonText::object(); });
+}
+
 Result<JsonText> execute(Node& node, const JsonValue& request, const ControlServer::Audit& audit) {
   const bool is_one = request.kind == JsonValue::Kind::object && request.children.size() == 1;
   const std::string command = is_one ? request.children.front().key : "";
-  if (command == "status") return control::encode_status(node.address(), node.snapshot());
+  if (command == "status") {
+    JsonText status = control::encode_status(node.address(), node.snapshot());
+    control::add_standing(status, node);
+    return status;
+  }
+  if (command == "transfers") return control::encode_slowest_transfers(node);
+  if (command == "drain") return step_drain(node, audit);
 
   // It is written first, so that lack of memory cannot keep a change out of the audit.
   JsonText change = JsonText::object();
@@ -34,9 +51,18 @@ Result<JsonText> execute(Node& node, const JsonValue& request, const ControlServ
   } else if (command == "clear_faults") {
     change.add(command, JsonText::object());
     node.clear_faults();
+  } else if (command == "enable_lane" || command == "disable_lane") {
+    const JsonValue& lane = request.children.front();
+    if (lane.kind != JsonValue::Kind::natural || lane.natural > UINT32_MAX)
+      return fail(Errc::invalid_argument, "expected a lane's number");
+    change.add(command, lane.natural);
+    const Status set =
+        node.set_lane_enabled(static_cast<unsigned>(lane.natural), command == "enable_lane");
+    if (!set) return tl::unexpected(set.error());
   } else {
     return fail(Errc::invalid_argument,
-                "expected a JSON object with one key: status, inject or clear_faults");
+                "expected a JSON object with one key: status, inject or clear_faults; or "
+                "transfers, enable_lane, disable_lane or drain");
   }
   if (audit) audit(change.text());
   return JsonText::object();
@@ -85,6 +111,25 @@ Result<std::string> ControlClient::status() const {
 Status ControlClient::inject(const Fault& fault) const {
   return call(socket_, "inject", control::encode_fault(fault), kOutcomeUnknown)
       .map([](const auto&) {});
+}
+
+Result<std::string> ControlClient::slowest_transfers() const {
+  return call(socket_, "transfers", JsonText::object());
+}
+
+Status ControlClient::set_lane_enabled(unsigned lane, bool enabled) const {
+  return call(socket_, enabled ? "enable_lane" : "disable_lane", lane, kOutcomeUnknown)
+      .map([](const auto&) {});
+}
+
+Status ControlClient::drain(std::chrono::nanoseconds timeout) const {
+  constexpr std::chrono::milliseconds kBetweenSteps{20};
+  for (const Instant start = Instant::clock::now();; std::this_thread::sleep_for(kBetweenSteps)) {
+    const auto step = call(socket_, "drain", JsonText::object(), kOutcomeUnknown);
+    if (step) return {};
+    if (step.error().code() != Errc::try_again || Instant::clock::now() - start >= timeout)
+      return tl::unexpected(step.error());
+  }
 }
 
 Status ControlClient::clear_faults() const {

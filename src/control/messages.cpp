@@ -189,7 +189,7 @@ Error decode_error(const JsonValue& json) {
     return {Errc::system, "the node refused, and did not say why"};
   }
   const std::string& message = json["message"].string;
-  for (const Errc code : {Errc::invalid_argument, Errc::closed}) {
+  for (const Errc code : {Errc::invalid_argument, Errc::closed, Errc::try_again}) {
     if (json["code"].string == name(code)) return {code, message};
   }
   return {Errc::system, message};

@@ -37,6 +37,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   std::unique_lock lock(mutex_);
   if (closed_) return fail(Errc::closed, "these transfers, or their node, have been closed");
   if (!thread_.joinable()) {
+    tally_->enlist(job->dispatcher);
     completions_.also_ring(doorbell_);
     try {
       thread_ = os::start_thread([this] { run(); });
@@ -46,6 +47,8 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   }
   const std::uint64_t owner = job->pages.owner();
   const std::uint64_t process = owner != 0 ? owner : peer.incarnation;
+  if (Status open = node::NodeCore::of(node_).context->leaving.admit(process, peer); !open)
+    return open;
   Feeder& first = feeder_for(peer, {process, false});
   if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {
@@ -58,6 +61,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   const bool goes_round = extras.urgent && first.has_transfers();
   Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
   const Instant now = clock_now();
+  job->state.trace.begin(tally_->history, now);
   if (extras.after != nullptr) {
     const auto receipt = events_.add(job, feeder, extras.after, extras.is_own_event, now);
     if (!receipt) return tl::unexpected(receipt.error());

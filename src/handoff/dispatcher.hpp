@@ -24,7 +24,7 @@ struct Extras {
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the
 /// thread does the rest as completions come. But whoever waits for a transfer takes the
 /// completions in its place, which saves a wake-up.
-class Dispatcher {
+class Dispatcher final : public node::Worker {
  public:
   Dispatcher(Node& node, Doorbell* doorbell)
       : node_(node),
@@ -43,6 +43,11 @@ class Dispatcher {
   void redirect(const Address& peer);
   void let_go(std::uint64_t process);
   void close();
+
+  // dispatcher_report.cpp.
+  [[nodiscard]] TransferStats stats(const Job& job);
+  [[nodiscard]] bool may_have_work_for(std::uint64_t process) override;
+  void list_running(std::vector<TransferStats>& into) override;
 
  private:
   /// By process, which is 0 for typed addresses. Each process has an endpoint of its own, so that a

@@ -193,6 +193,8 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
     if (accepted && issued.job != nullptr) {
       ++issued.job->in_flight;
       issued.job->process = process_;
+      issued.job->state.trace.note_issued(meter_, issued_.back().batch.bytes,
+                                          issued.job->state.load());
     }
     if (accepted) return true;
     issued_.pop_back();
@@ -659,7 +661,7 @@ void Feeder::report(Job& job) noexcept {
   job.pages = {};
   job.ledger.reset();
   job.notification.reset();
-  job.state.end(!job.error);
+  job.state.end(job.error ? job.error->code() : Errc::ok, job.fed_bytes);
   job.doorbell.ring();
   if (job.also_rung != nullptr) job.also_rung->ring();
   if (shared_.doorbell != nullptr) shared_.doorbell->ring();

@@ -54,6 +54,11 @@ class Feeder {
   /// It is one writer, since its own pushes are kept apart by its resets.
   [[nodiscard]] std::unique_ptr<Ticketing> tickets_for(const Job& job);
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
+  [[nodiscard]] bool has_work_for(std::uint64_t process) const {
+    return process == process_ && (has_transfers() || expected_ > 0);
+  }
+  /// The oldest first.
+  [[nodiscard]] const JobList<MemberHook>& transfers() const { return jobs_; }
   /// The same process is at that address now. peer() stays as it is.
   void redirect(const Address& peer);
   /// Whose completion this is.
@@ -149,6 +154,7 @@ class Feeder {
   [[nodiscard]] Error explain(Errc code, std::string_view detail = {}) const noexcept;
 
   Endpoint endpoint_;
+  const node::LaneMeter& meter_ = node::LaneMeter::of(endpoint_);
   std::optional<Address> redirected_;
   const bool pinned_;
   std::uint64_t process_;  // Unless it is pinned, whoever last answered a greeting.

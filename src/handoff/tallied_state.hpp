@@ -1,8 +1,9 @@
-// A transfer's state, which its node's snapshots count.
+// A transfer's state, which its node's snapshots count and its trace times.
 #pragma once
 
 #include <atomic>
 
+#include "handoff/transfer_trace.hpp"
 #include "node/tally.hpp"
 
 namespace stile::handoff {
@@ -14,8 +15,9 @@ class TalliedState {
     tally_ = &tally;
     tally.add(load(), 1);
   }
-  void end(bool ok) {
-    if (tally_ != nullptr) tally_->end(ok);
+  void end(Errc outcome, std::uint64_t fed_bytes) {
+    trace.end(load(), outcome, fed_bytes);
+    if (tally_ != nullptr) tally_->end(outcome == Errc::ok);
     exchange(TransferState::done);
   }
 
@@ -23,6 +25,7 @@ class TalliedState {
   bool operator==(TransferState state) const { return load() == state; }
 
   TransferState exchange(TransferState state) {
+    if (state != load()) trace.leave(load());
     if (tally_ != nullptr) {
       tally_->add(load(), -1);
       tally_->add(state, 1);
@@ -33,6 +36,8 @@ class TalliedState {
     exchange(state);
     return *this;
   }
+
+  TransferTrace trace;
 
  private:
   std::atomic<TransferState> state_{TransferState::moving};

@@ -34,6 +34,8 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   }
   if (const Status valid = check_priority(options.priority); !valid)
     return tl::unexpected(valid.error());
+  if (const Status valid = handoff::check_label(options.label); !valid)
+    return tl::unexpected(valid.error());
   const bool goes_round = options.urgent || (options.priority == Priority::urgent &&
                                              pages->direction() == Direction::pull);
   if (options.after_stream != nullptr) {
@@ -43,6 +45,7 @@ Result<Transfer> start(const detail::ProcessLocal<handoff::Dispatcher>& dispatch
   auto job = std::make_shared<handoff::Job>();
   job->dispatcher = dispatcher.share();
   job->pages = std::move(*pages);
+  job->state.trace.describe(peer, job->is_push(), job->pages.size_bytes(), options.label);
   job->deadline = options.deadline;
   job->priority = options.priority;
   job->is_gated = manner == Manner::gated;

@@ -86,7 +86,7 @@ class Connection : public Task {
   Context& context_;
   std::unique_ptr<MoverDriver> mover_;  ///< From an agreement on movers until detach().
   std::optional<lanes::Link> link_;
-  std::optional<Spell> spell_;          ///< Empty if the link crosses no port of ours.
+  std::optional<Spell> spell_;          ///< Empty if the link is of no lane of ours.
   Priority marked_ = Priority::normal;  ///< Whose DSCP its packets have.
 
  private:

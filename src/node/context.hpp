@@ -12,6 +12,7 @@
 #include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
 #include "node/devices/devices.hpp"
+#include "node/drain/leaving.hpp"
 #include "node/editions.hpp"
 #include "node/inbound/staging_area.hpp"
 #include "node/inbound/sweeper.hpp"
@@ -53,6 +54,7 @@ struct Context {
   lanes::ClaimedNames claimed;
   lanes::Keyring keyring;
   std::optional<lanes::LocalUsers> local_users;  ///< Who is admitted, if there is no key to tell.
+  Leaving leaving;
   Editions editions;
   PortTable ports;
   RdmaPorts rdma;

@@ -53,9 +53,27 @@ const memory::Driver* driver_for(const detail::ProcessLocal<node::Outbound>& out
   return memory::Driver::of_process();
 }
 
+// Transfers and outboxes, whose endpoints are soft, must finish what they have accepted. And a
+// peer's directory is read to find its successor.
+Status judge_drain(node::Outbound& outbound, RemoteAddress at) {
+  if (outbound.submissions().is_soft() || at.key == node::Directory::kKey) return {};
+  const node::Leaving& leaving = outbound.context().leaving;
+  const std::uint64_t named = outbound.peer().incarnation;
+  const bool goes_by_address = at.owner == 0 && leaving.has(named);
+  const std::uint64_t met = goes_by_address ? raw(outbound.last_met()) : 0;
+  return leaving.admit(goes_by_address ? (met != 0 ? met : named) : at.owner, outbound.peer());
+}
+
+Status admit(node::Outbound& outbound, RemoteAddress at) {
+  return outbound.context().leaving.any() ? judge_drain(outbound, at) : Status();
+}
+
 Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
               const Request& request, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
+  if (kind == Kind::request) {
+    if (Status open = admit(*outbound, request.at); !open) return open;
+  }
   return outbound->submit(kind, tag.has_value(), 1,
                           [&](std::size_t) { return tagged(request, tag); });
 }
@@ -65,6 +83,7 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
                     std::span<const Transfer> batch, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
+  if (Status open = admit(*outbound, request_for(batch.front()).at); !open) return open;
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
   return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
@@ -86,6 +105,7 @@ Status submit_one(const detail::ProcessLocal<node::Outbound>& outbound, const Tr
 Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opcode opcode,
                       std::span<const StridedCopy> batch, OptionalTag tag) {
   if (outbound.inherited() || batch.empty()) return submit_batch<Put>(outbound, {}, tag);
+  if (Status open = admit(*outbound, batch.front().remote); !open) return open;
   for (const StridedCopy& copy : batch) {
     for (const Stride stride : {copy.local_stride, copy.remote_stride}) {
       if (!stride || stride.suits(copy.size_bytes)) continue;
@@ -119,6 +139,8 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
                    std::span<const Transfer> batch, Opcode opcode, const Call& call,
                    OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
+  const RemoteAddress first = batch.empty() ? RemoteAddress() : request_for(batch.front()).at;
+  if (Status open = admit(*outbound, first); !open) return open;
   const bool notifies = call.service == Service::notifications;
   if (const std::size_t most = notifies ? kMaxNotificationBytes : kMaxCallBytes;
       call.request.size() > most) {
@@ -277,6 +299,10 @@ std::uint64_t Endpoint::peer_incarnation() const {
 
 node::FailureReport node::FailureReport::of(const Endpoint& endpoint) {
   return endpoint.outbound_.usable() ? endpoint.outbound_->failure_report() : FailureReport();
+}
+
+const node::LaneMeter& node::LaneMeter::of(const Endpoint& endpoint) {
+  return endpoint.outbound_->meter();
 }
 
 Status Endpoint::reset(OptionalTag tag) {

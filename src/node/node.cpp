@@ -7,6 +7,7 @@
 #include "memory/locator.hpp"
 #include "memory/ordering.hpp"
 #include "node/devices/copy_pump.hpp"
+#include "node/drain/drainer.hpp"
 #include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/file.hpp"
@@ -193,6 +194,18 @@ Status Node::set_keys(std::span<const ClusterKey> keys) {
 
 KeysSnapshot Node::keys() const {
   return core_.inherited() ? KeysSnapshot() : core_->keys.snapshot();
+}
+
+Status Node::set_lane_enabled(unsigned lane, bool enabled) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  return core_->keeper().set_enabled(lane, enabled);
+}
+
+Status Node::drain(std::chrono::nanoseconds timeout) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  return core_->drainer().drain(*this, timeout);
 }
 
 Status Node::inject(const Fault& fault) {

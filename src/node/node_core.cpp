@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "memory/driver.hpp"
+#include "node/drain/drainer.hpp"
+#include "node/drain/farewells.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
@@ -171,6 +173,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.regions->set_owner(raw(context.incarnation));
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
   std::ignore = context.services->add(Service::intake, core->intake_);
+  std::ignore = context.services->add(kFarewellService, *core->farewells_);
   core->directory->begin(raw(context.incarnation), directory);
 
   Scheduler& scheduler = context.scheduler;
@@ -189,14 +192,20 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
   scheduler.adopt(context.herald);
+  scheduler.adopt(core->farewells_);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return core;
 }
 
+NodeCore::NodeCore()
+    : farewells_(std::make_shared<Farewells>(*context, tally)),
+      drainer_(std::make_unique<Drainer>()) {}
+
 NodeCore::~NodeCore() {
   const os::Uncancellable uncancellable;
   context->stopping.request_stop();
+  drainer_.reset();
   keeper_.reset();
   keys.stop();
   // Closing an endpoint may have to wait for a thread to finish a write.

@@ -18,6 +18,9 @@
 
 namespace stile::node {
 
+class Drainer;
+class Farewells;
+
 class NodeCore {
  public:
   [[nodiscard]] static Result<std::unique_ptr<NodeCore>> start(
@@ -32,10 +35,13 @@ class NodeCore {
     return node.core_.inherited() ? 0 : of(node).context->roster.fallback_bytes();
   }
 
-  NodeCore() = default;
+  NodeCore();
   NodeCore(const NodeCore&) = delete;
   NodeCore& operator=(const NodeCore&) = delete;
   ~NodeCore();
+
+  [[nodiscard]] PortKeeper& keeper() const { return *keeper_; }
+  [[nodiscard]] Drainer& drainer() const { return *drainer_; }
 
   const std::shared_ptr<Context> context = std::make_shared<Context>();
   const std::shared_ptr<Directory> directory = std::make_shared<Directory>(context->regions);
@@ -51,6 +57,8 @@ class NodeCore {
  private:
   IntakeHandler intake_{*context->notifications, *tally};
   std::unique_ptr<PortKeeper> keeper_;
+  std::shared_ptr<Farewells> farewells_;
+  std::unique_ptr<Drainer> drainer_;
 };
 
 }  // namespace stile::node

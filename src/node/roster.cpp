@@ -51,6 +51,14 @@ std::vector<std::shared_ptr<Outbound>> Roster::endpoints() const {
   return all;
 }
 
+std::vector<Roster::Member> Roster::members() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Member> all;
+  all.reserve(endpoints_.size());
+  for (const auto& [key, member] : endpoints_) all.push_back(member);
+  return all;
+}
+
 lanes::NameDigest Roster::name_sought_at(const Address& peer) const {
   const std::lock_guard lock(mutex_);
   const Member* newest = nullptr;

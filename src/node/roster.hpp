@@ -37,6 +37,11 @@ struct OriginId {
 
 class Roster {
  public:
+  struct Member {
+    std::shared_ptr<Outbound> endpoint;
+    std::uint64_t id = 0;  ///< As in a snapshot.
+  };
+
   Roster() { departed_.lanes.reserve(kMaxLanes); }
 
   void add(const std::shared_ptr<Outbound>& endpoint);
@@ -44,6 +49,7 @@ class Roster {
   void remove(const Outbound& endpoint);
   [[nodiscard]] std::shared_ptr<Outbound> any_endpoint() const;
   [[nodiscard]] std::vector<std::shared_ptr<Outbound>> endpoints() const;
+  [[nodiscard]] std::vector<Member> members() const;
   /// The name of the newest open endpoint that a name led to just this address, or kNoName.
   [[nodiscard]] lanes::NameDigest name_sought_at(const Address& peer) const;
 
@@ -78,11 +84,6 @@ class Roster {
   [[nodiscard]] std::mutex& described_mutex() { return described_mutex_; }
 
  private:
-  struct Member {
-    std::shared_ptr<Outbound> endpoint;
-    std::uint64_t id = 0;
-  };
-
   std::atomic<std::size_t> departed_bytes_{0};
   mutable std::mutex mutex_;
   std::unordered_map<const Outbound*, Member> endpoints_;

@@ -36,6 +36,25 @@ std::shared_ptr<void> Tally::release_book(const std::function<std::shared_ptr<vo
   return release_book_;
 }
 
+void Tally::enlist(std::weak_ptr<Worker> worker) {
+  const std::lock_guard lock(workers_mutex_);
+  if (workers_.size() == workers_.capacity()) {
+    std::erase_if(workers_, [](const auto& each) { return each.expired(); });
+    workers_.reserve(2 * workers_.size());
+  }
+  workers_.push_back(std::move(worker));
+}
+
+std::vector<std::shared_ptr<Worker>> Tally::workers() {
+  std::vector<std::shared_ptr<Worker>> living;
+  const std::lock_guard lock(workers_mutex_);
+  living.reserve(workers_.size());
+  for (const auto& each : workers_) {
+    if (auto worker = each.lock()) living.push_back(std::move(worker));
+  }
+  return living;
+}
+
 void Tally::describe(Snapshot& snapshot) {
   snapshot.transfers = transfers.read();
   snapshot.outbox_blocks = blocks.read();

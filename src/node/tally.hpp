@@ -6,11 +6,25 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <vector>
 
+#include "node/transfer_history.hpp"
 #include "stile/snapshot.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::node {
+
+/// Work that has been accepted, and may be in no endpoint yet: transfers, or an outbox's blocks.
+class Worker {
+ public:
+  /// For an I/O thread, so it says yes rather than wait for a lock.
+  [[nodiscard]] virtual bool may_have_work_for(std::uint64_t process) = 0;
+  /// Adds at least the slowest of its running transfers.
+  virtual void list_running(std::vector<TransferStats>& /*into*/) {}
+
+ protected:
+  ~Worker() = default;
+};
 
 /// Any thread may use it, and it may outlive its node.
 class Tally {
@@ -41,10 +55,16 @@ class Tally {
       const std::function<std::shared_ptr<void>()>& make);
   void describe(Snapshot& snapshot);
 
+  void enlist(std::weak_ptr<Worker> worker);
+  [[nodiscard]] std::vector<std::shared_ptr<Worker>> workers();
+
   Work transfers;
   Work blocks;
+  TransferHistory history;
 
  private:
+  std::mutex workers_mutex_;  // No other is taken under it.
+  std::vector<std::weak_ptr<Worker>> workers_;
   std::mutex mutex_;
   const void* inbox_ = nullptr;
   std::function<InboxStatus()> inbox_status_;

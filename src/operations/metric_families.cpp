@@ -89,7 +89,8 @@ void add_counters(Families& all, const Snapshot& snapshot) {
   }
 }
 
-void add_fence_waits(Families& all, const WaitHistogram& waits) {
+void add_histogram(Families& all, std::string_view name, const char* help,
+                   const WaitHistogram& waits) {
   ClientMetric::Histogram histogram{.sample_sum = waits.total.count()};
   for (std::size_t at = 0; at < waits.counts.size(); ++at) {
     histogram.sample_count += waits.counts[at];
@@ -98,8 +99,7 @@ void add_fence_waits(Families& all, const WaitHistogram& waits) {
                                : std::numeric_limits<double>::infinity();
     histogram.bucket.push_back({histogram.sample_count, bound_s});
   }
-  family(all, MetricType::Histogram, "fence_wait_seconds",
-         "From taking a fence or release until all before it was known to be applied.")
+  family(all, MetricType::Histogram, name, help)
       .metric.push_back({.histogram = std::move(histogram)});
 }
 
@@ -320,13 +320,20 @@ void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTo
 
 }  // namespace
 
-Families metric_families(const Snapshot& snapshot, std::uint64_t fallback_bytes) {
+Families metric_families(const Snapshot& snapshot, std::uint64_t fallback_bytes,
+                         const WaitHistogram& transfer_times) {
   Families all;
   add_counters(all, snapshot);
   add(family(all, MetricType::Counter, "fallback_sent_bytes",
              "Payload sent to lanes that the peer lists as fallbacks, reissues included."),
       fallback_bytes);
-  add_fence_waits(all, snapshot.fence_waits);
+  add_histogram(all, "fence_wait_seconds",
+                "From taking a fence or release until all before it was known to be applied.",
+                snapshot.fence_waits);
+  if (snapshot.transfers.any()) {
+    add_histogram(all, "transfer_seconds", "From a transfer's start to its outcome, good or bad.",
+                  transfer_times);
+  }
   add_gauges(all, snapshot);
   add_work(all, "transfers", snapshot.transfers, "Transfers started here that are not done.",
            "Transfers started here that have an outcome.");

@@ -12,6 +12,7 @@ namespace stile::operations {
 
 /// `fallback_bytes` is Roster's. A Snapshot cannot take another member without a new ABI.
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
-    const Snapshot& snapshot, std::uint64_t fallback_bytes = 0);
+    const Snapshot& snapshot, std::uint64_t fallback_bytes = 0,
+    const WaitHistogram& transfer_times = {});
 
 }  // namespace stile::operations

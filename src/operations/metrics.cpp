@@ -95,7 +95,8 @@ std::string MetricsServer::text(const Node& node) {
   std::ostringstream text;
   text.exceptions(std::ios::badbit);  // Or it would swallow std::bad_alloc, and give a part.
   const auto families =
-      operations::metric_families(node.snapshot(), node::NodeCore::fallback_bytes_of(node));
+      operations::metric_families(node.snapshot(), node::NodeCore::fallback_bytes_of(node),
+                                  node::NodeCore::of(node).tally->history.times());
   prometheus::TextSerializer().Serialize(text, families);
   return text.str();
 }

@@ -52,6 +52,39 @@ TEST(pages_are_pushed_by_index_and_pulled_in_slices) {
   stile_transfers_free(transfers);
 }
 
+TEST(a_transfer_has_stats_and_none_follows_a_drain) {
+  const char* const peer = stile_node_address(p->target);
+  stile_transfers* transfers;
+  stile_pages* from;
+  stile_pages* to;
+  stile_transfer* transfer;
+  stile_transfer_stats stats;
+  OK(stile_transfers_new(p->origin, NULL, &transfers));
+  OK(stile_pages_new(&from));
+  OK(stile_pages_new(&to));
+  OK(stile_pages_add_local(from, block, BLOCK_BYTES));
+  OK(stile_pages_add_remote(to, stile_handle_at(p->handle, 0), BLOCK_BYTES));
+  OK(stile_node_set_lane_enabled(p->origin, 1, false));
+  REFUSED(stile_node_set_lane_enabled(p->origin, 9, false), "no lane 9");
+  REFUSED(
+      stile_push(transfers, peer, from, to, &(stile_transfer_options){.label = "\xff"}, &transfer),
+      "UTF-8");
+  OK(stile_push(transfers, peer, from, to, &(stile_transfer_options){.label = "7"}, &transfer));
+  OK(stile_transfer_wait(transfer, PATIENCE_NS));
+  OK(stile_transfer_get_stats(transfer, &stats));
+  assert_true(stats.moving_ns > 0);
+  assert_int_equal(stats.lane_count, 4);
+  assert_int_equal(stats.lane_bytes[1], 0);
+  assert_true(stats.lane_bytes[0] + stats.lane_bytes[2] + stats.lane_bytes[3] >= BLOCK_BYTES);
+  stile_transfer_free(transfer);
+
+  OK(stile_node_drain(p->target, PATIENCE_NS));
+  assert_int_equal(stile_push(transfers, peer, from, to, NULL, &transfer), STILE_PEER_RESTARTED);
+  stile_pages_free(from);
+  stile_pages_free(to);
+  stile_transfers_free(transfers);
+}
+
 TEST(a_transfer_outlasts_a_wait_and_can_be_cancelled) {
   const stile_transfer_options patient = {"7", 1, STILE_FOREVER};
   const char* const peer = stile_node_address(p->target);

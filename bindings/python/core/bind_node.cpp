@@ -85,6 +85,16 @@ void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std:
   must(self.node()->inject(fault));
 }
 
+/// What it still waits for, if anything.
+py::object drain(OwnedNode& self, double seconds) {
+  const Status drained =
+      self.unlocked([&](Node& node) { return node.drain(from_seconds(seconds)); });
+  if (!drained && drained.error().code() == Errc::try_again)
+    return to_text(drained.error().message());
+  must(drained);
+  return py::none();
+}
+
 py::str lookup(OwnedNode& self, std::string_view peer, const std::string& name) {
   const Address address = must(Address::parse(peer));
   return to_text(must(self.unlocked([&](Node& node) { return node.lookup(address, name); })));
@@ -129,6 +139,11 @@ void bind_node(py::module_& module) {
            [](const OwnedNode& self, const std::vector<ClusterKey>& keys) {
              must(self.node()->set_keys(keys));
            })
+      .def("set_lane_enabled",
+           [](OwnedNode& self, unsigned lane, bool enabled) {
+             must(self.unlocked([&](Node& node) { return node.set_lane_enabled(lane, enabled); }));
+           })
+      .def("drain", &drain)
       .def("inject", &inject)
       .def("clear_faults", [](const OwnedNode& self) { self.node()->clear_faults(); })
       .def("snapshot", [](const OwnedNode& self) { return describe(self.node()->snapshot()); })

@@ -160,11 +160,12 @@ struct NodeTransfers {
 void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& transfer,
            std::string_view peer, PagePairs& pairs, py::object held, bool pull,
            const std::optional<std::string_view>& notify, double deadline_s, std::uintptr_t event,
-           bool is_own_event, std::int8_t priority) {
+           bool is_own_event, std::int8_t priority, std::string_view label) {
   constexpr double kCenturyS = 3.2e9;
   const Address address = must(Address::parse(peer));
   TransferOptions options{.after = std::bit_cast<void*>(event), .priority = Priority{priority}};
   options.deadline = from_seconds(deadline_s > 0 ? std::min(deadline_s, kCenturyS) : 0);
+  options.label = label;
   if (notify) options.notify = std::as_bytes(std::span(*notify));
   Transfers& transfers = self->transfers;
   const std::uint64_t size_bytes = pairs.local.size_bytes();
@@ -179,6 +180,18 @@ void start(const Owned<NodeTransfers>& self, OwnedNode& node, OwnedTransfer& tra
                 : transfers.push(address, std::move(from), std::move(to), options);
   });
   transfer.begin(must(std::move(started)), size_bytes, std::move(held));
+}
+
+py::tuple stats_of(const OwnedTransfer& self) {
+  const Transfer& transfer = self.get();
+  const TransferStats stats = [&] {
+    const Unlocked unlocked;
+    return transfer.stats();
+  }();
+  const auto seconds = [](std::chrono::duration<double> time) { return time.count(); };
+  return py::make_tuple(to_text(stats.label), seconds(stats.queued), seconds(stats.held),
+                        seconds(stats.moving), seconds(stats.retrying),
+                        py::tuple(py::cast(stats.lane_bytes)), stats.resent_bytes);
 }
 
 PagePool local_pool(const Memory& memory, std::uint64_t offset_bytes, std::uint64_t size_bytes,
@@ -238,6 +251,7 @@ void bind_transfers(py::module_& module) {
       .def("raise_error", &OwnedTransfer::raise_error)
       .def("cancel", &OwnedTransfer::cancel)
       .def("loss_to_log", &OwnedTransfer::loss_to_log)
+      .def("stats", &stats_of)
       .def("state", [](const OwnedTransfer& self) { return static_cast<int>(self.get().state()); })
       .def("landed_bytes", [](const OwnedTransfer& self) { return self.get().landed_bytes(); });
   py::class_<Owned<NodeTransfers>>(module, "Transfers")

@@ -58,7 +58,7 @@ from ._snapshot import (
     RdmaSnapshot,
     Snapshot,
 )
-from ._transfer import Transfer, TransferState
+from ._transfer import Transfer, TransferState, TransferStats
 from ._values import Address, RegionHandle, RemoteAddress, Rights
 
 __version__: str = _core.VERSION
@@ -68,7 +68,7 @@ __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Notification", "Notifications",
-    "Transfer", "TransferState", "PagePool", "Pages",
+    "Transfer", "TransferState", "TransferStats", "PagePool", "Pages",
     "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",

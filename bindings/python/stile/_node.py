@@ -11,11 +11,11 @@ import threading
 import weakref
 from collections.abc import Iterable
 
-from . import _config, _core, _exit, _snapshot, _transfer, _work
+from . import _config, _core, _exit, _snapshot, _transfer, _waiting, _work
 from ._closing import Closing
 from ._config import ClusterKey, Config
 from ._endpoint import Endpoint
-from ._errors import Closed, Error
+from ._errors import Closed, Error, Timeout
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
@@ -121,6 +121,7 @@ class Node(Parent):
         deadline: float = 2,
         after: object = None,
         priority: Priority = "normal",
+        label: str = "",
     ) -> Transfer:
         """Writes each (local, remote) of `pages` to the peer, as one transfer. Returns at once.
 
@@ -135,9 +136,10 @@ class Node(Parent):
         or a handle. By default that is when torch's current stream has done what it has now.
 
         `priority` is "urgent", "normal" or "bulk". It decides who goes first where a link is short.
+        `label` is up to 128 bytes of UTF-8, such as a request's id, for `stile transfers`.
         """
         to = to_address(peer)
-        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=False)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, label, pull=False)
 
     def pull(
         self,
@@ -148,10 +150,11 @@ class Node(Parent):
         deadline: float = 2,
         after: object = None,
         priority: Priority = "normal",
+        label: str = "",
     ) -> Transfer:
         """As `push()`, but it fills each `local` from its `remote`."""
         to = to_address(peer)
-        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=True)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, label, pull=True)
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
@@ -203,6 +206,25 @@ class Node(Parent):
         Connections made with any other are closed, and their work is sent again on new ones.
         """
         self._core.set_keys([_config.key_to_core(key) for key in keys])
+
+    def set_lane_enabled(self, lane: int, enabled: bool) -> None:
+        """A disabled lane is down, and its work moves. The last that is up cannot be disabled."""
+        self._core.set_lane_enabled(lane, expect(bool, enabled))
+
+    def drain(self, timeout: float | None = 30) -> None:
+        """Prepares to stop, for good, and sleeps until all accepted work is done, here and at peers.
+
+        New work raises Closed here. At peers, new work for this process raises PeerRestarted. After
+        `timeout` seconds this raises Timeout, which says for whom it waits. Another call goes on.
+        """
+        awaited: str | None = None
+
+        def is_drained(seconds: float) -> bool:
+            nonlocal awaited
+            return (awaited := self._core.drain(seconds)) is None
+
+        if not _waiting.block(is_drained, timeout):
+            raise Timeout(f"after {timeout} s {awaited}")
 
     def clear_faults(self) -> None:
         """Ends every injected fault."""

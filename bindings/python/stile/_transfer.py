@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import enum
 import itertools
 from collections.abc import Generator, Iterable, Iterator
@@ -14,7 +15,7 @@ from ._memory import Buffer, borrow, borrow_from_host, check_outside_capture, fi
 from ._pages import Pages
 from ._parent import Parent
 from ._tensors import is_torch_memory
-from ._values import Address, RemoteAddress, expect
+from ._values import Address, RemoteAddress, encodable, expect
 from ._work import DroppableWork
 
 PagePairs: TypeAlias = Iterable[tuple[Buffer | Pages, RemoteAddress | Pages]]
@@ -35,6 +36,29 @@ class TransferState(enum.Enum):
     HELD = 1
     RETRYING = 2
     DONE = 3
+
+
+@dataclasses.dataclass(frozen=True)
+class TransferStats:
+    """Where a transfer's time went so far, in seconds.
+
+    It is `queued` behind other transfers until some of it is issued, and then `moving`, unless it
+    is `held` or `retrying` as in TransferState. Transfers to one peer share their connections, so
+    `lane_bytes` and `resent_bytes` count all that was sent to that peer meanwhile.
+    """
+
+    label: str
+    queued: float
+    held: float
+    moving: float
+    retrying: float
+    lane_bytes: tuple[int, ...]
+    resent_bytes: int
+
+    @property
+    def total(self) -> float:
+        """From its start until it was done, or until now."""
+        return self.queued + self.held + self.moving + self.retrying
 
 
 class _TransferWork(DroppableWork):
@@ -93,6 +117,11 @@ class Transfer(Owner):
     def landed_bytes(self) -> int:
         """How many of its bytes, from the first on, are known to have landed."""
         return self._work.core.landed_bytes()
+
+    @property
+    def stats(self) -> TransferStats:
+        """Where its time went, so far."""
+        return TransferStats(*self._work.core.stats())
 
     def done(self) -> bool:
         """Whether it has finished, well or badly. Its buffers are then yours again."""
@@ -167,6 +196,7 @@ def start(
     deadline: float,
     after: object,
     priority: _priority.Priority,
+    label: str,
     *,
     pull: bool,
 ) -> Transfer:
@@ -175,6 +205,8 @@ def start(
         notify = bytes(memoryview(borrow_from_host(notify)))  # type: ignore[arg-type]
     how = pull, notify, float(deadline)
     rank = _priority.to_number(priority)
+    if type(label) is not str or label:
+        encodable(label)
     transfer = Transfer(node, peer)  # First, so that a MemoryError has started nothing.
     work, pairs = transfer._work, _core.PagePairs()
     arrays: dict[int, tuple[Buffer, int]] = {}  # Those on a GPU, by id, with their devices.
@@ -198,7 +230,7 @@ def start(
             for array, device in arrays.values():
                 check_outside_capture(array, device)
         work.held.append(after)
-        when = _cuda.handle_of(after), is_own, rank
+        when = _cuda.handle_of(after), is_own, rank, label
         node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *when)
     except BaseException:
         memory = None

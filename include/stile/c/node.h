@@ -59,6 +59,13 @@ stile_status stile_node_publish(stile_node* node, const char* name, const char* 
 /// all. Connections made with any other are closed, and their work is sent again on new ones.
 stile_status stile_node_set_keys(stile_node* node, const stile_cluster_key* keys, size_t count);
 
+/// A disabled lane is down, and its work moves to the others. The last that is up is refused.
+stile_status stile_node_set_lane_enabled(stile_node* node, unsigned lane, bool enabled);
+
+/// Prepares to stop, for good: this node and its peers refuse new work between them, and this waits
+/// for what they had accepted. After STILE_TRY_AGAIN, another call goes on waiting.
+stile_status stile_node_drain(stile_node* node, int64_t timeout_ns);
+
 /// The fault is in force when this returns.
 stile_status stile_node_inject(stile_node* node, const stile_fault* fault);
 stile_status stile_node_clear_faults(stile_node* node);

@@ -68,6 +68,8 @@ typedef struct stile_transfer_options {
   /// once that has fired. The event must last until the transfer is done.
   void* after;
   stile_priority priority;  ///< 0 is normal.
+  /// Unless NULL, up to 128 bytes of UTF-8 for `stile transfers`, such as a request's id.
+  const char* label;
 } stile_transfer_options;
 
 /// It may outlive its stile_transfers.
@@ -99,6 +101,18 @@ enum {
 int stile_transfer_state(const stile_transfer* transfer);
 /// How many of its bytes, from the first on, are known to have landed.
 uint64_t stile_transfer_landed_bytes(const stile_transfer* transfer);
+
+/// Where a transfer's time went, so far. docs/diagnosis.md defines each part.
+typedef struct stile_transfer_stats {
+  int64_t queued_ns;
+  int64_t held_ns;
+  int64_t moving_ns;
+  int64_t retrying_ns;
+  uint64_t resent_bytes;
+  size_t lane_count;
+  uint64_t lane_bytes[16];  ///< By the lane's place in the peer's address.
+} stile_transfer_stats;
+stile_status stile_transfer_get_stats(const stile_transfer* transfer, stile_transfer_stats* stats);
 
 /// This does not cancel it.
 void stile_transfer_free(stile_transfer* transfer);

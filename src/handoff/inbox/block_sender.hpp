@@ -43,6 +43,7 @@ class BlockSender {
   void feed(Instant now) noexcept;
   [[nodiscard]] Instant due_at() const;
 
+  [[nodiscard]] std::uint64_t process() const { return process_; }
   [[nodiscard]] TransferState state() const;
   [[nodiscard]] std::string_view peer_name() const { return peer_name_; }
 

@@ -1,6 +1,7 @@
 #include "handoff/inbox/outbox_driver.hpp"
 
 #include "handoff/inbox/sleep.hpp"
+#include "node/node_core.hpp"
 #include "os/uncancellable.hpp"
 
 namespace stile::handoff {
@@ -9,6 +10,7 @@ Result<std::shared_ptr<OutboxDriver>> OutboxDriver::open(Node& node, const Addre
                                                          const OutboxOptions& options) {
   return OutboxThread::share().map([&](const std::shared_ptr<OutboxThread>& thread) {
     auto driver = std::make_shared<OutboxDriver>(thread, node, peer, options);
+    driver->tally_->enlist(driver);
     thread->add(driver->link_->tag, driver);
     return driver;
   });
@@ -17,6 +19,8 @@ Result<std::shared_ptr<OutboxDriver>> OutboxDriver::open(Node& node, const Addre
 OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& node,
                            const Address& peer, const OutboxOptions& options)
     : tally_(node::Tally::of(node)),
+      leaving_(node::NodeCore::of(node).context, &node::NodeCore::of(node).context->leaving),
+      named_process_(peer.incarnation),
       blocks_(tally_->blocks, options.doorbell),
       sender_(*this, blocks_, peer, options.deadline),
       link_(new Link{thread, thread->new_tag(),
@@ -33,6 +37,8 @@ Status OutboxDriver::set_priority(Priority priority) {
 Status OutboxDriver::send(const std::shared_ptr<OutgoingBlock>& block) {
   const std::lock_guard lock(mutex_);
   if (!link_) return fail(Errc::closed, "the outbox has been closed");
+  const Address& peer = link_->endpoint.peer();
+  if (Status open = leaving_->admit(peer.incarnation, peer); !open) return open;
   blocks_.add(block);
   feed(Instant::clock::now());
   return {};
@@ -126,6 +132,12 @@ TransferState OutboxDriver::state() {
 std::size_t OutboxDriver::pending() {
   const std::lock_guard lock(mutex_);
   return blocks_.size();
+}
+
+bool OutboxDriver::may_have_work_for(std::uint64_t process) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock ? blocks_.size() > 0 && sender_.process() == process
+              : named_process_ == process || named_process_ == 0;
 }
 
 void OutboxDriver::close() {

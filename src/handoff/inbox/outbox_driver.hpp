@@ -6,12 +6,13 @@
 
 #include "handoff/inbox/block_sender.hpp"
 #include "handoff/inbox/outbox_thread.hpp"
+#include "node/drain/leaving.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
 
 /// A caller issues its own block if there is a slot for it, and the thread does the rest.
-class OutboxDriver final : private InboxEndpoint {
+class OutboxDriver final : private InboxEndpoint, public node::Worker {
  public:
   [[nodiscard]] static Result<std::shared_ptr<OutboxDriver>> open(Node& node, const Address& peer,
                                                                   const OutboxOptions& options);
@@ -30,6 +31,8 @@ class OutboxDriver final : private InboxEndpoint {
   [[nodiscard]] std::size_t pending();
   /// The thread must not be left to do this, since it may end that thread.
   void close();
+
+  [[nodiscard]] bool may_have_work_for(std::uint64_t process) override;
 
   // For the thread.
   void handle_completions(std::span<const Completion> completions) noexcept;
@@ -59,6 +62,8 @@ class OutboxDriver final : private InboxEndpoint {
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
   std::mutex mutex_;
   const std::shared_ptr<node::Tally> tally_;
+  const std::shared_ptr<const node::Leaving> leaving_;
+  const std::uint64_t named_process_;
   std::pair<TransferState, std::int64_t> tallied_{};
   OutgoingBlocks blocks_;
   BlockSender sender_;

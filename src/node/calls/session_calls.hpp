@@ -23,6 +23,7 @@ class SessionCalls final : public protocol::Calls {
     caller_ = std::move(address);
     sender_.reset();
   }
+  [[nodiscard]] const Address& caller() const { return caller_; }
   /// Whether there are notifications to announce, once the lock is free.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
   /// Likewise.

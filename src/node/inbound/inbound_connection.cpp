@@ -71,9 +71,8 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   offer_movers(remote_);
   link_->gather_writes();
   set_lane(lane);
-  if (lane < own->ports.size() && ports::crosses(own->ports[lane], own->host, remote_)) {
-    spell_ = own->spell(lane);
-  }
+  if (lane < own->ports.size())
+    spell_ = own->spell(lane, ports::crosses(own->ports[lane], own->host, remote_));
   first_on_link_ = first_with_address_of(lane, own->ports);
 }
 

@@ -206,6 +206,12 @@ bool Session::has_hung_put() {
   return target_.has_hung_put();
 }
 
+std::optional<Address> Session::caller() const {
+  if (!lock_unless_stuck()) return std::nullopt;
+  const std::lock_guard lock(mutex_, std::adopt_lock);
+  return calls_.caller();
+}
+
 Session::Figures Session::describe() const {
   bool is_locked = lock_unless_stuck();
   while (!is_locked && !has_long_been_stuck())

@@ -89,6 +89,9 @@ class Session final : public std::enable_shared_from_this<Session>,
   void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);
   [[nodiscard]] Instant last_hangup() const;
   [[nodiscard]] bool has_hung_put();
+  /// Its origin's node, with no lanes before the first hello. Nothing while a slow page has the
+  /// lock.
+  [[nodiscard]] std::optional<Address> caller() const;
   struct Figures {
     OriginSnapshot snapshot;
     Counters counters;

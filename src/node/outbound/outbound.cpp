@@ -435,6 +435,7 @@ void Outbound::publish_outcomes() noexcept {
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;
+  if (meter_) update_meter();
   completions_->push(completions);
   completions.clear();
   completed_ = true;

@@ -17,6 +17,7 @@
 #include "node/outbound/failure_report.hpp"
 #include "node/outbound/issue_times.hpp"
 #include "node/outbound/key_witness.hpp"
+#include "node/outbound/lane_meter.hpp"
 #include "node/outbound/lane_reply.hpp"
 #include "node/outbound/outbound_health.hpp"
 #include "node/outbound/submission_queue.hpp"
@@ -168,6 +169,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] std::uint64_t fallback_bytes() const;
   [[nodiscard]] EndpointSnapshot describe() const;
   void add_to(Snapshot& totals) const;
+  [[nodiscard]] const LaneMeter& meter();
 
   Next run(std::uint32_t events) override;
   Instant put_off_timer(Instant at) noexcept override;
@@ -225,6 +227,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   template <typename Lanes>
   void adopt(Lanes lanes);
   void publish_outcomes() noexcept;
+  void update_meter() noexcept;
   [[nodiscard]] std::string_view lane_error(std::size_t lane, Instant since = {}) const;
   [[nodiscard]] bool was_silent(std::size_t lane) const;
   [[nodiscard]] Error explain(const protocol::Origin::Failure& failure) const noexcept;
@@ -260,6 +263,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;
   std::unique_ptr<EndpointTurn> turn_;  // Apart, since most endpoints are idle.
+  std::unique_ptr<LaneMeter> meter_;    // If it is for transfers.
   std::unique_ptr<Stager> stager_;      // From the first request that has a device.
   // A page of the submissions. It outlasts ingest() only if the origin has failed, and
   // then those from `taken_` on have yet to be given to it.

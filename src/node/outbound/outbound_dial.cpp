@@ -95,7 +95,7 @@ bool OutboundConnection::dial() {
   if (path.lane < own->ports.size()) {
     const ports::Port& port = own->ports[path.lane];
     departure = ports::depart(port, own->ports, own->host, dialled_);
-    if (ports::crosses(port, own->host, dialled_)) spell_ = own->spell(path.lane);
+    spell_ = own->spell(path.lane, ports::crosses(port, own->host, dialled_));
   }
   if (is_cut_off()) return false;
   if (channel_.dial.is_spare() && !context_.spare_dials.admit(clock_now())) return false;
@@ -242,7 +242,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
 bool OutboundConnection::has_moved(const Outbound::Access& origin) const {
   return origin.peer_lanes().socket(channel_.lane) != dialled_ ||
          origin.peer_lanes().redirects() != redirects_ ||
-         (spell_ && origin.partner(channel_.lane) != spell_->lane);
+         (spell_ && spell_->crosses && origin.partner(channel_.lane) != spell_->lane);
 }
 
 }  // namespace stile::node

@@ -133,6 +133,18 @@ void Outbound::add_to(Snapshot& totals) const {
   origin_.add_to(totals);
 }
 
+const LaneMeter& Outbound::meter() {
+  const std::lock_guard lock(mutex_);
+  if (!meter_) meter_ = std::make_unique<LaneMeter>();
+  return *meter_;
+}
+
+void Outbound::update_meter() noexcept {
+  const auto sent_by = [this](unsigned at) { return origin_.sent_bytes(lanes_.lane(at)); };
+  meter_->update(static_cast<unsigned>(lanes_.address().lanes.size()), sent_by,
+                 origin_.counters().reissued_bytes);
+}
+
 EndpointSnapshot Outbound::describe() const {
   EndpointSnapshot snapshot{.error = submissions_.error()};
   const std::lock_guard lock(mutex_);

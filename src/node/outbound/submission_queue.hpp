@@ -94,6 +94,12 @@ class SubmissionQueue {
     budget_.change_pace(borrowed_, std::exchange(pace_, pace), pace);
   }
 
+  /// Whether all that it has accepted has its outcome.
+  [[nodiscard]] bool is_idle() const {
+    const std::lock_guard lock(mutex_);
+    return accepted_ == retired_.load(std::memory_order_acquire);
+  }
+
   /// How many have been accepted, ever.
   [[nodiscard]] std::uint64_t resets() const {
     const std::lock_guard lock(mutex_);

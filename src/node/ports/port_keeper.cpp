@@ -276,9 +276,12 @@ void PortKeeper::retire(std::shared_ptr<Listener>& slot) {
 // In this order, so that whoever hears of a change finds it in the address and the snapshot.
 void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
   const auto last = context_.ports.states();
+  surveyed_ = std::vector(ports);
   std::vector<LaneChange> news;
   std::vector<LaneChange> troubles;
   for (unsigned lane = 0; lane < ports.size(); ++lane) {
+    if (context_.ports.is_disabled(lane))
+      ports[lane].fault = fmt::format("disabled, until `stile lane enable {}`", lane);
     const Port was = last->ports.empty() ? Port() : last->ports[lane];
     std::ranges::move(news_of(lane, was, ports[lane]), std::back_inserter(news));
     std::ranges::move(news_of(lane, Port(), ports[lane]), std::back_inserter(troubles));
@@ -289,6 +292,22 @@ void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
   if (context_.ports.update(std::move(host), std::move(ports))) scheduler.wake_all();
   for (; !unadopted_.empty(); unadopted_.pop_back()) scheduler.adopt(unadopted_.back());
   context_.news.tell_of_ports(std::move(news), std::move(troubles));
+}
+
+Status PortKeeper::set_enabled(unsigned lane, bool enabled) {
+  const std::lock_guard lock(mutex_);
+  const auto now = context_.ports.states();
+  if (lane >= now->ports.size())
+    return fail(Errc::invalid_argument, fmt::format("this node has no lane {}", lane));
+  if (!enabled && now->ports[lane].is_up() &&
+      std::ranges::count_if(now->ports, &Port::is_up) == 1) {
+    return fail(Errc::invalid_argument,
+                fmt::format("lane {} is the last that is up; drain the node instead", lane));
+  }
+  context_.ports.set_disabled(lane, !enabled);
+  context_.scheduler.wake_all();  // Its connections may have outlasted its card.
+  publish(now->host, surveyed_);
+  return {};
 }
 
 void PortKeeper::issue_address() {
@@ -369,12 +388,13 @@ void PortKeeper::watch_neighbours() {
 
 // False if it should be tried again, though nothing changes.
 bool PortKeeper::refresh() {
-  const auto last = context_.ports.states();
   auto host = ports::Host::read();
   if (!host && changes_) return false;
+  const std::lock_guard lock(mutex_);
+  const auto last = context_.ports.states();
   if (!host) host = last->host;
   host->remember(last->host);
-  std::vector<Port> ports = ports::survey(names_, *host, last->ports, lanes::is_local);
+  std::vector<Port> ports = ports::survey(names_, *host, surveyed_, lanes::is_local);
 
   hand_over_listeners(ports);
   give_up_moved_addresses(ports, *host);

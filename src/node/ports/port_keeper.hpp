@@ -8,6 +8,7 @@
 
 #include <array>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -35,6 +36,9 @@ class PortKeeper {
   PortKeeper& operator=(const PortKeeper&) = delete;
   ~PortKeeper();
 
+  /// As Node::set_lane_enabled(), from any thread.
+  [[nodiscard]] Status set_enabled(unsigned lane, bool enabled);
+
  private:
   struct Lane {
     std::optional<SocketAddress> at;  // What the node's address has of it.
@@ -45,7 +49,7 @@ class PortKeeper {
     bool has_any_port = false;        // Its settings leave the port to us.
   };
 
-  // Until the thread starts, and then on it alone.
+  // Until the thread starts, and then under the lock.
   [[nodiscard]] Status read_names(const Config& config);
   [[nodiscard]] Status open(const Config& config);
   [[nodiscard]] Status listen(unsigned lane, ports::Port& port);
@@ -63,6 +67,8 @@ class PortKeeper {
 
   Context& context_;
   Directory& directory_;
+  std::mutex mutex_;
+  std::vector<ports::Port> surveyed_;   // As the machine has them, disabled or not.
   std::vector<ports::PortName> names_;  // A port of 0 is replaced by the one that it got.
   ports::PortRange range_;
   std::vector<Lane> lanes_;

@@ -1,0 +1,90 @@
+#include "node/drain/farewells.hpp"
+
+#include <algorithm>
+#include <new>
+#include <set>
+
+#include "node/outbound/outbound.hpp"
+
+namespace stile::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A look goes through every endpoint, so it serves all who have asked meanwhile.
+constexpr Duration kBetweenLooks = 10ms;
+constexpr Duration kAskerKept = 10s;
+constexpr Duration kFailedUntilDeparted = 1min;
+
+/// The one that has answered, or else the one that its address names.
+std::uint64_t process_of(const Outbound& endpoint, const Outbound::Access& origin) {
+  const std::uint64_t met = raw(origin->last_met());
+  return met != 0 ? met : endpoint.peer().incarnation;
+}
+
+/// An endpoint that has yet to reach a peer which it knows only by its port may be for anybody. But
+/// it has no session there, so it cannot be the reason why this node is asked.
+std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
+  std::set<std::uint64_t> processes;
+  for (const auto& endpoint : roster.endpoints()) {
+    if (endpoint->submissions().is_idle()) continue;
+    processes.insert(process_of(*endpoint, endpoint->visit()));
+  }
+  return processes;
+}
+
+}  // namespace
+
+CallResult Farewells::handle(const Caller& caller, Bytes /*request*/) noexcept try {
+  const std::uint64_t process = caller.address.incarnation;
+  context_.leaving.add(process);
+  const Instant now = clock_now();
+  const std::lock_guard lock(mutex_);
+  Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;
+  asker.last_at = now;
+  if (now >= look_at_) set_timer(look_at_ = now + kBetweenLooks);
+  return {.status = std::exchange(asker.is_clear, false) ? Errc::ok : Errc::try_again};
+} catch (const std::bad_alloc&) {
+  return {.status = Errc::try_again};
+}
+
+Task::Next Farewells::run(std::uint32_t /*events*/) {
+  const Instant now = clock_now();
+  std::vector<std::uint64_t> due;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(askers_,
+                  [&](const auto& each) { return now - each.second.last_at > kAskerKept; });
+    for (const auto& [process, asker] : askers_) {
+      if (!asker.is_clear && now - asker.first_at >= kSettling) due.push_back(process);
+    }
+  }
+  if (due.empty()) return {};
+  const std::set<std::uint64_t> busy = processes_with_operations(context_.roster);
+  const auto workers = tally_->workers();
+  for (const std::uint64_t process : due) {
+    const auto has_work = [&](const auto& worker) { return worker->may_have_work_for(process); };
+    if (busy.contains(process) || std::ranges::any_of(workers, has_work)) continue;
+    const std::lock_guard lock(mutex_);
+    askers_.at(process).is_clear = true;
+  }
+  return {};
+}
+
+std::vector<std::uint64_t> Farewells::departed_endpoints(const Context& context, Instant now) {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [endpoint, id] : context.roster.members()) {
+    if (!endpoint->submissions().is_idle()) continue;
+    const auto error = endpoint->submissions().error();
+    const bool is_lost =
+        error && (error->code() == Errc::peer_failed || error->code() == Errc::peer_restarted);
+    if (!is_lost && !context.leaving.any()) continue;
+    const Outbound::Access origin(*endpoint);
+    if (context.leaving.has(process_of(*endpoint, origin)) ||
+        (is_lost && origin->silent_since() <= now - kFailedUntilDeparted))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace stile::node

@@ -1,0 +1,52 @@
+// A sender's part in a peer's drain: it stops accepting work for that process, and says when it has
+// none left.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "node/context.hpp"
+#include "node/tally.hpp"
+#include "stile/calls.hpp"
+
+namespace stile::node {
+
+/// The request is empty. The status is try_again while the callee may have work for the caller, and
+/// then ok. Nodes before 0.4 lack it.
+inline constexpr Service kFarewellService{68};
+
+/// A handler may not take endpoints' locks, so each call is answered from what this chore has found
+/// since the last, and has it look again.
+class Farewells final : public Task, public CallHandler {
+ public:
+  /// A call that was admitted just before the news may take a moment more to reach its queue.
+  static constexpr Duration kSettling = std::chrono::milliseconds(100);
+
+  Farewells(Context& context, std::shared_ptr<Tally> tally)
+      : context_(context), tally_(std::move(tally)) {}
+
+  CallResult handle(const Caller& caller, Bytes request) noexcept override;
+  Next run(std::uint32_t events) override;
+
+  /// Snapshot ids of the endpoints that have no work, and whose peer has drained or has been failed
+  /// for a minute.
+  [[nodiscard]] static std::vector<std::uint64_t> departed_endpoints(const Context& context,
+                                                                     Instant now);
+
+ private:
+  struct Asker {
+    Instant first_at{};
+    Instant last_at{};
+    bool is_clear = false;
+  };
+
+  Context& context_;
+  const std::shared_ptr<Tally> tally_;
+  std::mutex mutex_;
+  Instant look_at_{};
+  std::map<std::uint64_t, Asker> askers_;  // By process.
+};
+
+}  // namespace stile::node

@@ -1,0 +1,205 @@
+// Draining a node and disabling a lane. bindings/python/tests/maintenance_test.py does both under
+// load, between processes.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "node/drain/farewells.hpp"
+#include "node/node_core.hpp"
+#include "stile/stile.hpp"
+#include "support/checks.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+template <typename Value>
+Errc code_of(const Result<Value>& result) {
+  return result ? Errc::ok : result.error().code();
+}
+
+class Maintenance : public testing::Test {
+ protected:
+  Result<Transfer> push(const TransferOptions& options = {.deadline = kPatience}) {
+    Pages from;
+    Pages to;
+    from.append(std::span(source));
+    to.append(at, source.size());
+    return transfers.push(target.address(), std::move(from), std::move(to), options);
+  }
+  Errc next() { return origin.completions().wait(kPatience).value().code; }
+  /// Until the origin has heard, and has answered that it has work.
+  void drain_until_busy() {
+    for (;;) {
+      const Status drained = target.drain(10ms);
+      ASSERT_EQ(code_of(drained), Errc::try_again);
+      if (drained.error().message().ends_with("has work for this node")) return;
+    }
+  }
+  std::vector<std::uint64_t> departed(Duration after) {
+    return node::Farewells::departed_endpoints(*node::NodeCore::of(origin).context,
+                                               Instant::clock::now() + after);
+  }
+  void take_notifications() {
+    while (target.notifications().poll()) continue;
+  }
+
+  std::vector<std::byte> source = std::vector(2 << 20, std::byte{7});
+  std::vector<std::byte> memory = std::vector<std::byte>(2 << 20);
+  const std::vector<std::byte> note = std::vector<std::byte>(kMaxNotificationBytes);
+  Node origin = must(Node::start({.movers = false}));
+  Node target = must(Node::start({}));
+  Region region = must(target.register_region(memory));
+  const RemoteAddress at = region.handle().at(0);
+  Transfers transfers{origin};
+  Endpoint endpoint = origin.connect(target.address());
+};
+
+TEST_F(Maintenance, APeerRefusesNewWorkOfEveryKindForADrainedNodeAndNoOther) {
+  must(must(push()).wait());
+  Outbox outbox = must(Outbox::open(origin, target.address()));
+  must(target.drain(kPatience));
+  const std::array puts = {Put{source, at}};
+  EXPECT_EQ(code_of(push()), Errc::peer_restarted);
+  EXPECT_EQ(code_of(outbox.send(source)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(endpoint.put(source, at)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(endpoint.put(puts)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(endpoint.add(at, 1)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(endpoint.add({at.key}, 1)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(endpoint.notify(note)), Errc::peer_restarted);
+  EXPECT_EQ(code_of(origin.published(target.address())), Errc::ok);
+
+  Node other = must(Node::start({}));
+  Endpoint elsewhere = origin.connect(other.address());
+  must(elsewhere.notify(note, Tag{}));
+  EXPECT_EQ(next(), Errc::ok);
+}
+
+TEST_F(Maintenance, ADrainWaitsForAPeersTransferThatIsInNoEndpoint) {
+  std::optional<Transfer> held;
+  do {
+    Pages from;
+    Pages to;
+    held = must(transfers.push(target.address(), from, to, {.notify = note}));
+    while (held->state() == TransferState::moving) std::ignore = held->wait(1ms);
+  } while (held->done());
+  drain_until_busy();
+  EXPECT_EQ(code_of(target.drain(5 * node::Farewells::kSettling)), Errc::try_again);
+  take_notifications();
+  must(target.drain(kPatience));
+  EXPECT_EQ(code_of(held->wait(0s)), Errc::ok);
+}
+
+TEST_F(Maintenance, ADrainWaitsForAPeersOperations) {
+  while (origin.snapshot().endpoints.at(0).held != Held::by_target) {
+    for (int count = 0; count < 64; ++count) std::ignore = endpoint.notify(note);
+  }
+  while (!endpoint.put(source, at)) std::ignore = target.notifications().poll();
+  drain_until_busy();
+  while (!target.drain(1ms)) take_notifications();
+  EXPECT_TRUE(memory == source);
+}
+
+TEST_F(Maintenance, ADrainWaitsForAPeersBlocksThatHaveNoSlot) {
+  Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  Outbox outbox = must(Outbox::open(origin, target.address()));
+  must(must(outbox.send(note)).wait());
+  const Delivery second = must(outbox.send(note));
+  drain_until_busy();
+  EXPECT_EQ(code_of(target.drain(5 * node::Farewells::kSettling)), Errc::try_again);
+  must(inbox.receive(kPatience));
+  must(target.drain(kPatience));
+  EXPECT_EQ(code_of(second.wait(0s)), Errc::ok);
+}
+
+TEST_F(Maintenance, ADrainingNodeFinishesItsOwnWorkAndTakesNoMore) {
+  must(target.inject({.action = FaultAction::stall}));
+  const Transfer accepted = must(push());
+  const Status early = origin.drain(3 * node::Farewells::kSettling);
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error().message(), HasSubstr("own work"));
+  EXPECT_EQ(code_of(push()), Errc::closed);
+  EXPECT_EQ(code_of(endpoint.put(source, at)), Errc::closed);
+  target.clear_faults();
+  must(origin.drain(kPatience));
+  EXPECT_EQ(code_of(accepted.wait(0s)), Errc::ok);
+}
+
+TEST_F(Maintenance, ADrainDoesNotTakeASilentPeerForOneWithNoWork) {
+  must(must(push()).wait());
+  must(origin.inject({.action = FaultAction::stall}));
+  const Status early = target.drain(4s);
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error().message(), HasSubstr(origin.address().lanes[0].socket.to_string()));
+  origin.clear_faults();
+  must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, ADrainDoesNotWaitForAPeerThatHasStopped) {
+  must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
+  must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, TwoNodesCanDrainAtOnce) {
+  must(must(push()).wait());
+  must(target.published(origin.address()));
+  const std::jthread other([&] { EXPECT_TRUE(origin.drain(kPatience)); });
+  must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, ADrainedPeerHasDepartedAtOnce) {
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::ok);
+  EXPECT_EQ(departed(1h).size(), 0U);
+  must(target.drain(kPatience));
+  EXPECT_THAT(departed(0s), testing::ElementsAre(origin.snapshot().endpoints.at(0).id));
+}
+
+TEST_F(Maintenance, AFailedPeerHasDepartedAfterAMinute) {
+  must(target.inject({.action = FaultAction::kill}));
+  const Instant start = Instant::clock::now();
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::peer_failed);
+  EXPECT_EQ(departed(start - Instant::clock::now() + 50s).size(), 0U);
+  EXPECT_EQ(departed(61s).size(), 1U);
+}
+
+TEST_F(Maintenance, ALaneThatIsDisabledAtEitherEndCarriesNothingUntilItIsEnabled) {
+  const auto received = [&] { return target.snapshot().lanes.at(1).received_bytes; };
+  for (Node* node : {&origin, &target}) {
+    for (const auto before = received(); received() < before + (1 << 20);)
+      must(must(push()).wait());
+    must(node->set_lane_enabled(1, false));
+    EXPECT_THAT(node->snapshot().ports.at(1).fault, HasSubstr("disabled"));
+    for (int count = 0; count < 4; ++count) must(must(push()).wait());
+    const std::uint64_t before = received();
+    for (int count = 0; count < 32; ++count) must(must(push()).wait());
+    EXPECT_LT(received() - before, 1U << 20);
+    must(node->set_lane_enabled(1, true));
+    EXPECT_TRUE(node->snapshot().ports.at(1).up);
+  }
+  for (const auto before = received(); received() < before + (1 << 20);) must(must(push()).wait());
+}
+
+TEST_F(Maintenance, TheLastLaneCannotBeDisabled) {
+  for (const unsigned lane : {0, 1, 2, 2}) must(target.set_lane_enabled(lane, false));
+  EXPECT_EQ(code_of(target.set_lane_enabled(3, false)), Errc::invalid_argument);
+  EXPECT_EQ(code_of(target.set_lane_enabled(4, true)), Errc::invalid_argument);
+  must(must(push()).wait());
+  EXPECT_TRUE(memory == source);
+}
+
+TEST(Leaving, RemembersTheLatestProcessesInBoundedMemory) {
+  node::Leaving leaving;
+  for (std::uint64_t process = 1; process <= 100'000; ++process) leaving.add(process);
+  for (std::uint64_t process = 96'000; process <= 100'000; ++process)
+    ASSERT_TRUE(leaving.has(process));
+  EXPECT_FALSE(leaving.has(1));
+  EXPECT_FALSE(leaving.has(0));
+}
+
+}  // namespace
+}  // namespace stile::test
