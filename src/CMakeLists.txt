@@ -42,7 +42,7 @@ stile_layer(movers stile_os)
 stile_layer(node stile_protocol stile_lanes stile_memory stile_movers Boost::headers Threads::Threads)
 stile_layer(handoff stile_node)
 stile_layer(control stile_handoff)
-set_source_files_properties(control/operator.cpp
+set_source_files_properties(node/calls/version_handler.cpp
   PROPERTIES COMPILE_DEFINITIONS STILE_VERSION="${PROJECT_VERSION}")
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)

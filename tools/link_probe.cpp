@@ -4,6 +4,7 @@
 #include <thread>
 #include <vector>
 
+#include "peer_version.hpp"
 #include "tcp_counts.hpp"
 
 namespace stile::tools {
@@ -14,7 +15,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr RemoteAddress kDirectory{.key = RegionKey{1}};
 constexpr std::size_t kDirectoryBytes = 16 << 10;
-constexpr Service kNobodys{69};
 constexpr std::size_t kCallBytes = 4 << 10;
 /// Enough for TCP to send a lost packet three times more.
 constexpr auto kLongestWait = 2s;
@@ -103,7 +103,8 @@ class Probe {
       const std::size_t part = std::min(bytes, way == Way::in ? kDirectoryBytes : kCallBytes);
       bytes -= part;
       const OptionalTag tag = bytes == 0 ? OptionalTag(Tag{}) : OptionalTag();
-      const Call call{.service = kNobodys, .request = {zeros_.data(), part}, .in_order = false};
+      const Call call{
+          .service = kVersionService, .request = {zeros_.data(), part}, .in_order = false};
       for (;;) {
         const Status issued = way == Way::in ? endpoint_.get(next_buffer(part), kDirectory, tag)
                                              : endpoint_.call(call, tag);

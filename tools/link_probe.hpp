@@ -1,5 +1,5 @@
 // What `stile ping --bandwidth` measures on one lane. It needs nothing of the peer but the key: it
-// reads the peer's directory, and calls a service that no node has.
+// reads the peer's directory, and asks for its version with a long request.
 #pragma once
 
 #include <cstddef>

@@ -15,6 +15,7 @@
 
 #include "address_forms.hpp"
 #include "link_verdict.hpp"
+#include "peer_version.hpp"
 #include "stile/node.hpp"
 
 namespace stile::tools {
@@ -284,6 +285,8 @@ Status run_ping(Config config, std::string_view peer, PingFlags flags) {
     if (is_probed && links[at]) fmt::print("        {}\n", describe_link(*links[at]));
     for (const std::string& fault : faults) fmt::print("        {}\n", fault);
   }
+  if (const auto version = working > 0 ? ask_version(*node, *address) : fail(Errc::peer_failed))
+    fmt::print("the peer runs version {}\n", *version);
   warn_of_shared_cards(config, ours, *address);
   if (address->lanes.size() == 1 && working == 0) {
     return fail(Errc::peer_failed,

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "peer_version.hpp"
+
 namespace stile::tools {
 namespace {
 
@@ -85,7 +87,7 @@ void print_keys(const Json& status) {
 
 void print_table(const Json& status) {
   fmt::print("node {}\n", field(status, "address"));
-  fmt::print("  version {}, asked by stile {}{}\n", status.value("version", "0.3.0 or older"),
+  fmt::print("  version {}, asked by stile {}{}\n", status.value("version", kUnnamedVersion),
              STILE_VERSION, status.value("draining", false) ? "; draining" : "");
   fmt::print("  I/O threads {} of {}, regions {}, endpoints {}, origins {}\n",
              field(status, "io_threads_started"), field(status, "io_threads"),

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "node/calls/version_handler.hpp"
 #include "node/drain/farewells.hpp"
 #include "node/node_core.hpp"
 #include "stile/transfers.hpp"
@@ -30,7 +31,7 @@ JsonText encode_transfer(const TransferStats& stats) {
 
 void add_standing(JsonText& status, const Node& node) {
   const node::Context& context = *node::NodeCore::of(node).context;
-  status.add("version", STILE_VERSION);
+  status.add("version", node::version());
   status.add("draining", context.leaving.is_self());
   const auto departed = node::Farewells::departed_endpoints(context, Instant::clock::now());
   status.add("departed_endpoints", JsonText::array(departed, std::identity()));

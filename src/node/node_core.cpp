@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "memory/driver.hpp"
+#include "node/calls/version_handler.hpp"
 #include "node/drain/drainer.hpp"
 #include "node/drain/farewells.hpp"
 #include "node/outbound/outbound.hpp"
@@ -174,6 +175,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
   std::ignore = context.services->add(Service::intake, core->intake_);
   std::ignore = context.services->add(kFarewellService, *core->farewells_);
+  std::ignore = context.services->add(kVersionService, version_handler());
   core->directory->begin(raw(context.incarnation), directory);
 
   Scheduler& scheduler = context.scheduler;

@@ -165,6 +165,7 @@ def test_a_drained_peer_leaves_top_and_status_has_the_version(pair: Any, tmp_pat
         pair.target.drain(PATIENCE_S)
         frame = command("top", "-n", 1, "-i", "10ms", "-s", socket)
         assert f"to   {peer}" not in frame and "departed" in frame
+        assert f"runs version {stile.__version__}\n" in command("ping", peer)
         assert f"version {stile.__version__}," in command("status", "-s", socket)
     with pytest.raises(stile.PeerRestarted, match="draining"):
         pair.origin.push(pair.target.address, [(b"x", pair.at(0))])

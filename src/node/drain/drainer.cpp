@@ -23,8 +23,9 @@ bool has_own_work(const NodeCore& core) {
   for (const TransferCounts& work : {core.tally->transfers.read(), core.tally->blocks.read()}) {
     if (work.moving + work.held + work.retrying > 0) return true;
   }
+  // A lookup is never refused, so one that is repeated at a dead peer would never let it end.
   return std::ranges::any_of(core.context->roster.endpoints(), [](const auto& endpoint) {
-    return !endpoint->submissions().is_idle();
+    return !endpoint->is_question() && !endpoint->submissions().is_idle();
   });
 }
 

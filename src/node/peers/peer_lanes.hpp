@@ -86,6 +86,9 @@ class PeerLanes {
   [[nodiscard]] const Address& original() const { return original_; }
   [[nodiscard]] const lanes::NameDigest& claim() const { return claim_; }
   [[nodiscard]] bool is_unreported() const { return purpose_ == Purpose::notice; }
+  [[nodiscard]] bool is_question() const {
+    return purpose_ == Purpose::question || purpose_ == Purpose::address;
+  }
   /// The original, or what it was last redirected to. It is what a successor must match.
   [[nodiscard]] const Address& given() const { return redirected_ ? *redirected_ : original_; }
   /// How often it has been redirected. It wraps.
