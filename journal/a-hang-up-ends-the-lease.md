@@ -16,8 +16,10 @@ The grace is 200 ms, plus twice the age of the last frame, which covers a long p
 **What is left.** A write that arrives within the grace lands. So does one, for its whole lease, if the target sees no connection close: the host lost its power, or the endpoint had only the connection that is held.
 A released origin grants 2 s, and one behind a queue grants more, so their last frames pass for proof of life. No rule at the target closes this, since news of a death can always reach the receiving program first by another way.
 
-## Why it was undone
+## Undone, and restored
 
 A failover closes connections too, and a saturated origin's frames are old, so they did not prove that it lived. In each of three saturated histories, 99 to 165 frames of a living origin found their lease cut and did not revive it, up to 1.6 s after the cut.
 Work stood still in a silent fabric for 1,132 to 1,381 ms in those, and for 1,460 ms in the gate, where 1,000 are allowed. d1fd20d7 ran beside those three and took 1,037 ms, so part of that was the machine.
-The rule and its four tests are gone. It only shortened a window that no rule can close, and [the ledger](one-ledger.md) keeps such a write off later transfers.
+So the rule was removed. That was a wrong guess: the standstill stayed, and traces put it down to [work that waited for dead fabric lanes](bugs/work-waits-for-dead-fabric-lanes.md).
+
+With that fixed, the saturated history ran with and without the rule, side by side on a busy machine, for two seeds. The longest standstill in a silent fabric was 443 and 551 ms with it, and 558 and 699 ms without. So it is back.

@@ -1,6 +1,6 @@
 # A dead sender's write lands on what its receiver has put there since
 
-**Status:** fixed in part: for a sender that is interrupted or closed. For one that dies, an attempt to shorten that time [was undone](../a-hang-up-ends-the-lease.md). No whole fix is possible, unless the receiver fills the bytes [by a transfer](dead-senders-write-destroys-confirmed-transfer.md).
+**Status:** fixed in part: for a sender that is interrupted or closed. For one that dies, the time in which it can happen is usually [cut to 0.2 s](../a-hang-up-ends-the-lease.md). No whole fix is possible, unless the receiver fills the bytes [by a transfer](dead-senders-write-destroys-confirmed-transfer.md).
 
 **Found by** the fix for [a failed write](x04-failed-write-lands-on-receivers-own-bytes.md), which left it.
 

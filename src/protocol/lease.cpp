@@ -19,6 +19,11 @@ Duration expiry_of(Duration reading_age) {
   return span + span / kDriftAllowance;
 }
 
+/// How far a deadline can be ahead of the target's clock, unless it allows for a queue.
+Duration longest_lead() {
+  return least_on_target(expiry_of(0ns));
+}
+
 }  // namespace
 
 std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to) {
@@ -65,6 +70,21 @@ bool LeaseGrantor::needs_renewal(bool running_out, Instant now) {
 void LeaseGrantor::allow_for(Duration queueing, Instant now) {
   queueing_ = std::min(most_on_origin(queueing), kProgressDeadline);
   queueing_until_ = now + kLeaseTerm + queueing_;
+}
+
+// Only a frame that was composed after the hang-up can have a deadline so far beyond it.
+void Lease::extend_to(Duration deadline) {
+  deadline_ = std::max(deadline_, deadline);
+  if (cut_at_ != kUncut && deadline <= hung_up_at_ + longest_lead()) return;
+  cut_at_ = kUncut;
+  frame_age_ = std::clamp(time_ + longest_lead() - std::max(deadline, 0ns), 0ns, longest_lead());
+}
+
+// A failover has connections close too, and its work must not wait for proof of life. So there is
+// time for that proof to come, by how long frames have taken. Another hang-up revives nothing.
+void Lease::handle_hang_up() {
+  if (time_ < cut_at_) cut_at_ = time_ + kLongestDoubt + 2 * frame_age_;
+  hung_up_at_ = time_;
 }
 
 }  // namespace stile::protocol

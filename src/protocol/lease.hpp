@@ -63,17 +63,28 @@ class Lease {
   /// Ahead of each turn at applying operations, and when a write finds that it is late. The answers
   /// below are as of then.
   void read(BootClock& clock) { time_ = clock.boot_time(); }
-  void extend_to(Duration deadline) { deadline_ = std::max(deadline_, deadline); }
-  void end() { deadline_ = {}; }
+  void extend_to(Duration deadline);
+  /// The origin may have died, with a write still in the network. The lease ends in a moment,
+  /// unless the origin shows that it has lived since.
+  void handle_hang_up();
+  void end() {
+    deadline_ = {};
+    cut_at_ = kUncut;
+  }
 
   [[nodiscard]] Duration time() const { return time_; }
-  [[nodiscard]] Duration deadline() const { return deadline_; }
+  [[nodiscard]] Duration deadline() const { return std::min(deadline_, cut_at_); }
   [[nodiscard]] bool has_expired() const { return time_ >= deadline(); }
   [[nodiscard]] bool is_running_out() const { return time_ + kLeaseTerm / 2 >= deadline(); }
 
  private:
+  static constexpr Duration kUncut = Duration::max();
+
   Duration time_{};
   Duration deadline_{};
+  Duration frame_age_{};  // Of the last, with the age of the reading that its deadline came from.
+  Duration hung_up_at_{};
+  Duration cut_at_ = kUncut;
 };
 
 }  // namespace stile::protocol

@@ -100,6 +100,10 @@ void Target::abandon() noexcept {
 
 void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   const bool used_regions = channel.uses_regions();
+  if (channel.is_open()) {
+    lease_.read(host_.clock);
+    lease_.handle_hang_up();
+  }
   STILE_RARE_IF(channel.staging, "target: closed while staging");
   if (channel.staging) held_.release(channel.unstage());
   // It may have applied what the others had held, and taken the acknowledgement with it.

@@ -115,7 +115,12 @@ void Target::end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now) 
   follow_up(channel);
 }
 
+// As with any hang-up, the origin may have died.
 void Target::handle_broken(TargetChannel& channel) noexcept {
+  if (channel.is_open()) {
+    lease_.read(host_.clock);
+    lease_.handle_hang_up();
+  }
   close(channel);
 }
 

@@ -102,6 +102,49 @@ TEST_F(Expiry, ADebtSparesASessionThatHasSaidHelloSince) {
   EXPECT_FALSE(end.is_closed());
 }
 
+/// One connection of two has closed, and the other is about to bring a write from before that.
+class HangUp : public Expiry {
+ protected:
+  HangUp() {
+    grantor_.handle_clock(in(0s), now);
+    const Duration deadline = grantor_.grant(now);
+    survivor_ = &connect_until(0, deadline);
+    write_ = forge::bundle(1_s, {forge::put(slot(0), 'a'), forge::add()}, {.deadline = deadline});
+    kill(connect_until(1, deadline));
+  }
+
+  LeaseGrantor grantor_;
+  TargetEnd* survivor_;
+  Buffer write_;
+};
+
+TEST_F(HangUp, HoldsUpNoWorkOfAFailover) {
+  now += 199ms;
+  tell(*survivor_, write_);
+  EXPECT_TRUE(holds(0, 'a'));
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(HangUp, SoonEndsTheLeaseUntilTheOriginShowsThatItHasLivedSince) {
+  now += 200ms;
+  tell(*survivor_, write_);
+  EXPECT_TRUE(untouched(0));
+  EXPECT_EQ(counter(), 0U);
+
+  const wire::Probe probe{1_s, grantor_.grant(now)};
+  tell(*survivor_, forge::frame(wire::FrameType::probe, bytes_of(probe)));
+  EXPECT_TRUE(holds(0, 'a'));
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(HangUp, OfAnotherConnectionDoesNotReviveIt) {
+  TargetEnd& third = connect_until(2, in(1s));
+  now += 200ms;
+  kill(third);
+  tell(*survivor_, write_);
+  EXPECT_TRUE(untouched(0));
+}
+
 TEST(Lease, IsRenewedInTimeThoughEveryConnectionIsSecondsDeepInPayload) {
   NetworkRig rig;
   rig.set_rates(Rate(10'000));

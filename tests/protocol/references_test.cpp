@@ -155,6 +155,14 @@ TEST_F(ReferencesAtATarget, AFailedPullAppliesNothing) {
   EXPECT_EQ(rig.counter(), 0U);
 }
 
+TEST_F(ReferencesAtATarget, ABrokenMoverEndsTheLeaseAsAHangUpDoes) {
+  rig.target.handle_broken(*first.channel);
+  rig.kill(first);
+  rig.advance(1s);
+  rig.tell(second, forge::bundle(1_s, {forge::add()}, {.deadline = rig.now.time_since_epoch()}));
+  EXPECT_EQ(rig.counter(), 0U);
+}
+
 TEST_F(ReferencesAtATarget, AResetIsWelcomedOnlyOnceTheOldMoverHasClosed) {
   rig.tell(first, forge::bundle(1_s, {referenced_put(0, 0x10000)}));
   ASSERT_NE(poll(first), nullptr);
