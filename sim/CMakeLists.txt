@@ -84,6 +84,10 @@ if(NOT STILE_SANITIZE)
   add_weather_test(SlicesLandInTheirPlacesAndGrantsOpenNothingElse slices 10000)
   add_weather_test(ThePromisesHoldThoughPayloadGoesByReference movers 20000)
   add_weather_test(ThePromisesHoldThoughBulkBytesWaitForCredit credits 20000)
+  add_weather_test(CongestionIsNotTakenForAFaultUnderCredits congested 500 --credits)
+  add_weather_test(NobodyStarvesUnderCredits unruly 100 --credits)
+  add_weather_test(ThePromisesHoldUnderFaultsCongestionAndCredits gridlock 600 --credits)
+  add_weather_test(ThePromisesHoldUnderFaultsAndCreditsOnACrowdedLink assault 150 --credits)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue

@@ -310,9 +310,13 @@ void DeadlineChecker::standing_still(Instant moved_at) {
 void DeadlineChecker::waiting_for_the_link(Instant moved_at) {
   const Scenario& scenario = world_.scenario;
   if (!scenario.links || scenario.is_stormy()) return;
-  const Duration waited = world_.now() - moved_at;
-  world_.require(waited < longest_wait_for_the_link(scenario), Checker::starvation,
-                 "an origin has waited {} ms for its share of the link", waited / 1ms);
+  world_.require(world_.now() < turn_due_by(moved_at), Checker::starvation,
+                 "an origin has waited {} ms for its share of the link",
+                 (world_.now() - moved_at) / 1ms);
+}
+
+Instant DeadlineChecker::turn_due_by(Instant moved_at) const {
+  return moved_at + longest_wait_for_the_link(world_.scenario);
 }
 
 void DeadlineChecker::welcomed(std::size_t lane) {

@@ -71,6 +71,8 @@ class DeadlineChecker {
   void standing_still(Instant moved_at);
   /// The same, where no fault excuses it, and a timeout of TCP's is no excuse either.
   void waiting_for_the_link(Instant moved_at);
+  /// When work that last moved then must have had its share of the link.
+  [[nodiscard]] Instant turn_due_by(Instant moved_at) const;
 
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;

@@ -606,8 +606,10 @@ void OriginNode::handle_timeout() {
   const Instant moved_at =
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
-  // To wait in line for a link is no fault of a lane's. The check above bounds that.
-  if (world_.scenario.links && origin_.awaits_bulk_credit()) awaited_credit_at_ = world_.now();
+  // To wait in line for a link is no fault of a lane's, for as long as a fair turn may take.
+  if (world_.scenario.links && origin_.awaits_bulk_credit()) {
+    awaited_credit_at_ = std::min(world_.now(), deadline_checker_.turn_due_by(moved_at));
+  }
   deadline_checker_.standing_still(std::max(moved_at, awaited_credit_at_));
   // Only there is a link's queue made to be so deep that TCP's word counts.
   if (world_.scenario.weather == Weather::creep) {
