@@ -5,6 +5,7 @@
 set(faults_with_movers *Fence.* *Release.* *ReleaseUnder.* *ExactlyOnce.* *LateWrite.* *Reset.* *Pages.*)
 set(node_with_movers Regions.* Grants.* *GrantsUnderFaults.* Cancellation.* Fork.* Lifetime.* LostMemory.*
   *Restart.* *Sizes.* LargeRequests.* TicketedWrites.* *TicketsUnderFaults.*)
+set(chaos_with_movers *)
 set(transfers_with_movers *ATransfer.*)
 set(inbox_with_movers *AnInbox.*)
 set(devices_with_movers *AnyDriverNode.* *AnyDriverTransfers.*)

@@ -79,7 +79,8 @@ if(STILE_BUILD_TESTS)
         set_tests_properties(${entry} PROPERTIES LABELS timed PROCESSORS 2)
       endif()
     endforeach()
-    if(name MATCHES "\\.(transfers|inbox|grants|nixl|buffers|manual|cuda|mooncake_reuse)$" AND NOT STILE_SANITIZE)
+    if(name MATCHES "\\.(transfers|inbox|grants|buffers|manual|cuda|nixl(_senders|_mappings|_stamps)?|mooncake_(reuse|senders))$"
+       AND NOT STILE_SANITIZE)
       add_test(NAME ${name}.movers
         COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
       set_tests_properties(${name}.movers PROPERTIES

@@ -290,6 +290,7 @@ def test_a_write_that_is_overtaken_again_and_again_holds_up_nobody_and_loses_no_
     with Valve(private_host()) as valve:
         settings.write_text(f'[[lane]]\nlisten = "{valve.lane}"\nadvertise = "{valve.address}"\n')
         monkeypatch.setenv("STILE_CONFIG", str(settings))
+        monkeypatch.setenv("STILE_MOVERS", "0")  # One drip of references would land a whole range.
         far = Near()
         far.name, far.pool[:] = valve.address, 2
         direct = types.SimpleNamespace(name=valve.lane, base=far.base)
