@@ -73,7 +73,7 @@ It ran at idle priority on a busy machine, so it judged safety and hangs. Times 
 | A seccomp filter that kills on `process_vm_readv` | No effect | The process dies at a same-host peer's first long put |
 | An engine with another cluster key asks for a living engine's name in an HTTP server | No such server | It got the name, and the holder gave it up |
 
-The first and the last were then fixed, and the second in part; [the index](bugs/README.md) has their entries. The third has an upgrade step. The same model did not run the fixes.
+The first and the last were then fixed, and the second in part; [the index](bugs/README.md) has their entries. So was the third, later: under any filter, the mover now needs `STILE_MOVERS=1`. Trying the call in a child process was rejected, since such a filter is as likely to kill for `clone` or `wait4`. The same model did not run the fixes.
 Behind a foreign queue, one run in seven took 13.6 s to fail dead peers. That was not traced.
 Two objections were the scenes' own, and nobody has checked their repair. A read ended before its peer's pause took effect. And an operation that meets a missing page halfway gives `cancelled`, as in the release, where the scene wanted `out_of_bounds`.
 Not judged: memory that the kernel will not show to another process, DSCPs, credits' gains, sanitizers, GPUs, RDMA and libfabric.

@@ -1,6 +1,7 @@
 #include "movers/same_host.hpp"
 
 #include <sodium.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -261,6 +262,7 @@ bool SameHost::suits(const Place& place) const {
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
+  if (!trusts_filters_ && ::prctl(PR_GET_SECCOMP) > 0) return nullptr;
   const bool dials = setting.role == Role::dialler;
   if (open_sockets >= (dials ? kMostSocketsForADialler : kMostSocketsForAListener)) return nullptr;
   return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner);

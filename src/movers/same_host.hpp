@@ -69,6 +69,10 @@ class SameHostMover final : public Mover {
 
 class SameHost final : public Kind {
  public:
+  /// A seccomp filter may kill the process for a read, and cannot be asked. So under one there is
+  /// no mover, unless the user has vouched for it.
+  explicit SameHost(bool trusts_filters) : trusts_filters_(trusts_filters) {}
+
   [[nodiscard]] Number number() const override { return Number::same_host; }
   [[nodiscard]] bool reaches(unsigned /*lane*/, bool may_share_host) const override {
     return may_share_host;
@@ -76,6 +80,9 @@ class SameHost final : public Kind {
   [[nodiscard]] bool reaches_devices() const override { return false; }
   [[nodiscard]] bool suits(const Place& place) const override;
   [[nodiscard]] std::unique_ptr<Mover> make(const Setting& setting) const override;
+
+ private:
+  bool trusts_filters_;
 };
 
 }  // namespace stile::movers

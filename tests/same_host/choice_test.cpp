@@ -85,18 +85,27 @@ void expect_bytes_after(void (*prepare)()) {
   EXPECT_EQ(target.counters().connections_refused, 0U);
 }
 
+void filter_reads(std::uint32_t action) {
+  auto steps = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, action),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  });
+  const sock_fprog filter{static_cast<unsigned short>(steps.size()), steps.data()};
+  ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
 // As under Yama, or in a container that filters system calls.
 TEST(Movers, AreNotUsedIfTheKernelRefusesOneEndItsRead) {
+  expect_bytes_after([] { filter_reads(SECCOMP_RET_ERRNO | EPERM); });
+}
+
+TEST(Movers, AreNotTriedUnderAFilterThatNobodyHasVouchedFor) {
   expect_bytes_after([] {
-    auto steps = std::to_array<sock_filter>({
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    });
-    const sock_fprog filter{static_cast<unsigned short>(steps.size()), steps.data()};
-    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    ::unsetenv("STILE_MOVERS");  // NOLINT(concurrency-mt-unsafe): the child has one thread.
+    filter_reads(SECCOMP_RET_KILL_PROCESS);
   });
 }
 

@@ -1,6 +1,7 @@
 """Each interface has its payload read from memory on one host, with no call to ask for that."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,6 +16,8 @@ PAGE = 32 << 10
 @pytest.fixture(autouse=True)
 def default_settings(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delenv("STILE_MOVERS")
+    if "Seccomp:\t2" in Path("/proc/self/status").read_text():
+        monkeypatch.setenv("STILE_MOVERS", "1")
 
 
 def pulled_bytes(node: stile.Node) -> int:

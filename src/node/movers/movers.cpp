@@ -11,8 +11,9 @@ namespace stile::node {
 
 void Movers::start(const Config& config) {
   const char* const variable = ::secure_getenv("STILE_MOVERS");
-  if (!config.movers || (variable != nullptr && std::string_view(variable) == "0")) return;
-  add(std::make_unique<movers::SameHost>());
+  const std::string_view choice = variable != nullptr ? variable : "";
+  if (!config.movers || choice == "0") return;
+  add(std::make_unique<movers::SameHost>(/*trusts_filters=*/choice == "1"));
 }
 
 const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {
