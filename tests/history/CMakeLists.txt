@@ -43,9 +43,9 @@ add_forgeries(EveryRuleRejectsAForgedTrain congested)
 add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
-# Its time has yet to be judged on eight quiet cores.
 if(NOT STILE_SANITIZE)
-  add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host --untimed)
+  add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host)
+  set_tests_properties(history.EveryPromiseHoldsWithMovers PROPERTIES ENVIRONMENT STILE_MOVERS=1)
 endif()
 
 # It is about time alone. Under TSan the nodes of the other histories are saturated anyway.
