@@ -47,8 +47,9 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   }
   const std::uint64_t owner = job->pages.owner();
   const std::uint64_t process = owner != 0 ? owner : peer.incarnation;
-  if (Status open = node::NodeCore::of(node_).context->leaving.admit(process, peer); !open)
-    return open;
+  if (const auto leaving = leaving_.lock()) {
+    if (Status open = leaving->admit(process, peer); !open) return open;
+  }
   Feeder& first = feeder_for(peer, {process, false});
   if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {

@@ -8,6 +8,7 @@
 
 #include "handoff/event_waits.hpp"
 #include "handoff/feeder.hpp"
+#include "node/drain/leaving.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
@@ -56,6 +57,7 @@ class Dispatcher final : public node::Worker {
 
   [[nodiscard]] static std::uint64_t first_writer(const Node& node);
   [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
+  [[nodiscard]] static std::weak_ptr<const node::Leaving> leaving_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
@@ -65,6 +67,7 @@ class Dispatcher final : public node::Worker {
 
   Node& node_;
   const std::shared_ptr<node::Tally> tally_ = node::Tally::of(node_);
+  const std::weak_ptr<const node::Leaving> leaving_ = leaving_of(node_);
   Doorbell doorbell_;
   Doorbell drivers_doorbell_;
   const CompletionQueue completions_;  // They ring one of those two.

@@ -12,6 +12,11 @@ TransferStats stats_of(const Job& job) {
 
 }  // namespace
 
+std::weak_ptr<const node::Leaving> Dispatcher::leaving_of(const Node& node) {
+  const auto& context = node::NodeCore::of(node).context;
+  return std::shared_ptr<const node::Leaving>(context, &context->leaving);
+}
+
 TransferStats Dispatcher::stats(const Job& job) {
   const std::lock_guard lock(mutex_);
   return stats_of(job);

@@ -11,11 +11,12 @@ import threading
 import weakref
 from collections.abc import Iterable
 
-from . import _config, _core, _exit, _snapshot, _transfer, _waiting, _work
+from . import _config, _core, _exit, _snapshot, _transfer, _work
 from ._closing import Closing
 from ._config import ClusterKey, Config
+from ._drain import await_drain
 from ._endpoint import Endpoint
-from ._errors import Closed, Error, Timeout
+from ._errors import Closed, Error
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
@@ -212,19 +213,12 @@ class Node(Parent):
         self._core.set_lane_enabled(lane, expect(bool, enabled))
 
     def drain(self, timeout: float | None = 30) -> None:
-        """Prepares to stop, for good, and sleeps until all accepted work is done, here and at peers.
+        """Prepares to stop, for good, and sleeps until the work that it and its peers have is done.
 
         New work raises Closed here. At peers, new work for this process raises PeerRestarted. After
         `timeout` seconds this raises Timeout, which says for whom it waits. Another call goes on.
         """
-        awaited: str | None = None
-
-        def is_drained(seconds: float) -> bool:
-            nonlocal awaited
-            return (awaited := self._core.drain(seconds)) is None
-
-        if not _waiting.block(is_drained, timeout):
-            raise Timeout(f"after {timeout} s {awaited}")
+        await_drain(self._core, timeout)
 
     def clear_faults(self) -> None:
         """Ends every injected fault."""

@@ -58,7 +58,7 @@ def test_everything_public_has_a_docstring():
 
 
 def test_the_code_in_the_documents_runs():
-    pages = "start", "python", "mooncake", "nixl", "grants", "transfers", "priority"
+    pages = "start", "python", "mooncake", "nixl", "grants", "transfers", "priority", "diagnosis"
     for document in ("README.md", *(f"docs/{page}.md" for page in pages)):
         blocks = re.findall(r"```python\n(.*?)```", (ROOT / document).read_text(), re.S)
         assert blocks

@@ -19,7 +19,7 @@ Result<std::shared_ptr<OutboxDriver>> OutboxDriver::open(Node& node, const Addre
 OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& node,
                            const Address& peer, const OutboxOptions& options)
     : tally_(node::Tally::of(node)),
-      leaving_(node::NodeCore::of(node).context, &node::NodeCore::of(node).context->leaving),
+      leaving_(node::NodeCore::of(node).context->leaving),
       named_process_(peer.incarnation),
       blocks_(tally_->blocks, options.doorbell),
       sender_(*this, blocks_, peer, options.deadline),
@@ -38,7 +38,7 @@ Status OutboxDriver::send(const std::shared_ptr<OutgoingBlock>& block) {
   const std::lock_guard lock(mutex_);
   if (!link_) return fail(Errc::closed, "the outbox has been closed");
   const Address& peer = link_->endpoint.peer();
-  if (Status open = leaving_->admit(peer.incarnation, peer); !open) return open;
+  if (Status open = leaving_.admit(peer.incarnation, peer); !open) return open;
   blocks_.add(block);
   feed(Instant::clock::now());
   return {};

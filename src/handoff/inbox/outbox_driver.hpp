@@ -62,7 +62,7 @@ class OutboxDriver final : private InboxEndpoint, public node::Worker {
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
   std::mutex mutex_;
   const std::shared_ptr<node::Tally> tally_;
-  const std::shared_ptr<const node::Leaving> leaving_;
+  const node::Leaving& leaving_;  // The link keeps it.
   const std::uint64_t named_process_;
   std::pair<TransferState, std::int64_t> tallied_{};
   OutgoingBlocks blocks_;
