@@ -46,6 +46,34 @@ inline constexpr int kReadInStreamOrder = 1;
 inline constexpr unsigned kOverlapWithCompute = 1;
 /// A device's attribute: it reaches pinned memory by the host's addresses. Under WSL it does not.
 inline constexpr int kUsesHostAddresses = 91;
+/// Another: for whom a card's writes need no flush. From kOrderedForOwner on, its own kernels.
+inline constexpr int kRdmaWritesOrdering = 118;
+inline constexpr int kOrderedForOwner = 100;
+inline constexpr int kDmaBufHandle = 1;
+inline constexpr int kUnifiedMemory = 4;
+inline constexpr unsigned kEnablePeerAccess = 1;
+
+/// One end of a StridedCopy, of which we use only the address and the stride.
+struct StridedEnd {
+  std::array<std::size_t, 2> origin{};
+  int memory_type = kUnifiedMemory;
+  void* host = nullptr;
+  Address address = 0;
+  void* array = nullptr;
+  std::size_t stride_bytes = 0;
+};
+
+struct StridedCopy {
+  StridedEnd from;
+  StridedEnd to;
+  std::size_t slice_bytes = 0;
+  std::size_t count = 0;
+};
+
+/// Names an allocation to another process.
+struct IpcHandle {
+  std::array<char, 64> opaque{};
+};
 
 struct BatchAttributes {
   int source_order = kReadInStreamOrder;
@@ -65,8 +93,17 @@ struct Calls {
   Code (*release_context)(int device);
   Code (*context_state)(int device, unsigned* flags, int* is_active);
   Code (*set_context_flags)(int device, unsigned flags);
+  Code (*get_context)(Context*);
   Code (*set_context)(Context);
   Code (*context_device)(int* device);
+
+  /// Null before CUDA 11.7.
+  Code (*range_handle)(void* handle, Address, std::size_t, int type, unsigned long long flags);
+  Code (*allocate)(Address*, std::size_t);
+  Code (*free)(Address);
+  Code (*export_memory)(IpcHandle*, Address);
+  Code (*import_memory)(Address*, IpcHandle, unsigned flags);
+  Code (*close_import)(Address);
 
   Code (*pin)(void*, std::size_t, unsigned flags);
   Code (*unpin)(void*);
@@ -84,6 +121,7 @@ struct Calls {
   Code (*destroy_event)(Event);
 
   Code (*copy)(Address to, Address from, std::size_t, Stream);
+  Code (*copy_strided)(const StridedCopy*, Stream);
   /// Null before CUDA 12.8.
   Code (*copy_batch_12)(const Address* to, const Address* from, const std::size_t* sizes,
                         std::size_t count, BatchAttributes*, std::size_t* attribute_starts,

@@ -58,6 +58,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
   need("cuDevicePrimaryCtxGetState", driver.context_state);
   need("cuDevicePrimaryCtxSetFlags_v2", driver.set_context_flags);
+  need("cuCtxGetCurrent", driver.get_context);
   need("cuCtxSetCurrent", driver.set_context);
   need("cuCtxGetDevice", driver.context_device);
   need("cuMemHostRegister_v2", driver.pin);
@@ -73,6 +74,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuEventQuery", driver.query_event);
   need("cuEventDestroy_v2", driver.destroy_event);
   need("cuMemcpyAsync", driver.copy);
+  find(handle, "cuMemGetHandleForAddressRange", driver.range_handle);
   // A symbol keeps its signature for ever. It is the toolkit's header that points the name at _v2.
   find(handle, "cuMemcpyBatchAsync", driver.copy_batch_12);
   find(handle, "cuMemcpyBatchAsync_v2", driver.copy_batch_13);

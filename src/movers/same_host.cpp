@@ -257,7 +257,8 @@ void SameHostMover::close() noexcept {
 }
 
 bool SameHost::suits(const Place& place) const {
-  return (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;
+  return place.device == 0 &&
+         (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {

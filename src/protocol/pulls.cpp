@@ -11,7 +11,7 @@ namespace {
 bool continues(const Read& read, const Reference& from, const Place& to) {
   return !read.from.stride && !read.to.stride && !from.stride && !to.stride &&
          from.key == read.from.key && from.address == read.from.address + read.to.size() &&
-         to.start == read.to.start + read.to.size();
+         to.device == read.to.device && to.start == read.to.start + read.to.size();
 }
 
 }  // namespace

@@ -30,6 +30,10 @@ class AccessCheck {
 
 /// Has memory that the CPU cannot touch (landings.hpp). Only the driver knows more of it.
 class Device {
+ public:
+  /// As in Place::device.
+  [[nodiscard]] virtual std::uint8_t number() const { return 1; }
+
  protected:
   ~Device() = default;
 };
@@ -94,6 +98,12 @@ class PinnedRegions {
     std::byte* at = nullptr;
     Errc error = Errc::ok;
     Device* device = nullptr;  ///< If its bytes have to go by a landing.
+
+    [[nodiscard]] Place place_of(const wire::Arrival& arrival) const {
+      Place place = arrival.place_at(at);
+      if (device != nullptr) place.device = device->number();
+      return place;
+    }
   };
 
   explicit PinnedRegions(Regions& regions) : regions_(regions) {}

@@ -86,7 +86,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
     if (to.device != pull->device) break;
     if (pull->pins.empty() || !channel.pins.has_pinned(*pull->pins.back()))
       pull->pins.push_back(host_.sockets.lender(channel)->keep(channel.pins.hand_over()));
-    pull->add(next->source, put.place_at(to.at));
+    pull->add(next->source, to.place_of(put));
   }
   if (!took_any) return nullptr;
   if (channel.wait == Wait::mover) wake(channel);
@@ -178,7 +178,7 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
   if (from.error != Errc::ok) return false;
   RegionPin pin(host_.regions.pin(get.descriptor.key), Unpin{&host_.regions});
   Lender& lender = *host_.sockets.lender(channel);
-  const auto source = pin ? lender.lend(get.place_at(from.at)) : std::nullopt;
+  const auto source = pin ? lender.lend(from.place_of(get)) : std::nullopt;
   if (!source) return false;
   channel.references->loans.add(get.sequence, lender.keep(std::move(pin)));
   wire::append_frame(channel.output, wire::FrameType::reply,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "stile/stride.hpp"
 #include "values/bytes.hpp"
@@ -12,6 +13,8 @@ struct Place {
   std::byte* start = nullptr;
   std::size_t size_bytes = 0;  ///< Not counting gaps.
   Stride stride{};
+  /// Zero, or one more than the ordinal of the GPU that it is on. The CPU cannot touch that.
+  std::uint8_t device = 0;
 
   [[nodiscard]] std::size_t size() const { return size_bytes; }
 

@@ -2,6 +2,7 @@
 // its end, and keeps the time by which a hung device is found. It never calls the driver.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <memory>
@@ -31,6 +32,9 @@ class CopyPump final : public Task, public protocol::Device {
   void stop();
 
   [[nodiscard]] int ordinal() const { return ordinal_; }
+  [[nodiscard]] std::uint8_t number() const override {
+    return static_cast<std::uint8_t>(std::min(ordinal_ + 1, UINT8_MAX));
+  }
   /// device_failed while the device may still be at work on copies that any node has given up.
   [[nodiscard]] Status is_quiet() const;
   [[nodiscard]] Status health() const;
