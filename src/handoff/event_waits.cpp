@@ -29,8 +29,8 @@ Error explain(Errc code) noexcept try {
 
 }  // namespace
 
-Result<EventWaits::Watcher*> EventWaits::watcher_for(int device) {
-  if (memory::is_in_doubt(device)) {
+Result<EventWaits::Watcher*> EventWaits::watcher_for(int device, Duration deadline) {
+  if (deadline == TransferOptions::kLeastDeadline && memory::is_in_doubt(device)) {
     return fail(Errc::device_failed,
                 fmt::format("CUDA device {} has failed, or has hung and not caught up", device));
   }
@@ -52,7 +52,7 @@ Result<memory::Copier::Receipt> EventWaits::add(const std::shared_ptr<Job>& job,
     return fail(Errc::invalid_argument,
                 "only a transfer with pages on a GPU can wait for an event");
   }
-  const auto found = watcher_for(*device);
+  const auto found = watcher_for(*device, job->deadline);
   if (!found) return tl::unexpected(found.error());
   Watcher& watcher = **found;
   if (watcher.waiting == kMostForADevice) {
@@ -62,6 +62,9 @@ Result<memory::Copier::Receipt> EventWaits::add(const std::shared_ptr<Job>& job,
   }
   auto place = watcher.copier->take_buffer();
   if (!place) return tl::unexpected(place.error());
+
+  watcher.timeout = watcher.waiting == 0 ? job->deadline : std::max(watcher.timeout, job->deadline);
+  watcher.copier->set_timeout(watcher.timeout);
 
   // Nothing may be left to fail once the copy has been accepted.
   decltype(waiting_) entry{{id_of(*job), {job, &feeder, &watcher}}};

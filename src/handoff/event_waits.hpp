@@ -41,6 +41,7 @@ class EventWaits {
     std::size_t waiting = 0;
     bool is_probing = false;
     Instant probe_at{};
+    Duration timeout{};  // The longest deadline since none waited.
   };
   struct Waiting {
     std::shared_ptr<Job> job;
@@ -48,7 +49,7 @@ class EventWaits {
     Watcher* watcher = nullptr;
   };
 
-  [[nodiscard]] Result<Watcher*> watcher_for(int device);
+  [[nodiscard]] Result<Watcher*> watcher_for(int device, Duration deadline);
   static void probe_if_due(Watcher& watcher, Instant now) noexcept;
   static void hand_over(Waiting& waiting, Errc outcome, Instant now) noexcept;
 

@@ -161,6 +161,7 @@ std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
 
 void Feeder::feed(Instant now) noexcept {
   if (now >= paused_until_) end_pauses(now);
+  if (needs_reset_ && state_ == State::sound) issue_reset();
   while (state_ == State::sound) {
     Job* const job = announcer_.next(now);
     const auto send = [&](Tag tag) { return announcer_.send(*job, endpoint_, tag); };
@@ -262,7 +263,9 @@ Status Feeder::send_pages(Job& job, Tag tag, Instant now) {
     issued_pulls_ += job.is_push() ? 0 : 1;
     window_.take(batch.weight);
     backlog_.handle_fed(job, batch);
-    if (job.writes_by_ticket() && job.tickets->awaits_answers()) Backlog::remove(job);
+    // One batch is enough to find out whether a device has caught up.
+    if (job.device_outage.is_on() || (job.writes_by_ticket() && job.tickets->awaits_answers()))
+      Backlog::remove(job);
   });
 }
 
@@ -340,11 +343,21 @@ void Feeder::end_pauses(Instant now) noexcept {
 Feeder::Issued Feeder::take_issued(const Completion& completion) noexcept {
   const Issued issued = issued_.front();
   issued_.pop_front();
-  if (completion.code == Errc::device_failed && issued.kind == Kind::pages) {
+  if (completion.code == Errc::device_failed && issued.kind == Kind::pages)
     issued.job->device_failed = true;
-    issued.job->error = explain(Errc::device_failed);
-  }
   return issued;
+}
+
+void Feeder::handle_device_failure(Job& job, Instant now) noexcept {
+  if (job.error || !job.device_outage.handle_failure(job.deadline, now)) {
+    job.error = explain(Errc::device_failed);
+    return;
+  }
+  job.has_a_gap = true;
+  job.resume_at = now + DeviceOutage::kRetryEvery;
+  job.state = TransferState::retrying;
+  if (job.writes_by_ticket()) job.tickets->handle_no_answer();
+  Backlog::remove(job);
 }
 
 void Feeder::handle_completion(const Completion& completion, Instant now) noexcept {
@@ -354,6 +367,8 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   if (issued.job != nullptr) --issued.job->in_flight;
   used_at_ = now;
   probe_at_ = now + kProbeInterval;
+  if (completion.code == Errc::device_failed && issued.kind == Kind::pages)
+    handle_device_failure(*issued.job, now);
 
   if (state_ == State::resetting &&
       !issued_.empty()) {  // The reset, which is last, has cancelled it.
@@ -374,7 +389,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   } else if (issued.kind == Kind::renewal) {
     standing_.handle_renewal(now);
   } else if (issued.job == nullptr) {
-    handle_greeted();
+    handle_greeted(completion.ok());
   } else {
     handle_answer(issued, completion, now);
   }
@@ -408,9 +423,11 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
   Job& job = *issued.job;
   if (status == Errc::ok) window_.handle_delay(issued.batch.weight, now - issued.at);
   if (job.error && job.error->code() != Errc::cancelled) return;
-  if (job.writes_by_ticket() && job.tickets->is_overtaken()) return;
+  if (job.has_a_gap || (job.writes_by_ticket() && job.tickets->is_overtaken())) return;
   if (status == Errc::ok) {
     job.landed_bytes += issued.batch.bytes;
+    if (job.device_outage.is_on()) job.state = TransferState::moving;
+    job.device_outage.end();
   } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
     job.error = explain(status);
     if (const auto news = shared_.news.lock(); news && protocol::wire::is_rejection(status))
@@ -430,7 +447,8 @@ void Feeder::handle_no_answer(const Issued& issued) noexcept {
 
 // A ping or a reset has succeeded. Work follows only a pinned endpoint's ping, which no other
 // process answers. So no job that ends here has anything in flight.
-void Feeder::handle_greeted() noexcept {
+void Feeder::handle_greeted(bool devices_are_quiet) noexcept {
+  needs_reset_ = false;
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
   state_ = process_ == answered ? State::sound : State::broken;
@@ -448,7 +466,11 @@ void Feeder::handle_greeted() noexcept {
       job.error = explain(Errc::peer_restarted);
       return finish(job);
     }
-    if (std::exchange(job.in_doubt, false)) {
+    if (job.device_failed && job.has_landed()) {
+      job.device_failed = !devices_are_quiet;
+      job.in_doubt = false;
+      if (job.device_failed) job.error = explain(Errc::device_failed);
+    } else if (std::exchange(job.in_doubt, false)) {
       if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);
       job.fed_bytes = job.landed_bytes;
     } else if (!job.error) {
@@ -585,6 +607,13 @@ void Feeder::lapse_if_idle() noexcept {
 void Feeder::advance(Job& job) noexcept {
   if (job.error) Backlog::remove(job);
   if (job.is_gated && !job.error) return;
+  if (job.has_a_gap) {
+    if (job.in_flight > 0) return;
+    job.has_a_gap = false;
+    job.fed_bytes = job.landed_bytes;
+    if (job.writes_by_ticket()) job.tickets->handle_all_answered();
+    if (!job.error) return pause(job, job.resume_at);
+  }
   if (job.writes_by_ticket() && job.tickets->awaits_answers()) {
     Backlog::remove(job);
     if (job.in_flight > 0) return;
@@ -597,6 +626,11 @@ void Feeder::advance(Job& job) noexcept {
     return;
   }
   if (job.in_flight > 0) return;
+  // Its pages are there, but only a reset can say that no earlier copy of them will land yet.
+  if (job.device_failed && !job.error) {
+    needs_reset_ = true;
+    return;
+  }
   if (job.has_landed() && !job.notification && !job.in_doubt) {
     job.error.reset();  // It was cancelled too late.
   } else if (!job.error) {

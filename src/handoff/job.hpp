@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "handoff/device_outage.hpp"
 #include "handoff/page_map.hpp"
 #include "handoff/tallied_state.hpp"
 #include "handoff/ticketing.hpp"
@@ -52,6 +53,7 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   bool is_barrier = false;     ///< It has no pages, and a quiesce() waits for it.
   bool is_gated = false;       ///< As in gate.hpp.
   bool device_failed = false;  ///< A copy of its pages may yet land.
+  bool has_a_gap = false;      ///< A device failed a batch, so those behind that do not count.
   Priority priority = Priority::normal;
   bool cancelled = false;
   bool abandoned = false;
@@ -59,7 +61,8 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   std::unique_ptr<Ticketing> tickets;
   std::shared_ptr<stile::node::Ledger> ledger;  ///< For a pull, if this process has one.
   Instant barred_since = kNever;  ///< While a peer's copy into its pages keeps it waiting.
-  Instant resume_at;              ///< While it is paused.
+  DeviceOutage device_outage;
+  Instant resume_at;  ///< While it is paused.
   Instant started_at;
   Duration deadline{};
   /// How much of the deadline is used up. During an outage, add Recovery::counted().

@@ -76,6 +76,10 @@ std::size_t Copier::watch_buffers() {
   return queue_->pool().watch();
 }
 
+void Copier::set_timeout(Duration timeout) {
+  queue_->set_timeout(timeout);
+}
+
 Status Copier::submit(Copy&& copy) {
   if (!queue_->pool().owns(copy.buffer)) {
     return fail(Errc::invalid_argument, "a copy needs a buffer from its own copier");

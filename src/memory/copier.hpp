@@ -65,6 +65,9 @@ class Copier {
   /// How many are free. The next one to come back wakes the owner.
   [[nodiscard]] std::size_t watch_buffers();
 
+  /// In place of the options', for finding that the device has hung.
+  void set_timeout(Duration timeout);
+
   /// Copies run and end in any order. If it is refused, `copy` is left as it was.
   [[nodiscard]] Status submit(Copy&& copy);
   [[nodiscard]] Receipt receipt() const;

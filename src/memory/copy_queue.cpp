@@ -17,7 +17,8 @@ CopyQueue::CopyQueue(int device, const Wake& wake, const CopierOptions& options)
     : device_(device),
       tick_(options.timeout / kTicksInATimeout),
       wake_(wake),
-      pool_(std::make_shared<PinnedPool>(options.buffers, options.buffer_bytes, wake)) {
+      pool_(std::make_shared<PinnedPool>(options.buffers, options.buffer_bytes, wake)),
+      most_ticks_(kTicksInATimeout) {
   new_.reserve(options.buffers);
 }
 
@@ -31,6 +32,11 @@ bool CopyQueue::push(Copy& copy) {
   }
   changed_.notify_all();
   return true;
+}
+
+void CopyQueue::set_timeout(Duration timeout) {
+  const std::lock_guard lock(mutex_);
+  most_ticks_ = timeout / tick_;
 }
 
 void CopyQueue::cancel(CopyId id) {
@@ -60,7 +66,7 @@ std::optional<EndedCopy> CopyQueue::poll(Instant now) {
 void CopyQueue::tick() {
   if (failure_) return;
   for (Entry& entry : unfinished_) {
-    if (!entry.waits_for_event() && ++entry.age_ticks > kTicksInATimeout) {
+    if (!entry.waits_for_event() && ++entry.age_ticks > most_ticks_) {
       return fail_locked({"copying", "it has hung"});
     }
   }

@@ -29,7 +29,7 @@ class CopyQueue {
     /// The thread has yet to take hold of its event's recording.
     std::atomic<bool> is_unheld{awaits_event && copy.may_be_recorded_again};
     std::atomic<bool> cancelled{false};
-    int age_ticks = 0;  // Under the lock.
+    std::int64_t age_ticks = 0;  // Under the lock.
   };
   using Job = std::list<Entry>::iterator;
 
@@ -45,6 +45,7 @@ class CopyQueue {
 
   // For the owner, as in Copier.
   [[nodiscard]] bool push(Copy& copy);
+  void set_timeout(Duration timeout);
   void cancel(CopyId id);
   [[nodiscard]] std::optional<EndedCopy> poll(Instant now);
   [[nodiscard]] Instant next_poll() const;
@@ -92,6 +93,7 @@ class CopyQueue {
   std::uint64_t recordings_asked_ = 0;
   std::uint64_t recordings_held_ = 0;
   Instant next_tick_{};
+  std::int64_t most_ticks_;
   std::optional<Failure> failure_;
   Doubt doubt_{device_};
   bool has_news_ = false;

@@ -74,6 +74,7 @@ Result<Driver> Driver::load(const char* library) {
   need("cuEventQuery", driver.query_event);
   need("cuEventDestroy_v2", driver.destroy_event);
   need("cuMemcpyAsync", driver.copy);
+  need("cuMemcpy2DAsync_v2", driver.copy_strided);
   find(handle, "cuMemGetHandleForAddressRange", driver.range_handle);
   // A symbol keeps its signature for ever. It is the toolkit's header that points the name at _v2.
   find(handle, "cuMemcpyBatchAsync", driver.copy_batch_12);

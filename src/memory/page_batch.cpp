@@ -1,6 +1,7 @@
 #include "memory/page_batch.hpp"
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "os/boot_time.hpp"
@@ -9,22 +10,82 @@ namespace stile::memory {
 
 using cuda::Code;
 
+namespace {
+
+/// A call costs about as much as so many ranges of a batch (journal/staging-device-memory.md).
+constexpr std::size_t kLeastStridedCount = 8;
+/// CU_DEVICE_ATTRIBUTE_MAX_PITCH, on every device.
+constexpr std::size_t kLongestStrideBytes = INT32_MAX;
+
+DevicePages without_gaps(DevicePages pages) {
+  if (pages.stride_bytes == pages.page_bytes) pages.page_bytes *= std::exchange(pages.count, 1);
+  return pages;
+}
+
+}  // namespace
+
 void PageBatch::add(const Copy& copy) {
   expires_ = std::min(expires_, copy.expires);
   auto host = reinterpret_cast<cuda::Address>(copy.buffer.bytes().data());
-  for (DevicePages pages : copy.pages) {
-    // Neighbours in the list are not joined like this: no range may span two allocations.
-    if (pages.stride_bytes == pages.page_bytes) pages.page_bytes *= std::exchange(pages.count, 1);
-    if (pages.page_bytes == 0) continue;
-    for (std::size_t page = 0; page < pages.count; ++page, host += pages.page_bytes) {
-      const cuda::Address device = pages.address + page * pages.stride_bytes;
-      if (copy.direction == Direction::to_device) {
-        add(device, host, pages.page_bytes);
-      } else {
-        add(host, device, pages.page_bytes);
-      }
-    }
+  for (auto next = copy.pages.begin(); next != copy.pages.end();) {
+    DevicePages run = without_gaps(*next++);
+    if (run.page_bytes == 0 || run.count == 0) continue;
+    while (next != copy.pages.end() && extend(run, without_gaps(*next))) ++next;
+    add(run, host, copy.direction);
+    host += run.count * run.page_bytes;
   }
+}
+
+// False if `next` does not go on where the run ends.
+bool PageBatch::extend(DevicePages& run, const DevicePages& next) {
+  DevicePages joined = run;
+  if (run.count == 1 && next.count == 1 && next.address == run.address + run.page_bytes) {
+    joined.page_bytes += next.page_bytes;
+  } else if (run.count > 1 && next.page_bytes == run.page_bytes &&
+             next.stride_bytes == run.stride_bytes &&
+             next.address == run.address + run.count * run.stride_bytes) {
+    joined.count += next.count;
+  } else {
+    return false;
+  }
+  if (!is_in_one_allocation(joined)) return false;
+  run = joined;
+  return true;
+}
+
+// The driver refuses a range that spans two, even if they are neighbours.
+bool PageBatch::is_in_one_allocation(const DevicePages& pages) {
+  if (pages.address - allocation_ >= allocation_bytes_) {
+    constexpr std::array kWanted{cuda::Attribute::range_start, cuda::Attribute::range_size};
+    std::array<void*, 2> places{&allocation_, &allocation_bytes_};
+    if (driver_.pointer_attributes(2, kWanted.data(), places.data(), pages.address) != Code::ok)
+      allocation_bytes_ = 0;
+  }
+  const cuda::Address end =
+      pages.address + (pages.count - 1) * pages.stride_bytes + pages.page_bytes;
+  return pages.address >= allocation_ && end - allocation_ <= allocation_bytes_;
+}
+
+void PageBatch::add(const DevicePages& run, cuda::Address host, Direction direction) {
+  const bool writes = direction == Direction::to_device;
+  if (run.count >= kLeastStridedCount && run.stride_bytes > run.page_bytes &&
+      run.stride_bytes <= kLongestStrideBytes) {
+    cuda::StridedCopy copy{.from = {.address = run.address, .stride_bytes = run.stride_bytes},
+                           .to = {.address = host, .stride_bytes = run.page_bytes},
+                           .slice_bytes = run.page_bytes,
+                           .count = run.count};
+    if (writes) std::swap(copy.from, copy.to);
+    if (code_ == Code::ok) code_ = has_expired() ? kExpired : driver_.copy_strided(&copy, stream_);
+    return;
+  }
+  for (std::size_t page = 0; page < run.count; ++page, host += run.page_bytes) {
+    const cuda::Address device = run.address + page * run.stride_bytes;
+    add(writes ? device : host, writes ? host : device, run.page_bytes);
+  }
+}
+
+bool PageBatch::has_expired() const {
+  return os::boot_time() > expires_;
 }
 
 void PageBatch::add(cuda::Address to, cuda::Address from, std::size_t size_bytes) {
@@ -46,7 +107,6 @@ void PageBatch::flush() {
 }
 
 Code PageBatch::issue() const {
-  const auto has_expired = [&] { return os::boot_time() > expires_; };
   if (count_ > 0 && has_expired()) return kExpired;
   cuda::BatchAttributes attributes;
   std::size_t applies_from = 0;

@@ -1,4 +1,5 @@
-// Gives a stream the pages of some copies, in as few calls as the driver allows.
+// Gives a stream the pages of some copies, in as few calls as the driver allows. It spends time on
+// each range and joins none itself, so neighbours are made one, and slices go as one strided copy.
 #pragma once
 
 #include <array>
@@ -24,6 +25,10 @@ class PageBatch {
  private:
   static constexpr std::size_t kMostRanges = 1024;
 
+  [[nodiscard]] bool extend(DevicePages& run, const DevicePages& next);
+  [[nodiscard]] bool is_in_one_allocation(const DevicePages& pages);
+  [[nodiscard]] bool has_expired() const;
+  void add(const DevicePages& run, cuda::Address host, Direction direction);
   void add(cuda::Address to, cuda::Address from, std::size_t size_bytes);
   void flush();
   [[nodiscard]] cuda::Code issue() const;
@@ -32,6 +37,8 @@ class PageBatch {
   cuda::Stream stream_;
   cuda::Code code_ = cuda::Code::ok;
   Duration expires_ = Duration::max();  // The first of the copies since finish().
+  cuda::Address allocation_ = 0;        // The last that was asked about.
+  std::size_t allocation_bytes_ = 0;
   std::size_t count_ = 0;
   std::array<cuda::Address, kMostRanges> to_;
   std::array<cuda::Address, kMostRanges> from_;

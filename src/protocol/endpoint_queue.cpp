@@ -70,7 +70,7 @@ std::uint64_t EndpointQueue::pieces(const Operation& operation) const {
 void EndpointQueue::cut(Sequence end) {
   while (cut_end() < end && !uncut_.empty() && uncut_.front().outcome == Errc::ok) {
     Operation& rest = uncut_.front();
-    if (rest.device != 0 && staging_->places.empty()) return;
+    if (rest.device != 0 && staging_->next == staging_->pieces.tail()) return;
     operations_.reserve(operations_.size() + 1);
     if (rest.opcode == Opcode::get) open_gets_.push(cut_end());
     Operation& piece = operations_.push(rest);
@@ -258,7 +258,7 @@ void EndpointQueue::fail(Errc first, Errc rest) {
   }
   resetting_ = false;
   stuck_ = rest;
-  if (staging_) staging_->places.clear();
+  if (staging_) staging_->next = staging_->pieces.tail();
   settle_all();
 }
 

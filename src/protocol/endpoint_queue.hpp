@@ -56,6 +56,14 @@ struct Request {
   [[nodiscard]] Place local_place() const {
     return {local, length, std::bit_cast<Stride>(strided ? expected : 0)};
   }
+  /// For a put or a get. A read costs more than a copy of a short slice.
+  [[nodiscard]] bool is_worth_a_reference() const {
+    const auto is_long = [](Stride stride) {
+      return !stride || stride.slice_bytes >= wire::kMaxInlineBytes;
+    };
+    return length >= wire::kMaxInlineBytes && is_long(local_place().stride) &&
+           is_long(remote_stride());
+  }
 };
 
 /// A request, one piece of a large one, or what is left of one that is being cut.
@@ -107,8 +115,26 @@ class EndpointQueue {
   };
   /// Before the first is pushed.
   void begin_staging();
-  /// Where the next of their pieces is, which may then be cut. Null fails it, with device_failed.
-  void supply(std::byte* place);
+  struct DevicePiece {
+    Sequence sequence{};
+    /// Where its bytes are staged. Null fails it, with device_failed, unless it has a `place`.
+    std::byte* staged = nullptr;
+    Place place{};  ///< On the device, if a mover is to be offered that. Otherwise it is empty.
+    bool was_pulled = false;  ///< A get's reply has gone straight there.
+  };
+  /// The next of their pieces, which may then be cut.
+  void supply(const DevicePiece& piece);
+  /// For a put that was supplied with only its `place`. Null fails it, unless it has left.
+  void supply_bytes(Sequence put, std::byte* staged);
+  /// Null unless it has a `place`.
+  [[nodiscard]] DevicePiece* device_piece(Sequence sequence) const;
+  /// A lane would not lend that put. If it is not staged, it leaves by no lane until it is.
+  void need_bytes(Sequence put);
+  [[nodiscard]] bool awaits_bytes(Sequence put) const {
+    return staging_ && put == staging_->needed && (*this)[put].local == nullptr;
+  }
+  /// The latest such put, once, or none.
+  [[nodiscard]] Sequence take_need();
   /// True if that is news.
   bool set_unlanded(Unlanded oldest);
   [[nodiscard]] Unlanded unlanded() const { return staging_ ? staging_->unlanded : Unlanded{}; }
@@ -199,8 +225,11 @@ class EndpointQueue {
   };
 
   struct Staging {
-    Ring<std::byte*> places;
+    Ring<DevicePiece> pieces;
+    std::uint64_t next = 0;  // The first of them that has not been cut.
     Unlanded unlanded;
+    Sequence needed = Sequence::none;
+    bool has_new_need = false;
   };
 
   /// It would have been retired, but for a reset that is held.
@@ -210,6 +239,7 @@ class EndpointQueue {
   };
 
   void give_place(Operation& piece);
+  [[nodiscard]] DevicePiece* find_piece(Sequence sequence) const;
   [[nodiscard]] bool may_end_in_a_call(Sequence piece) const;
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();

@@ -1,5 +1,6 @@
 // Requests whose buffers are on a device. The driver gives their pieces places in host memory, and
-// says which of them the device still has to do with.
+// says which of them the device still has to do with. A put that a mover may be able to read where
+// it is gets such a place only when a lane needs its bytes.
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -13,14 +14,61 @@ namespace {
 /// no region has. So nothing is written here, and the target stops all that depends on it.
 std::array<std::byte, wire::kMaxPieceBytes> nowhere;
 
+void spoil(Operation& piece) {
+  piece.local = nowhere.data();
+  piece.at.key = RegionKey{0};
+  piece.spoilt = true;
+}
+
 }  // namespace
 
 void EndpointQueue::begin_staging() {
   if (!staging_) staging_ = std::make_unique<Staging>();
 }
 
-void EndpointQueue::supply(std::byte* place) {
-  staging_->places.push(place);
+void EndpointQueue::supply(const DevicePiece& piece) {
+  Ring<DevicePiece>& pieces = staging_->pieces;
+  while (pieces.head() < staging_->next && pieces.front().sequence < head()) pieces.pop();
+  pieces.push(piece);
+}
+
+void EndpointQueue::supply_bytes(Sequence put, std::byte* staged) {
+  DevicePiece& piece = *find_piece(put);
+  piece.staged = staged;
+  if (staged == nullptr) piece.place = {};
+  if (put >= cut_end()) return;
+  Operation& operation = operations_[raw(put)];
+  operation.local = staged;
+  if (staged == nullptr) spoil(operation);
+}
+
+EndpointQueue::DevicePiece* EndpointQueue::find_piece(Sequence sequence) const {
+  Ring<DevicePiece>& pieces = staging_->pieces;
+  std::uint64_t low = pieces.head();
+  for (std::uint64_t high = pieces.tail(); low < high;) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    if (pieces[middle].sequence < sequence) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return low < pieces.tail() && pieces[low].sequence == sequence ? &pieces[low] : nullptr;
+}
+
+EndpointQueue::DevicePiece* EndpointQueue::device_piece(Sequence sequence) const {
+  DevicePiece* const piece = (*this)[sequence].device != 0 ? find_piece(sequence) : nullptr;
+  return piece != nullptr && piece->place.size() > 0 ? piece : nullptr;
+}
+
+void EndpointQueue::need_bytes(Sequence put) {
+  // One that is staged must not hide another that waits to be.
+  if (!staging_->has_new_need || (*this)[put].local == nullptr) staging_->needed = put;
+  staging_->has_new_need = true;
+}
+
+Sequence EndpointQueue::take_need() {
+  return std::exchange(staging_->has_new_need, false) ? staging_->needed : Sequence::none;
 }
 
 bool EndpointQueue::set_unlanded(Unlanded oldest) {
@@ -28,13 +76,10 @@ bool EndpointQueue::set_unlanded(Unlanded oldest) {
 }
 
 void EndpointQueue::give_place(Operation& piece) {
-  piece.local = staging_->places.front();
-  staging_->places.pop();
-  if (piece.strided) piece.set_strides({}, piece.remote_stride());  // Its place has no gaps.
-  if (piece.local != nullptr) return;
-  piece.local = nowhere.data();
-  piece.at.key = RegionKey{0};
-  piece.spoilt = true;
+  const DevicePiece& supplied = staging_->pieces[staging_->next++];
+  piece.local = supplied.staged;
+  if (piece.strided) piece.set_strides({}, piece.remote_stride());  // Staged bytes have no gaps.
+  if (piece.local == nullptr && supplied.place.size() == 0) spoil(piece);
 }
 
 bool EndpointQueue::has_succeeded(Sequence piece) const {
@@ -110,6 +155,12 @@ void Origin::handle_hung_get() noexcept {
   if (!queue_.spoil_resets()) return;
   if (!failure_) fail({.code = Errc::device_failed}, Errc::device_failed);
   follow_up();
+}
+
+// A copy of it that has left may yet be applied, so it cannot be rejected by itself.
+void Origin::handle_unstaged(Range puts) noexcept {
+  if (std::max(puts.begin, queue_.floor()) < std::min(puts.end, unsent_))
+    fail({.code = Errc::device_failed}, Errc::device_failed);
 }
 
 void Origin::handle_unlanded(Range gets, Errc reason) noexcept {

@@ -170,6 +170,8 @@ class Origin {
   [[nodiscard]] Sequence in_use() const;
   /// These gets had their replies, and fail all the same.
   void handle_unlanded(Range gets, Errc reason) noexcept;
+  /// A lane needed the bytes of these puts, and the device will not give them.
+  void handle_unstaged(Range puts) noexcept;
   /// A get has failed, and its device may yet finish the copy. Say so until it has caught up.
   void handle_hung_get() noexcept;
   /// After any of that.
@@ -465,6 +467,12 @@ class Origin {
 
   // origin_pulls.cpp: payload by reference.
   [[nodiscard]] OriginReferences& references(OriginChannel& channel);
+  /// False if the channel cannot carry it. Otherwise append_operation() must follow.
+  [[nodiscard]] bool find_source(OriginChannel& channel, Sequence sequence) {
+    return queue_[sequence].device == 0 || find_source_on_device(channel, sequence);
+  }
+  [[nodiscard]] bool find_source_on_device(OriginChannel& channel, Sequence sequence);
+  [[nodiscard]] Place destination_of(Sequence get) const;
   [[nodiscard]] bool append_reference(OriginChannel& channel, Sequence sequence,
                                       std::size_t descriptor_at);
   [[nodiscard]] bool compose_mover_message(OriginChannel& channel);

@@ -22,7 +22,8 @@ Range Origin::puts_to_copy(std::size_t most_bytes) const {
   const Sequence last = std::min({unsent_, rejected_, queue_.floor() + kMostPuts});
   const auto will_do = [&](Sequence at) {
     return queue_[at].is_bulk() && queue_[at].barrier <= queue_.floor() &&
-           queue_[at].barrier <= queue_.unlanded().get && !queue_.is_settled(at);
+           queue_[at].barrier <= queue_.unlanded().get && !queue_.is_settled(at) &&
+           !queue_.awaits_bytes(at);
   };
   Range puts{queue_.floor(), queue_.floor()};
   for (std::size_t bytes = 0; puts.end < last && bytes < most_bytes && will_do(puts.end);
@@ -39,8 +40,8 @@ void Origin::invite_to_trial() {
 // It is no flight: it takes nothing of the window, and is not sent again if it is lost.
 bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   if (&channel != probation().due_for_trial()) return false;
-  const Range puts = puts_to_copy(probation().trial_bytes(channel));
-  if (puts.empty()) return false;
+  Range puts = puts_to_copy(probation().trial_bytes(channel));
+  if (puts.empty() || !find_source(channel, puts.begin)) return false;
   STILE_RARE("probation: a lane is tried with copies");
   channel.output.begin_bundle(/*retransmit=*/true, /*lend=*/false);
   ByteQueue& frames = channel.output.frames();
@@ -50,6 +51,7 @@ bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   for (Sequence at = puts.begin; at < puts.end; ++at) {
     append_operation(channel, at, at == puts.begin);
     bytes += queue_[at].length;
+    if (at + 1 < puts.end && !find_source(channel, at + 1)) puts.end = at + 1;
   }
   const auto body_bytes = static_cast<std::uint32_t>(frames.size() - sizeof(wire::Header));
   frames.overwrite(0, wire::Header{.type = wire::FrameType::bundle,

@@ -7,22 +7,28 @@
 #include "protocol/origin.hpp"
 
 namespace stile::protocol {
-namespace {
-
-/// A read costs more than a copy of a short slice.
-bool is_worth_a_reference(const Operation& operation) {
-  const auto is_long = [](Stride stride) {
-    return !stride || stride.slice_bytes >= wire::kMaxInlineBytes;
-  };
-  return operation.payload_bytes() >= wire::kMaxInlineBytes &&
-         is_long(operation.local_place().stride) && is_long(operation.remote_stride());
-}
-
-}  // namespace
 
 OriginReferences& Origin::references(OriginChannel& channel) {
   if (!channel.references) channel.references = std::make_unique<OriginReferences>(incarnation_);
   return *channel.references;
+}
+
+// A mover is preferred even for a put that has been staged, since it spares both CPUs a copy.
+bool Origin::find_source_on_device(OriginChannel& channel, Sequence sequence) {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(sequence);
+  if (piece == nullptr || !queue_[sequence].is_bulk()) return true;
+  const auto source = channel.lender != nullptr ? channel.lender->lend(piece->place) : std::nullopt;
+  if (source) {
+    references(channel).next_source = source;
+  } else {
+    queue_.need_bytes(sequence);
+  }
+  return source || piece->staged != nullptr;
+}
+
+Place Origin::destination_of(Sequence get) const {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(get);
+  return piece != nullptr ? piece->place : queue_[get].local_place();
 }
 
 // For an operation whose descriptor is at `descriptor_at`, and whose operands have been appended.
@@ -30,15 +36,17 @@ OriginReferences& Origin::references(OriginChannel& channel) {
 bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
                               std::size_t descriptor_at) {
   const Operation& operation = queue_[sequence];
-  if (!is_worth_a_reference(operation)) return false;
+  if (!operation.is_worth_a_reference()) return false;
   ByteQueue& frames = channel.output.frames();
   if (operation.is_bulk()) {
-    const std::optional<Reference> source = channel.lender->lend(operation.local_place());
+    std::optional<Reference> source;
+    if (channel.references) source.swap(channel.references->next_source);
+    if (!source) source = channel.lender->lend(operation.local_place());
     if (!source) return false;
     references(channel).lent.add(sequence, operation.length);
     frames.append_value(*source);
   } else if (operation.opcode != wire::Opcode::get ||
-             !channel.lender->will_pull(operation.local_place())) {
+             !channel.lender->will_pull(destination_of(sequence))) {
     return false;
   }
   frames.overwrite(descriptor_at + offsetof(wire::Descriptor, atomic), wire::kByReference);
@@ -95,7 +103,9 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
     if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
-    pull->add(source, get->local_place());
+    const Place into = destination_of(sequence);
+    if (!pull->reads.empty() && into.device != pull->reads.back().to.device) break;
+    pull->add(source, into);
     get->landing = true;
   }
   return pull;
@@ -112,7 +122,10 @@ void Origin::end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now) 
   channel.suspicion.clear();
   channel.references->pulls.end(pull, now);
   for (Sequence at = gets.begin; at < gets.end; ++at) {
-    if (Operation* const get = queue_.awaiting(at)) get->awaits_result = false;
+    Operation* const get = queue_.awaiting(at);
+    if (get == nullptr) continue;
+    get->awaits_result = false;
+    if (EndpointQueue::DevicePiece* const piece = queue_.device_piece(at)) piece->was_pulled = true;
   }
   if (gets.end > queue_.floor()) queue_.acknowledge(gets);  // Or else the endpoint has failed.
   take_frames(channel, now);

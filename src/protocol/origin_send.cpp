@@ -32,7 +32,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
       !credit_.covers(operation.length))
     return false;
   if (meters_ && credit_for(sequence) == 0) return false;
-  if (queue_.unlanded().get < operation.barrier) return false;
+  if (queue_.unlanded().get < operation.barrier || queue_.awaits_bytes(sequence)) return false;
   if (!paths_.extra_streams().empty() && would_clog(sequence, channel)) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
@@ -109,7 +109,8 @@ void Origin::begin_stripe(Range run, Instant now) {
 
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Range run = channel.is_up() && paths_.carries(paths_[channel]) ? next_run() : Range{};
-  if (run.empty() || !takers_of(run.begin)[paths_.place(channel)]) {
+  if (run.empty() || !takers_of(run.begin)[paths_.place(channel)] ||
+      !find_source(channel, run.begin)) {
     channel.invited = false;
     return;
   }
@@ -149,7 +150,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     // The add behind a block's last put should not need a bundle of its own, however late it came.
   } while (frames.size() - frame_at < kFullTableBytes && more() &&
            (stripe_.range.empty() || end < stripe_.range.end || announces_a_block(queue_, end)) &&
-           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
+           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes) &&
+           find_source(channel, end));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.

@@ -31,6 +31,23 @@ std::uint64_t map_in_pieces(int device, std::string_view layout, std::size_t pie
   return call.machine.allocate(call.machine.devices.at(device), layout, piece_bytes);
 }
 
+std::uint64_t allocate_neighbours(int device, std::size_t size_bytes) {
+  const Call call;
+  const Address start = call.machine.allocate(call.machine.devices.at(device), "##", size_bytes);
+  for (const Address each : {start, start + size_bytes}) {
+    Mapping& mapping = call.machine.mappings.at(each);
+    mapping.allocation = each;
+    mapping.allocation_size = size_bytes;
+  }
+  return start;
+}
+
+std::byte* as_a_card_sees(std::byte* address) {
+  const Call call;
+  Mapping* const mapping = call.machine.mapping_at(std::bit_cast<Address>(address));
+  return mapping != nullptr ? mapping->bytes_at(std::bit_cast<Address>(address)) : address;
+}
+
 Usage usage(int device) {
   return Call().machine.devices.at(device).usage;
 }

@@ -1,3 +1,6 @@
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -54,7 +57,7 @@ int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::
     });
   };
   machine.enqueue(stream, run, host);
-  ++stream.device->usage.ranges_issued;
+  stream.device->usage.bytes_issued += size;
   return kOk;
 }
 
@@ -79,6 +82,7 @@ int issue_copies(const Address* to, const Address* from, const std::size_t* size
   for (const std::size_t at : order) {
     if (const int error = issue_copy(call.machine, *stream, to[at], from[at], sizes[at], given_at))
       return error;
+    ++stream->device->usage.ranges_issued;
   }
   return count == 0 ? kInvalidValue : kOk;
 }
@@ -132,6 +136,56 @@ int cuMemHostUnregister(void* memory) {
 
 int cuMemcpyAsync(Address to, Address from, std::size_t size, Stream* stream) {
   return issue_copies(&to, &from, &size, 1, stream);
+}
+
+struct End2D {
+  std::size_t x;
+  std::size_t y;
+  int type;
+  void* host;
+  Address address;
+  void* array;
+  std::size_t pitch;
+};
+struct Copy2D {
+  End2D from;
+  End2D to;
+  std::size_t width;
+  std::size_t height;
+};
+
+int cuMemcpy2DAsync_v2(const Copy2D* copy, Stream* stream) {
+  const Clock::time_point given_at = Clock::now();
+  const Call call(Needs::context, stream);
+  if (call.error) return call.error;
+  const auto& [from, to, width, height] = *copy;
+  for (const End2D& end : {from, to}) {
+    const Mapping* const first = call.machine.mapping_at(end.address);
+    if (end.type != 4 || end.x + end.y != 0 || end.pitch < width || end.pitch > INT32_MAX ||
+        first == nullptr ||
+        end.address + (height - 1) * end.pitch + width > first->allocation + first->allocation_size)
+      return kInvalidValue;
+  }
+  ++stream->device->usage.copy_calls;
+  ++stream->device->usage.ranges_issued;
+  for (std::size_t row = 0; row < height; ++row) {
+    if (const int error = issue_copy(call.machine, *stream, to.address + row * to.pitch,
+                                     from.address + row * from.pitch, width, given_at))
+      return error;
+  }
+  return kOk;
+}
+
+// The file has the range's size, and none of its bytes.
+int cuMemGetHandleForAddressRange(int* descriptor, Address start, std::size_t size, int type,
+                                  unsigned long long flags) {
+  const Call call(Needs::context);
+  if (call.error) return call.error;
+  const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  if (type != 1 || flags != 0 || (start | size) % page_bytes != 0 || !is_mapped(start, size))
+    return kInvalidValue;
+  *descriptor = ::memfd_create("dma-buf", 0);
+  return ::ftruncate(*descriptor, static_cast<off_t>(size)) == 0 ? kOk : kOutOfMemory;
 }
 
 // It stages the bytes, and they land a good while later.

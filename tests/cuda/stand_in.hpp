@@ -35,9 +35,16 @@ void translate_host_addresses(int device);
 [[nodiscard]] std::uint64_t map_in_pieces(int device, std::string_view layout,
                                           std::size_t piece_bytes);
 
+/// Two allocations of that size each, of which the second begins where the first ends.
+[[nodiscard]] std::uint64_t allocate_neighbours(int device, std::size_t size_bytes);
+
+/// Where a card would find that byte of a device's. Any other address is given back.
+[[nodiscard]] std::byte* as_a_card_sees(std::byte* address);
+
 struct Usage {
   std::size_t copy_calls = 0;
-  std::size_t ranges_issued = 0;
+  std::size_t ranges_issued = 0;  ///< A strided copy is one.
+  std::size_t bytes_issued = 0;
   std::size_t pointer_queries = 0;
   std::size_t event_queries = 0;
   std::size_t blocked_threads = 0;

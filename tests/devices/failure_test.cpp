@@ -177,7 +177,7 @@ TEST_F(SlowDevice, StuckEndpointsDoNotTakeAllTheBuffers) {
   const RemoteAddress at = start_of(allocate(from.size(), Where::host));
   const Contents note(kMaxNotificationBytes);
   std::vector<Endpoint> stuck;
-  const std::size_t before = usage().ranges_issued;
+  const std::size_t before = usage().bytes_issued;
   while (stuck.size() < 18) {
     Endpoint& endpoint = stuck.emplace_back(origin.connect(target.address()));
     await("it is held", [&] {
@@ -189,8 +189,8 @@ TEST_F(SlowDevice, StuckEndpointsDoNotTakeAllTheBuffers) {
     });
     must(endpoint.put(from, at));
   }
-  stand_in::await(gpu.device(), &stand_in::Usage::ranges_issued,
-                  before + stuck.size() * from.size() / kPieceBytes);
+  stand_in::await(gpu.device(), &stand_in::Usage::bytes_issued,
+                  before + stuck.size() * from.size());
   must(peer.put(from, at));
   peer.fence();
   EXPECT_EQ(finish(peer.get(back, at, Tag{})), Errc::ok);

@@ -34,8 +34,20 @@ static_assert(same(kUntimedEvent, CU_EVENT_DISABLE_TIMING));
 static_assert(same(kRelaxedCapture, CU_STREAM_CAPTURE_MODE_RELAXED));
 static_assert(same(kUsesHostAddresses,
                    CU_DEVICE_ATTRIBUTE_CAN_USE_HOST_POINTER_FOR_REGISTERED_MEM));
+static_assert(same(kUnifiedMemory, CU_MEMORYTYPE_UNIFIED));
+static_assert(same(kEnablePeerAccess, CU_IPC_MEM_LAZY_ENABLE_PEER_ACCESS));
+static_assert(sizeof(IpcHandle) == sizeof(CUipcMemHandle));
+static_assert(sizeof(StridedCopy) == sizeof(CUDA_MEMCPY2D));
+static_assert(offsetof(StridedEnd, memory_type) == offsetof(CUDA_MEMCPY2D, srcMemoryType));
+static_assert(offsetof(StridedEnd, address) == offsetof(CUDA_MEMCPY2D, srcDevice));
+static_assert(offsetof(StridedEnd, stride_bytes) == offsetof(CUDA_MEMCPY2D, srcPitch));
+static_assert(offsetof(StridedCopy, to) == offsetof(CUDA_MEMCPY2D, dstXInBytes));
+static_assert(offsetof(StridedCopy, slice_bytes) == offsetof(CUDA_MEMCPY2D, WidthInBytes));
 
 #if CUDA_VERSION >= 12080
+static_assert(same(kDmaBufHandle, CU_MEM_RANGE_HANDLE_TYPE_DMA_BUF_FD));
+static_assert(same(kRdmaWritesOrdering, CU_DEVICE_ATTRIBUTE_GPU_DIRECT_RDMA_WRITES_ORDERING));
+static_assert(same(kOrderedForOwner, CU_GPU_DIRECT_RDMA_WRITES_ORDERING_OWNER));
 static_assert(same(kOverlapWithCompute, CU_MEMCPY_FLAG_PREFER_OVERLAP_WITH_COMPUTE));
 static_assert(same(kContextSyncsMemops, CU_CTX_SYNC_MEMOPS));
 static_assert(same(Code::stub_library, CUDA_ERROR_STUB_LIBRARY));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cstring>
 #include <mutex>
@@ -18,6 +19,13 @@ class Card {
  public:
   using Stage = movers::Mover::Stage;
 
+  /// Gives the CPU's address for one that may be a GPU's.
+  using Translate = std::byte* (*)(std::byte*);
+
+  Card() = default;
+  /// One that reaches GPUs.
+  explicit Card(Translate translate) : translate_(translate) {}
+
   [[nodiscard]] std::unique_ptr<movers::Kind> kind() { return std::make_unique<Kind>(*this); }
 
   /// Reads wait from now on, or those that have are made.
@@ -26,6 +34,8 @@ class Card {
     holds_ = holds;
     for (QueuePair* const each : pairs_) each->read();
   }
+  /// As for memory that has not been exposed.
+  void lend(bool lends) { lends_ = lends; }
   /// What its movers come to when they are closed.
   void close_to(Stage stage) {
     const std::lock_guard lock(mutex_);
@@ -70,6 +80,7 @@ class Card {
       return {};
     }
     std::optional<Reference> lend(const Place& source) override {
+      if (!card_.lends_) return std::nullopt;
       return Reference{.address = std::bit_cast<std::uint64_t>(source.start)};
     }
     [[nodiscard]] std::size_t window_bytes() const override { return 1 << 20; }
@@ -93,8 +104,10 @@ class Card {
     void read() {
       if (card_.holds_ || is_closing) return;
       for (const auto& [id, reads] : std::exchange(waiting_, {})) {
-        for (const Read& each : reads)
-          std::memcpy(each.to.start, std::bit_cast<void*>(each.from.address), each.to.size());
+        for (const Read& each : reads) {
+          std::memcpy(card_.find(each.to.start),
+                      card_.find(std::bit_cast<std::byte*>(each.from.address)), each.to.size());
+        }
         ended_.push_back({id, true});
         wake_();
       }
@@ -120,7 +133,7 @@ class Card {
     [[nodiscard]] bool reaches(unsigned /*lane*/, bool /*may_share_host*/) const override {
       return true;
     }
-    [[nodiscard]] bool reaches_devices() const override { return false; }
+    [[nodiscard]] bool reaches_devices() const override { return card_.translate_ != nullptr; }
     [[nodiscard]] bool suits(const Place& place) const override { return !place.stride; }
     [[nodiscard]] std::unique_ptr<movers::Mover> make(const Setting& setting) const override {
       return std::make_unique<QueuePair>(card_, setting);
@@ -130,6 +143,12 @@ class Card {
     Card& card_;
   };
 
+  [[nodiscard]] std::byte* find(std::byte* address) const {
+    return translate_ != nullptr ? translate_(address) : address;
+  }
+
+  Translate translate_ = nullptr;
+  std::atomic<bool> lends_{true};
   mutable std::mutex mutex_;
   std::vector<QueuePair*> pairs_;
   bool holds_ = false;

@@ -244,6 +244,7 @@ void BlockSender::handle_answer(Kind kind, const CallResult& result, Instant now
   // Not at any answer: a peer that takes claims and no bytes would then be tried for ever.
   if (news > 0 || slots_.empty()) silence_ = {};
   if (news > 0) recovery_.forget_attempts();
+  if (news > 0) device_outage_.end();
 }
 
 void BlockSender::handle_releases(const Issued& issued, Instant now) {
@@ -269,8 +270,11 @@ void BlockSender::handle_refusal(Errc status, Instant now) {
       if (is_in_doubt_) verdict_ = explain(Errc::peer_restarted);
       break;
     case Errc::out_of_bounds:  // A stale key gives bad_key, so to resume would not help.
-    case Errc::device_failed:
       verdict_ = explain(status);
+      break;
+    case Errc::device_failed:
+      ask_again_at_ = now + DeviceOutage::kRetryEvery;
+      if (!device_outage_.handle_failure(deadline_, now)) verdict_ = explain(status);
       break;
     default:
       verdict_ = explain(Errc::peer_failed, "; what it last said made no sense");
@@ -346,6 +350,7 @@ void BlockSender::give_up(const Error& error) {
     blocks_.doorbell().ring();
   }
   verdict_.reset();
+  device_outage_.end();
   busy_since_.reset();
   recovery_.end_outage();
   silence_ = {};

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "handoff/device_outage.hpp"
 #include "handoff/inbox/messages.hpp"
 #include "handoff/inbox/outgoing_blocks.hpp"
 #include "handoff/recovery.hpp"
@@ -113,6 +114,7 @@ class BlockSender {
 
   std::optional<Instant> busy_since_;
   Recovery recovery_;
+  DeviceOutage device_outage_;
   Duration silence_{};                // How much of the deadline is used up.
   Error failure_{Errc::peer_failed};  // The endpoint's latest.
 };

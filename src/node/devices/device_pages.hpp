@@ -15,4 +15,11 @@ namespace stile::node {
   return {address, slice_bytes, place.size() / slice_bytes, step_bytes};
 }
 
+[[nodiscard]] inline Place place_of(const memory::DevicePages& pages, std::uint8_t device) {
+  const Stride stride{static_cast<std::uint32_t>(pages.page_bytes),
+                      static_cast<std::uint32_t>(pages.stride_bytes)};
+  return {std::bit_cast<std::byte*>(pages.address), pages.count * pages.page_bytes,
+          pages.stride_bytes != 0 ? stride : Stride(), device};
+}
+
 }  // namespace stile::node

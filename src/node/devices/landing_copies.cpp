@@ -22,18 +22,10 @@ memory::PinnedBuffer& buffer_of(const Landing& landing) {
   return static_cast<Pinned&>(*landing.buffer).buffer;
 }
 
-// Pieces that follow each other are one range, if they are sure to be in one allocation.
 std::vector<memory::DevicePages> pages_of(const Landing& landing) {
   std::vector<memory::DevicePages> pages;
-  for (const Landing::Piece& piece : landing.pieces) {
-    const memory::DevicePages next = device_pages(piece.place);
-    if (landing.pins.size() == 1 && !pages.empty() && pages.back().count == 1 && next.count == 1 &&
-        pages.back().address + pages.back().page_bytes == next.address) {
-      pages.back().page_bytes += next.page_bytes;
-    } else {
-      pages.push_back(next);
-    }
-  }
+  pages.reserve(landing.pieces.size());
+  for (const Landing::Piece& piece : landing.pieces) pages.push_back(device_pages(piece.place));
   return pages;
 }
 

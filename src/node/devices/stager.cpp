@@ -24,6 +24,8 @@ constexpr std::size_t kMostBytes = 48 << 20;
 constexpr std::size_t kMostChunks = 64;
 /// To copy so little once more is cheaper than to keep a whole buffer for it.
 constexpr std::size_t kLeastLoanBytes = 64 << 10;
+/// A lane that has declined one new put will decline the next. Its next request comes within this.
+constexpr std::size_t kReadAheadBytes = 2 * kMostUnsentBytes;
 
 }  // namespace
 
@@ -46,11 +48,15 @@ CopyPump* Stager::pump_for(int ordinal) {
 void Stager::issue(const protocol::Request& request) {
   protocol::EndpointQueue& queue = origin_.queue();
   queue.begin_staging();
+  Place place = request.local_place();
+  place.device = request.device;
   unstaged_.push_back({.first = queue.tail(),
-                       .place = request.local_place(),
+                       .place = place,
                        .pump = pump_for(request.device - 1),
                        .is_get = request.opcode == protocol::wire::Opcode::get,
-                       .after_fence = queue.is_fenced()});
+                       .after_fence = queue.is_fenced(),
+                       .is_offered = request.is_worth_a_reference() &&
+                                     outbound_.context().movers.may_reach(place)});
   try {
     origin_.issue(request);
   } catch (...) {
@@ -71,6 +77,7 @@ void Stager::advance() noexcept {
   for (bool news = true; news;) {
     try {
       drop_what_is_over();
+      heed_need();
       cut_chunks();
       start_copies();
       news = supply();
@@ -98,6 +105,18 @@ void Stager::drop_what_is_over() noexcept {
   });
 }
 
+// A retransmission says nothing about the lanes that new work will take.
+void Stager::heed_need() {
+  const Sequence needed = origin_.queue().take_need();
+  const bool is_new = needed >= std::exchange(unsent_, origin_.unsent());
+  if (needed == Sequence::none) return;
+  if (is_new) read_ahead_bytes_ = kReadAheadBytes;
+  for (Chunk& chunk : chunks_) {
+    if (chunk.state != Chunk::State::in_place) continue;
+    if (chunk.pieces.contains(needed) || (is_new && chunk.pieces.end > unsent_)) find_places(chunk);
+  }
+}
+
 void Stager::cut_chunks() {
   if (unstaged_.empty()) return;
   std::size_t bytes = 0;
@@ -109,7 +128,12 @@ void Stager::cut_chunks() {
   while (!unstaged_.empty() && bytes < kMostBytes && unsent_bytes < kMostUnsentBytes &&
          chunks_.size() < kMostChunks) {
     Chunk chunk = cut_chunk();
-    find_places(chunk);
+    if (chunk.is_offered && !chunk.is_get && read_ahead_bytes_ == 0) {
+      chunk.state = Chunk::State::in_place;
+    } else {
+      find_places(chunk);
+      if (!chunk.is_get) read_ahead_bytes_ -= std::min(read_ahead_bytes_, chunk.bytes);
+    }
     bytes += chunk.bytes;
     unsent_bytes += chunk.bytes;
     chunks_.push_back(std::move(chunk));
@@ -124,8 +148,12 @@ Stager::Chunk Stager::cut_chunk() {
   while (!unstaged_.empty()) {
     Unstaged& next = unstaged_.front();
     const std::size_t size = std::min(next.place.size(), outbound_.context().tuning.piece_bytes);
+    const bool is_offered =
+        next.is_offered && next.pump != nullptr && size > protocol::wire::kMaxInlineBytes;
+    if (chunk.pages.empty()) chunk.is_offered = is_offered;
     if (next.first != chunk.pieces.end || next.pump != chunk.pump || next.is_get != chunk.is_get ||
-        (next.after_fence && next.is_get) || chunk.bytes + size > CopyPump::kBufferBytes) {
+        is_offered != chunk.is_offered || (next.after_fence && next.is_get) ||
+        chunk.bytes + size > CopyPump::kBufferBytes) {
       break;
     }
     chunk.pages.push_back(device_pages({next.place.start, size, next.place.stride}));
@@ -138,7 +166,7 @@ Stager::Chunk Stager::cut_chunk() {
 }
 
 void Stager::find_places(Chunk& chunk) {
-  if (chunk.is_get) chunk.state = Chunk::State::in_use;
+  chunk.state = chunk.is_get ? Chunk::State::in_use : Chunk::State::to_read;
   if (chunk.pump == nullptr) return fail(chunk, Errc::device_failed);
   if (chunk.bytes >= kLeastLoanBytes && chunk.pump->begin_long_loan()) {
     chunk.loan.reset(chunk.pump);
@@ -156,11 +184,33 @@ void Stager::start_copies() {
   for (Chunk& chunk : chunks_) {
     if (chunk.is_get && chunk.supplied && chunk.state == Chunk::State::in_use &&
         chunk.pieces.end <= queue.floor() && chunk.pieces.end <= origin_.in_use()) {
-      chunk.state = chunk.failed ? Chunk::State::written : Chunk::State::to_write;
+      chunk.state = Chunk::State::written;
+      for (Sequence get = chunk.pieces.begin; get < chunk.pieces.end && !chunk.failed; ++get) {
+        if (is_to_be_written(get)) chunk.state = Chunk::State::to_write;
+      }
     }
+    if (chunk.lacks_bytes && chunk.state == Chunk::State::to_read) skip_settled(chunk);
     if (chunk.state == Chunk::State::to_read || chunk.state == Chunk::State::to_write)
       start_copy(chunk);
   }
+}
+
+// Those that a mover has read meanwhile may have completed, and their memory be gone.
+void Stager::skip_settled(Chunk& chunk) const {
+  const Sequence floor = std::clamp(origin_.queue().floor(), chunk.pieces.begin, chunk.pieces.end);
+  const auto kept = chunk.pages.begin() + static_cast<std::ptrdiff_t>(floor - chunk.pieces.begin);
+  for (auto page = chunk.pages.begin(); page != kept; ++page)
+    chunk.bytes -= page->count * page->page_bytes;
+  chunk.pages.erase(chunk.pages.begin(), kept);
+  chunk.pieces.begin = floor;
+  if (chunk.pages.empty()) chunk.state = Chunk::State::in_use;
+}
+
+bool Stager::is_to_be_written(Sequence get) const {
+  const protocol::EndpointQueue& queue = origin_.queue();
+  if (!queue.has_succeeded(get)) return false;
+  const auto* const piece = queue.device_piece(get);
+  return piece == nullptr || !piece->was_pulled;
 }
 
 void Stager::start_copy(Chunk& chunk) {
@@ -192,7 +242,7 @@ std::vector<memory::DevicePages> Stager::pack_replies(const Chunk& chunk, std::b
   Sequence get = chunk.pieces.begin;
   for (const memory::DevicePages& page : chunk.pages) {
     const std::size_t size = page.count * page.page_bytes;
-    if (origin_.queue().has_succeeded(get)) {
+    if (is_to_be_written(get)) {
       pages.push_back(page);
       to = from == to ? to + size : std::copy(from, from + size, to);
     }
@@ -228,8 +278,9 @@ void Stager::end_copy(Chunk& chunk, memory::EndedCopy& ended) {
 void Stager::fail(Chunk& chunk, Errc code) noexcept {
   chunk.failed = true;
   chunk.loan.reset();
-  chunk.state = chunk.supplied ? Chunk::State::written : Chunk::State::in_use;
-  if (chunk.supplied) origin_.handle_unlanded(chunk.pieces, code);
+  const bool has_replies = chunk.is_get && chunk.supplied;
+  chunk.state = has_replies ? Chunk::State::written : Chunk::State::in_use;
+  if (has_replies) origin_.handle_unlanded(chunk.pieces, code);
   if (chunk.pump == nullptr || code != Errc::device_failed) return;
   try {
     const Status health = chunk.pump->health();
@@ -246,16 +297,37 @@ void Stager::fail(Chunk& chunk, Errc code) noexcept {
 bool Stager::supply() {
   bool any = false;
   for (Chunk& chunk : chunks_) {
-    if (chunk.supplied || chunk.pieces.begin < origin_.queue().floor()) continue;
-    if (chunk.state != Chunk::State::in_use) break;
-    std::byte* place = chunk.heap ? chunk.heap.get() : chunk.pinned.bytes().data();
-    for (const memory::DevicePages& page : chunk.pages) {
-      origin_.queue().supply(
-          chunk.failed ? nullptr : std::exchange(place, place + page.count * page.page_bytes));
+    if (chunk.supplied) {
+      if (!chunk.lacks_bytes || chunk.state != Chunk::State::in_use) continue;
+      if (chunk.failed) origin_.handle_unstaged(chunk.pieces);
+    } else {
+      if (chunk.pieces.begin < origin_.queue().floor()) continue;
+      if (chunk.state != Chunk::State::in_use && chunk.state != Chunk::State::in_place) break;
     }
-    any = chunk.supplied = true;
+    supply(chunk);
+    any = true;
   }
   return any;
+}
+
+void Stager::supply(Chunk& chunk) {
+  protocol::EndpointQueue& queue = origin_.queue();
+  const bool has_bytes = !chunk.failed && chunk.state == Chunk::State::in_use;
+  std::byte* next = chunk.heap ? chunk.heap.get() : chunk.pinned.bytes().data();
+  Sequence piece = chunk.pieces.begin;
+  for (const memory::DevicePages& page : chunk.pages) {
+    std::byte* const staged =
+        has_bytes ? std::exchange(next, next + page.count * page.page_bytes) : nullptr;
+    if (!chunk.supplied) {
+      const bool is_offered = chunk.is_offered && !chunk.failed;
+      queue.supply({piece, staged, is_offered ? place_of(page, chunk.pump->number()) : Place()});
+    } else if (piece >= queue.floor()) {
+      queue.supply_bytes(piece, staged);
+    }
+    ++piece;
+  }
+  chunk.supplied = true;
+  chunk.lacks_bytes = chunk.state == Chunk::State::in_place;
 }
 
 // True if that has changed.

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "memory/doubt.hpp"
 #include "node/threads/runner.hpp"
 
 namespace stile::node {
@@ -37,10 +38,17 @@ bool MoverDriver::is_of_use() const {
   return kind_.reaches_devices() || !context_.devices.has_met_any();
 }
 
+// A copy that a hung GPU has yet to finish could land over what a mover wrote.
+bool MoverDriver::can_touch(const Place& place) const {
+  return place.device == 0 || (kind_.reaches_devices() && !memory::is_in_doubt(place.device - 1));
+}
+
 // An injected fault counts bytes, so what it is to act on stays in the stream.
 bool MoverDriver::wants(const Place& place) {
-  if (has_declined_ || !kind_.suits(place) || !is_of_use() || link_.stream().has_faults())
+  if (has_declined_ || !kind_.suits(place) || !is_of_use() || link_.stream().has_faults() ||
+      !can_touch(place)) {
     return false;
+  }
   wants_to_join_ = !mover_;
   return has_opened_;
 }
@@ -147,7 +155,7 @@ void MoverDriver::list(protocol::Pull& pull) noexcept {
 void MoverDriver::start_pulls() {
   while (!listed_.empty() && link_.admit_pull(listed_.front()->size_bytes)) {
     const protocol::Pull& pull = *listed_.front();
-    if (pull.device != nullptr && !kind_.reaches_devices())
+    if (!can_touch(pull.reads.front().to))
       return give_up("its mover cannot write to a GPU; bytes go by the lane from now on");
     mover_->start(std::bit_cast<movers::PullId>(&pull), pull.reads, pull.expires);
     ++started_;

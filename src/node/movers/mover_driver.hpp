@@ -87,6 +87,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   bool wait_for_peer(const std::function<void()>& call) override;
 
   [[nodiscard]] bool is_of_use() const;
+  [[nodiscard]] bool can_touch(const Place& place) const;
   [[nodiscard]] bool wants(const Place& place);
   [[nodiscard]] Movers::Route route() const;
   void join();

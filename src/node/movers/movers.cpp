@@ -21,6 +21,11 @@ const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {
   return found != kinds_.end() ? found->get() : nullptr;
 }
 
+bool Movers::may_reach(const Place& on_device) const {
+  return std::ranges::any_of(
+      kinds_, [&](const auto& each) { return each->reaches_devices() && each->suits(on_device); });
+}
+
 Instant Movers::may_join_at(const Route& route) const {
   const std::lock_guard lock(mutex_);
   const auto found = backoffs_.find(route);

@@ -28,6 +28,8 @@ class Movers {
   void add(std::unique_ptr<movers::Kind> kind) { kinds_.insert(kinds_.begin(), std::move(kind)); }
   /// Null if that connection is to carry all its payload.
   [[nodiscard]] const movers::Kind* kind_for(unsigned lane, bool may_share_host) const;
+  /// Whether some lane's mover might take that place on a device.
+  [[nodiscard]] bool may_reach(const Place& on_device) const;
 
   /// As the JoinBackoff's.
   [[nodiscard]] Instant may_join_at(const Route& route) const;

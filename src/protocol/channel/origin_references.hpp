@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <utility>
 
 #include "protocol/pulls.hpp"
@@ -67,6 +68,7 @@ struct OriginReferences {
 
   const Incarnation target;
   LentPuts lent;
+  std::optional<Reference> next_source;  ///< On a device, of the put that is about to be appended.
   BorrowedReplies replies;
   Pulls pulls;
   bool is_stuck = false;  ///< Its mover cannot close, and no completion waits for that any longer.
