@@ -93,10 +93,8 @@ Workload workload_from(const Arguments& arguments) {
               workload.threads <= (workload.op == Op::handoff ? kMostRails : 1),
           "UCX and libfabric take up to 16 threads for handoffs, and one otherwise");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
-  const bool stages =
-      arguments.via == "stile" || arguments.via == "inbox" || arguments.via == "sockets";
-  require(!workload.on_device || (stages && workload.op == Op::handoff),
-          "--memory cuda needs --op handoff, and --via stile, inbox or sockets");
+  require(!workload.on_device || (!peer && workload.op == Op::handoff),
+          "--memory cuda needs --op handoff, and --via stile, transfers, inbox or sockets");
   settle_pages(workload, arguments.via);
   return workload;
 }

@@ -25,7 +25,8 @@ class TransferSender final : public Sender {
     for (std::uint64_t n = first; n < end; ++n) {
       Pages near;
       Pages far;
-      near.append_like(Pages(ring_.memory().first(workload_.page_bytes)), ring_.pages()[n]);
+      near.append_like(Pages(ring_.lend(ring_.memory().first(workload_.page_bytes))),
+                       ring_.pages()[n]);
       far.append_like(Pages(blocks_.at(0), workload_.page_bytes), far_pages_[n]);
       running_.push_back(or_throw(workload_.pull ? transfers_.pull(peer_.peer(), far, near)
                                                  : transfers_.push(peer_.peer(), near, far)));

@@ -35,6 +35,8 @@ class Engine {
   [[nodiscard]] Status claim(const std::string& name, const std::stop_token& stop = {});
   [[nodiscard]] Status outlast_predecessor(const std::stop_token& stop = {});
 
+  [[nodiscard]] Duration timeout() const { return transport_.timeout; }
+
   // Memory.
 
   /// As Buffers::add().

@@ -4,7 +4,7 @@ add_dependencies(devices_tests stand_in_cuda_13)
 target_compile_definitions(devices_tests PRIVATE STAND_IN_CUDA_13="$<TARGET_FILE:stand_in_cuda_13>")
 
 foreach(shape "Blocks;--op=handoff" "PulledPages;--pull;--page-bytes=32768"
-              "AnInbox;--via=inbox" "Sockets;--via=sockets")
+              "Transfers;--via=transfers;--page-bytes=32768" "AnInbox;--via=inbox" "Sockets;--via=sockets")
   list(POP_FRONT shape name)
   set(name devices.TheBenchmarkChecks${name}OnADevice)
   add_test(NAME ${name} COMMAND stile-bench pair --memory cuda --check full --depth 4 --ring-mib 16

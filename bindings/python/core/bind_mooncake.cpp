@@ -291,6 +291,8 @@ void bind_mooncake(py::module_& module) {
                return engine.unregister_memory(starts, interrupted);
              });
            })
+      .def("timeout_s",
+           [](const Self& self) { return std::chrono::duration<double>(self->timeout()).count(); })
       .def("allocate",
            [](const Self& self, py::handle size_bytes) {
              return must(self->allocate(number_of(size_bytes)));

@@ -16,6 +16,7 @@ from . import _core
 from ._errors import DeviceFailed, InvalidArgument
 
 LEGACY_STREAM = 1
+LEAST_DEADLINE = 2.0  # It takes so long to find that a device has hung.
 _RELAXED_CAPTURE = 2
 _UNTIMED_EVENT = 2
 _NOT_READY = 600
@@ -43,11 +44,30 @@ def memory_of(array: Any, any_order: bool) -> _core.Memory:
     return _core.Memory.of_array(array, address, size_bytes, read_only, axes, item_bytes, any_order)
 
 
-def finish_stream(stream: int | None, device: int | None) -> None:
+class _Health:
+    """Raises DeviceFailed once a device has been hung for a deadline, in seconds."""
+
+    def __init__(self, device: int | None, deadline: float) -> None:
+        self._device, self._left = device, deadline - LEAST_DEADLINE
+        self._found_at = math.inf
+
+    def check(self) -> None:
+        if self._device is None or not _core.device_has_hung(self._device):
+            self._found_at = math.inf
+            return
+        now = time.monotonic()
+        self._found_at = min(self._found_at, now)
+        if not now - self._found_at < self._left:
+            raise DeviceFailed(
+                f"CUDA device {self._device} has failed, or has hung and not yet caught up"
+            )
+
+
+def finish_stream(stream: int | None, device: int | None, deadline: float = LEAST_DEADLINE) -> None:
     """Waits for what a library other than torch has queued there, for memory on that device."""
     if stream is None or (cuda := driver()) is None:
         return
-    _check_health(device)
+    (health := _Health(device, deadline)).check()
     handle, event = ctypes.c_void_p(stream), ctypes.c_void_p()
     with _beside_captures(), _on(cuda, device):
         _core.check_outside_capture(stream)
@@ -60,23 +80,18 @@ def finish_stream(stream: int | None, device: int | None) -> None:
         _check(cuda.cuEventCreate(ctypes.byref(event), _UNTIMED_EVENT))
         try:
             _check(cuda.cuEventRecord(event, handle))
-            _await(cuda, event, device)
+            _await(cuda, event, health)
         finally:
             cuda.cuEventDestroy_v2(event)
 
 
-def _await(cuda: ctypes.CDLL, event: ctypes.c_void_p, device: int | None) -> None:
+def _await(cuda: ctypes.CDLL, event: ctypes.c_void_p, health: _Health) -> None:
     """Unlike the driver's own waits, it ends at Ctrl-C, and when the device is found hung."""
     began = time.monotonic()
     while (code := cuda.cuEventQuery(event)) == _NOT_READY:
-        _check_health(device)
+        health.check()
         time.sleep(min((time.monotonic() - began) / 16, _LONGEST_NAP_SECONDS))
     _check(code)
-
-
-def _check_health(device: int | None) -> None:
-    if device is not None and _core.device_has_hung(device):
-        raise DeviceFailed(f"CUDA device {device} has failed, or has hung and not yet caught up")
 
 
 def _check(code: int) -> None:
@@ -132,24 +147,24 @@ def check_outside_capture(described: dict[str, Any], device: int) -> None:
         _core.check_outside_capture(stream)
 
 
-def finish_torch(device: int) -> None:
+def finish_torch(device: int, deadline: float) -> None:
     """Waits for what torch has queued on its current stream."""
     if (stream := _torch_stream(device)) is None or (cuda := driver()) is None:
         return
-    _check_health(device)
+    (health := _Health(device, deadline)).check()
     with _beside_captures(), _on(cuda, device):
         event = _record_event(stream)
-        _await(cuda, ctypes.c_void_p(handle_of(event)), device)
+        _await(cuda, ctypes.c_void_p(handle_of(event)), health)
 
 
-def event_after_torch(devices: Iterable[int]) -> object | None:
+def event_after_torch(devices: Iterable[int], deadline: float) -> object | None:
     """One that fires when torch's current streams have done what they have now."""
     first, *others = sorted(devices)
     for device in others:
-        finish_torch(device)
+        finish_torch(device, deadline)
     if (stream := _torch_stream(first)) is None:
         return None
-    _check_health(first)
+    _Health(first, deadline).check()
     return _record_event(stream)
 
 

@@ -54,17 +54,17 @@ def borrow(
     return memory
 
 
-def finish_kernels(array: Buffer, device: int) -> None:
+def finish_kernels(array: Buffer, device: int, deadline: float = _cuda.LEAST_DEADLINE) -> None:
     """Waits for what is queued for the array now. Its stream may differ at each use."""
     described = array.__cuda_array_interface__ if _is_cuda_array(array) else {}
     if _tensors.is_torch_memory(array):
-        _cuda.finish_torch(device)
+        _cuda.finish_torch(device, deadline)
     elif "stream" in described or described.get("version", 0) >= 3:
-        _cuda.finish_stream(described.get("stream"), device)
+        _cuda.finish_stream(described.get("stream"), device, deadline)
     else:
         if _tensors.is_tensor(array):
             _tensors.export(array)  # Its maker puts the legacy stream behind its own.
-        _cuda.finish_stream(_cuda.LEGACY_STREAM, device)
+        _cuda.finish_stream(_cuda.LEGACY_STREAM, device, deadline)
 
 
 def check_outside_capture(array: Buffer, device: int) -> None:

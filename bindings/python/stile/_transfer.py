@@ -151,12 +151,12 @@ def _after_adding_plain_ones(
             chunk.clear()  # A traceback must not keep the caller from closing its memory.
 
 
-def _event_after_kernels(arrays: list[tuple[Buffer, int]]) -> object | None:
+def _event_after_kernels(arrays: list[tuple[Buffer, int]], deadline: float) -> object | None:
     """Only torch gives an event, so other libraries' kernels are waited for here."""
     for array, device in arrays:
         if not is_torch_memory(array):
-            finish_kernels(array, device)
-    return _cuda.event_after_torch({device for _, device in arrays})
+            finish_kernels(array, device, deadline)
+    return _cuda.event_after_torch({device for _, device in arrays}, deadline)
 
 
 def start(
@@ -193,7 +193,7 @@ def start(
                 elif local._loan and local.size_bytes > 0:
                     arrays[id(local._loan.source)] = local._loan.source, device
         if is_own := after is None and bool(arrays):
-            after = _event_after_kernels(list(arrays.values()))
+            after = _event_after_kernels(list(arrays.values()), float(deadline))
         else:
             for array, device in arrays.values():
                 check_outside_capture(array, device)

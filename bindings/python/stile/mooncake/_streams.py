@@ -78,8 +78,9 @@ class StreamCalls(ScatterCalls):
             if not 0 <= operator.index(stream) < 1 << 64:
                 raise InvalidArgument(f"{stream} is no stream")
             devices: list[int | None] = [*checked.devices()]
+            handle = operator.index(stream) or _cuda.LEGACY_STREAM
             for device in devices or [None]:
-                _cuda.finish_stream(operator.index(stream) or _cuda.LEGACY_STREAM, device)
+                _cuda.finish_stream(handle, device, self._running().core.timeout_s())
             return checked
 
         try:
