@@ -45,7 +45,7 @@ class Owner {
 class Kind {
  public:
   /// On the wire, ahead of each of its movers' messages. Zero declines.
-  enum class Number : std::uint8_t { none, same_host };
+  enum class Number : std::uint8_t { none, same_host, verbs };
 
   struct Setting {
     Role role{};
@@ -67,6 +67,11 @@ class Kind {
   [[nodiscard]] virtual bool suits(const Place& place) const = 0;
   /// Null if there is no room for another now. A dialler asks again, and a listener declines.
   [[nodiscard]] virtual std::unique_ptr<Mover> make(const Setting& setting) const = 0;
+  /// For a kind that can use only pinned memory. That lasts as long as the result.
+  [[nodiscard]] virtual Result<std::shared_ptr<void>> expose(MutableBytes /*memory*/,
+                                                             bool /*readable*/) const {
+    return nullptr;
+  }
 };
 
 }  // namespace stile::movers

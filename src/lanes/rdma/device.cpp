@@ -159,6 +159,13 @@ Status Device::start(std::function<void()> on_loss) {
   return {};
 }
 
+std::uint8_t Device::most_reads() const {
+  ibv_device_attr limits{};
+  if (verbs().query_device(context(), &limits) != 0) return 1;
+  return static_cast<std::uint8_t>(
+      std::clamp(std::min(limits.max_qp_rd_atom, limits.max_qp_init_rd_atom), 1, 128));
+}
+
 Owned<ibv_cq> Device::make_queue(int depth, CompletionListener& listener) {
   Owned<ibv_cq> queue(verbs().create_cq(context(), depth, &listener, channel_.get(), 0));
   // This publishes both to the thread, which gets them by way of the kernel.

@@ -78,6 +78,8 @@ class Device {
   /// no more completions.
   [[nodiscard]] bool is_lost() const { return lost_; }
   [[nodiscard]] ibv_pd* domain() const { return domain_.get(); }
+  /// How many READs one of its queue pairs may have in flight, each way. It asks the driver.
+  [[nodiscard]] std::uint8_t most_reads() const;
   /// Null, with errno set, if it cannot.
   [[nodiscard]] Owned<ibv_cq> make_queue(int depth, CompletionListener& listener);
   /// Its listener is not called once this has returned. Destroying the queue may fail to see to

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "lanes/rdma/connecting.hpp"
 #include "lanes/socket.hpp"
 
 namespace stile::lanes::rdma {
@@ -15,23 +16,6 @@ namespace {
 /// A lost packet is sent again after 4 µs times two to this power: a quarter of a second. Stile has
 /// moved the work to another lane long before.
 constexpr std::uint8_t kTimeout = 16;
-constexpr std::uint8_t kRetries = 6;  // Soft-RoCE takes 7 to mean for ever.
-
-struct Parameters {
-  Gid gid{};
-  std::uint32_t queue_pair = 0;
-  std::uint32_t first_packet = 0;
-  std::uint16_t lid = 0;
-  std::uint8_t mtu = 0;
-  std::uint8_t link_layer = 0;
-  std::uint8_t needs_gid = 0;
-  std::array<std::uint8_t, 35> unused{};
-};
-
-/// Whether packets to it and from it must have a global header. Virtual functions share a LID.
-bool needs_gid(const ibv_port_attr& port) {
-  return port.link_layer == IBV_LINK_LAYER_ETHERNET || (port.flags & IBV_QPF_GRH_REQUIRED) != 0;
-}
 
 }  // namespace
 
@@ -78,51 +62,17 @@ Status QueuePair::create(CompletionListener& listener) {
 }
 
 Gid QueuePair::gid_in(const LinkParameters& parameters) {
-  return std::bit_cast<Parameters>(parameters).gid;
+  return rdma::gid_in(parameters);
 }
 
 LinkParameters QueuePair::parameters() const {
-  return std::bit_cast<LinkParameters>(
-      Parameters{.gid = std::to_array(at_.gid.gid.raw),
-                 .queue_pair = pair_->qp_num,
-                 .first_packet = first_packet_,
-                 .lid = at_.state.lid,
-                 .mtu = static_cast<std::uint8_t>(at_.state.active_mtu),
-                 .link_layer = at_.state.link_layer,
-                 .needs_gid = needs_gid(at_.state)});
+  return parameters_of(*pair_, at_, first_packet_, /*most_reads=*/0);
 }
 
 Status QueuePair::connect(const LinkParameters& parameters) {
-  const auto peer = std::bit_cast<Parameters>(parameters);
-  if (peer.link_layer != at_.state.link_layer)
+  if (!share_a_link_layer(at_, parameters))
     return fail(Errc::invalid_argument, "one end is on InfiniBand, and the other on RoCE");
-  ibv_qp_attr state{.qp_state = IBV_QPS_RTR,
-                    .path_mtu = static_cast<ibv_mtu>(
-                        std::clamp<int>(peer.mtu, IBV_MTU_256, at_.state.active_mtu)),
-                    .rq_psn = peer.first_packet,
-                    .sq_psn = first_packet_,
-                    .dest_qp_num = peer.queue_pair,
-                    .ah_attr = {.grh = {.dgid = std::bit_cast<ibv_gid>(peer.gid),
-                                        .sgid_index = static_cast<std::uint8_t>(at_.gid.gid_index),
-                                        .hop_limit = 64,
-                                        .traffic_class = at_.service.traffic_class},
-                                .dlid = peer.lid,
-                                .sl = at_.service.level,
-                                .is_global = needs_gid(at_.state) || peer.needs_gid != 0,
-                                .port_num = at_.port},
-                    .min_rnr_timer = 12,
-                    .timeout = kTimeout,
-                    .retry_cnt = kRetries,
-                    .rnr_retry = 0};  // Credit sees to it that a receive is always posted.
-  errno = verbs().modify_qp(pair_.get(), &state,
-                            IBV_QP_STATE | IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN |
-                                IBV_QP_RQ_PSN | IBV_QP_MAX_DEST_RD_ATOMIC | IBV_QP_MIN_RNR_TIMER);
-  if (errno == 0) {
-    state.qp_state = IBV_QPS_RTS;
-    errno = verbs().modify_qp(pair_.get(), &state,
-                              IBV_QP_STATE | IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY |
-                                  IBV_QP_SQ_PSN | IBV_QP_MAX_QP_RD_ATOMIC);
-  }
+  errno = rdma::connect(*pair_, at_, first_packet_, parameters, {.timeout = kTimeout});
   if (errno == 0) return {};
   return system_failure(fmt::format("reach the peer from {}", device_->name()));
 }
