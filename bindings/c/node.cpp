@@ -47,6 +47,18 @@ stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_
   });
 }
 
+stile_status stile_node_expose(stile_node* node, void* memory, size_t size_bytes, bool readable,
+                               stile_exposure** exposure) {
+  return guard({node, memory, cleared(exposure)}, [&] {
+    const std::span bytes(static_cast<std::byte*>(memory), size_bytes);
+    return hand_out(node->node.expose(bytes, readable), exposure);
+  });
+}
+
+void stile_exposure_free(stile_exposure* exposure) {
+  delete exposure;
+}
+
 stile_status stile_node_connect(stile_node* node, const char* peer, const stile_queue* queue,
                                 stile_endpoint** endpoint) {
   return guard({node, peer, cleared(endpoint)}, [&] {

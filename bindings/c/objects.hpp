@@ -21,6 +21,10 @@ struct stile_region {
   stile::Region region;
 };
 
+struct stile_exposure {
+  stile::Exposure exposure;
+};
+
 struct stile_endpoint {
   std::string peer;
   stile::Endpoint endpoint;

@@ -91,7 +91,8 @@ class OwnedSnapshot : public stile_snapshot {
             .connections = rdma.connections,
             .failed_setups = rdma.failed_setups,
             .sent_bytes = rdma.sent_bytes,
-            .received_bytes = rdma.received_bytes};
+            .received_bytes = rdma.received_bytes,
+            .copied_bytes = rdma.copied_bytes};
   }
 
   stile_port_snapshot view(const PortSnapshot& port) {

@@ -36,7 +36,8 @@ JsonText encode_rdma(const RdmaSnapshot& rdma) {
                            {"connections", rdma.connections},
                            {"failed_setups", rdma.failed_setups},
                            {"sent_bytes", rdma.sent_bytes},
-                           {"received_bytes", rdma.received_bytes}});
+                           {"received_bytes", rdma.received_bytes},
+                           {"copied_bytes", rdma.copied_bytes}});
 }
 
 JsonText encode_port(const PortSnapshot& port) {

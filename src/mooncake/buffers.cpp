@@ -56,6 +56,8 @@ Result<bool> Buffers::add(Node& node, const Numbers& addresses, const Numbers& s
       registration.row = table_.add(address, registration.region->handle());
     } else {
       registration.region->revoke();  // It has served to check the memory.
+      if (auto exposure = node.expose(registration.region->memory(), /*readable=*/true))
+        registration.exposure = std::move(*exposure);
     }
   }
   serial_ += static_cast<std::uint32_t>(addresses.size());

@@ -41,6 +41,7 @@ class Buffers {
     std::optional<DeviceWatch> watch;
     std::shared_ptr<Region> region;
     std::optional<std::uint32_t> row{};
+    Exposure exposure{};  ///< If it is not for peers, and so has no region to see to that.
   };
 
   Buffers(Tickets tickets, Table table) : tickets_(std::move(tickets)), table_(std::move(table)) {}

@@ -52,6 +52,14 @@ Result<Rights> without_atomics(Rights rights) {
               "a region on a GPU cannot take atomics; keep counters in host memory");
 }
 
+/// One that cannot be pinned is served all the same, by the CPU. Its lanes have logged why.
+Exposure expose_region(node::Context& context, MutableBytes memory, Rights rights) {
+  const bool is_readable = allows(rights, Rights::read);
+  if (!is_readable && !allows(rights, Rights::write)) return {};
+  if (memory.size() < protocol::wire::kMaxInlineBytes) return {};
+  return context.movers.expose(memory, is_readable).value_or(Exposure());
+}
+
 Result<std::unique_ptr<node::NodeCore>> start_agent(const Config& config,
                                                     node::Directory::Start start) {
   const os::Uncancellable uncancellable;
@@ -115,8 +123,17 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
       protocol::RegionView{
           .memory = memory, .rights = rights, .first_offset = first_offset, .device = pump->get()},
       doorbell, *pump);
+  registration->hold(expose_region(*core_->context, memory, rights));
   table->add(*registration);
   return Region(std::move(registration));
+}
+
+Result<Exposure> Node::expose(std::span<std::byte> memory, bool readable) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  if (memory.data() == nullptr || memory.empty())
+    return fail(Errc::invalid_argument, "an exposure needs at least one byte of memory");
+  return core_->context->movers.expose(memory, readable);
 }
 
 Endpoint Node::connect(const Address& peer) {

@@ -134,7 +134,8 @@ Status NodeCore::rehearse(Config config) {
   if (!names) return tl::unexpected(names.error());
   const std::vector<ports::Port> ports =
       ports::survey(*names, ports::Host::read().value_or(ports::Host()), {}, lanes::is_local);
-  Status started = context->rdma.start(config, ports, context->news);
+  Status started =
+      context->rdma.start(config, ports, context->ports, context->news, context->movers);
   context->rdma.stop_waking();
   context->rdma.clear();
   if (!started) return started;
@@ -183,7 +184,8 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   auto keeper = PortKeeper::start(context, *core->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   core->keeper_ = std::move(*keeper);
-  if (auto started = context.rdma.start(config, context.ports.states()->ports, context.news);
+  if (auto started = context.rdma.start(config, context.ports.states()->ports, context.ports,
+                                        context.news, context.movers);
       !started)
     return tl::unexpected(started.error());
   context.sweeper = std::make_shared<Sweeper>(context.roster);

@@ -293,6 +293,8 @@ void add_rdma(Families& all, const Ports& ports) {
             &RdmaSnapshot::sent_bytes);
   each_lane(MetricType::Counter, "rdma_received_bytes", "All that a lane has received by RDMA.",
             &RdmaSnapshot::received_bytes);
+  each_lane(MetricType::Counter, "rdma_copied_bytes", "Of that, what the CPU copied into place.",
+            &RdmaSnapshot::copied_bytes);
 }
 
 void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTotals>& lanes) {

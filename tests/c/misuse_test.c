@@ -125,6 +125,7 @@ TEST(functions_without_a_status_do_nothing_with_null) {
   stile_node_free(NULL);
   NEEDS(stile_region_revoke, NULL);
   stile_region_free(NULL);
+  stile_exposure_free(NULL);
   stile_fence(NULL);
   stile_endpoint_close(NULL);
   stile_endpoint_free(NULL);

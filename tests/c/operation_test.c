@@ -47,6 +47,16 @@ TEST(a_region_registered_at_its_address_takes_pointers_as_offsets) {
   stile_region_free(region);
 }
 
+TEST(memory_can_be_exposed_on_a_node_that_has_no_card) {
+  stile_exposure* exposure;
+  assert_int_equal(stile_node_expose(p->origin, p->inbox, 0, true, &exposure),
+                   STILE_INVALID_ARGUMENT);
+  assert_null(exposure);
+  OK(stile_node_expose(p->origin, p->inbox, sizeof(inbox), true, &exposure));
+  assert_non_null(exposure);
+  stile_exposure_free(exposure);
+}
+
 TEST(each_atomic_returns_what_the_one_before_it_left) {
   const stile_remote at = stile_handle_at(p->handle, COUNTER);
   const struct {

@@ -28,5 +28,30 @@ TEST(Rdma, AMalformedOptionIsRefusedWithThoseThatThereAre) {
   EXPECT_THAT(start("auto,tc=106,sl=3"), FailsWith(Errc::not_found, "no RDMA device"));
 }
 
+TEST(Rdma, DirectIsRefusedWithEncryptionAndOnAWildcard) {
+  Config config{.lanes = {{.listen = "127.0.0.9:0", .rdma = "auto,direct"}},
+                .key = ClusterKey::generate()};
+  EXPECT_THAT(Node::start(config), FailsWith(Errc::not_found, "no RDMA device"));
+  config.encrypt = true;
+  EXPECT_THAT(Node::start(config), FailsWith(Errc::invalid_argument, "cannot be encrypted"));
+  config.encrypt = false;
+  config.lanes[0] = {.listen = "0.0.0.0:0", .advertise = "127.0.0.9:0", .rdma = "auto,direct"};
+  EXPECT_THAT(Node::start(config), FailsWith(Errc::invalid_argument, "not a wildcard"));
+}
+
+TEST(Rdma, AFallbackIsNeverDirect) {
+  Config config;
+  config.lanes.back().rdma = "auto,direct";
+  EXPECT_FALSE(Node::start(config).value().snapshot().ports.back().rdma);
+}
+
+TEST(Rdma, AnExposureNeedsMemoryButNoCardAndMayOutliveItsNode) {
+  std::vector<std::byte> memory(4096);
+  Exposure exposure;
+  Node node = Node::start({}).value();
+  EXPECT_THAT(node.expose({}, true), FailsWith(Errc::invalid_argument, "one byte"));
+  exposure = node.expose(memory, true).value();
+}
+
 }  // namespace
 }  // namespace stile::test

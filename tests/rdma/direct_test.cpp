@@ -1,146 +1,213 @@
-// The verbs mover, between the two sides of the guest's first rail.
-#include "movers/verbs/direct.hpp"
-
+// Two nodes whose lanes are direct, on the guest's three rails.
 #include <fmt/core.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include <algorithm>
 #include <array>
 
 #include "change.hpp"
-#include "node/node_core.hpp"
+#include "stile/stile.hpp"
+#include "stile/tickets.hpp"
 #include "support/blocks.hpp"
 #include "support/checks.hpp"
+#include "support/result_matchers.hpp"
 
-namespace stile::movers::verbs {
+namespace stile::test {
 namespace {
 
-using test::await;
-using test::must;
-using Stage = Mover::Stage;
+constexpr unsigned kRails = 3;
+constexpr std::size_t kBytes = 128 * kKiB;
 
-constexpr std::size_t kBytes = 640 << 10;
+/// Both are on one host, whose mover would come first.
+Config config_of(int side, const char* rdma = "auto,direct") {
+  static const ClusterKey key = ClusterKey::generate();
+  Config config{.key = key, .movers = false};
+  for (unsigned rail = 0; rail < kRails; ++rail)
+    config.lanes[rail] = {.listen = fmt::format("198.18.{}.{}:0", rail, side), .rdma = rdma};
+  return config;
+}
 
-struct End final : Owner {
-  End(const char* address, Role role)
-      : kind({must(Rail::open({}, must(SocketAddress::parse(address)), 8))}),
-        mover(kind.make({.role = role, .owner = *this, .wake = [] {}})) {}
+std::uint64_t total(const Node& node, std::uint64_t RdmaSnapshot::*member) {
+  std::uint64_t sum = 0;
+  for (const PortSnapshot& port : node.snapshot().ports) sum += port.rdma ? *port.rdma.*member : 0;
+  return sum;
+}
 
-  std::span<std::byte, kScratchBytes> scratch() override { std::abort(); }
+std::uint64_t read_by(const Node& node) {
+  return total(node, &RdmaSnapshot::received_bytes);
+}
 
-  Direct kind;
-  std::unique_ptr<Mover> mover;
-};
+/// Those of its packets, on every rail. TCP passes.
+Change drop_roce(std::string_view packets = {}) {
+  return {fmt::format("nft 'add table bridge roce; add chain bridge roce cut {{ type filter hook "
+                      "forward priority 0; }}; add rule bridge roce cut udp dport 4791 {} drop'",
+                      packets),
+          "nft delete table bridge roce"};
+}
 
-struct RdmaMover : testing::Test {
-  RdmaMover() {
-    const auto carry = [](Mover& from, Mover& to) {
-      if (const Bytes said = from.take_message(); !said.empty()) must(to.handle_message(said));
-    };
-    await("both are open", [&] {
-      carry(*reader.mover, *lender.mover);
-      carry(*lender.mover, *reader.mover);
-      return reader.mover->stage() == Stage::open;
+struct Nodes {
+  explicit Nodes(const Config& of_target = config_of(2))
+      : origin(must(Node::start(config_of(1)))), target(must(Node::start(of_target))) {}
+
+  [[nodiscard]] Errc outcome() const {
+    const std::optional<Completion> done = origin.completions().wait(kPatience);
+    return done ? done->code : Errc::try_again;
+  }
+  /// Puts a new block, and gets it back.
+  void go_round() {
+    fill_pattern(out(), ++rounds);
+    must(endpoint.put(out(), region.handle().at(0)));
+    endpoint.fence();
+    must(endpoint.get(back(), region.handle().at(0), Tag{}));
+    if (outcome() != Errc::ok) give_up("the get has failed", __FILE__, __LINE__);
+    EXPECT_TRUE(same(memory, out()));
+    EXPECT_TRUE(same(back(), out()));
+  }
+  /// Until the cards have brought all of a round's payload, and none was sent twice.
+  void go_round_by_rdma() {
+    await("a round by RDMA alone", [&] {
+      const std::uint64_t before = read_by(origin) + read_by(target);
+      const std::uint64_t reissued = origin.snapshot().counters.reissued_operations;
+      go_round();
+      return read_by(origin) + read_by(target) - before == 2 * kBytes &&
+             origin.snapshot().counters.reissued_operations == reissued;
     });
   }
 
-  [[nodiscard]] Read whole() {
-    return {lender.mover->lend({source.data(), kBytes}).value(), {memory.data(), kBytes}};
-  }
-  [[nodiscard]] bool pull(const Read& read) const {
-    reader.mover->start(PullId{7}, {&read, 1}, Duration::max());
-    std::array<EndedPull, 1> ended;
-    await("the pull ends", [&] { return reader.mover->poll(ended) == 1; });
-    return ended[0].ok;
-  }
+  [[nodiscard]] std::span<std::byte> out() { return std::span(buffers).first(kBytes); }
+  [[nodiscard]] std::span<std::byte> back() { return std::span(buffers).last(kBytes); }
 
-  std::vector<std::byte> source = test::pattern(kBytes, 1);
+  std::vector<std::byte> buffers = std::vector<std::byte>(2 * kBytes);
   std::vector<std::byte> memory = std::vector<std::byte>(kBytes);
-  End reader{"198.18.0.1:0", Role::dialler};
-  End lender{"198.18.0.2:0", Role::listener};
-  std::shared_ptr<void> exposure = must(lender.kind.expose(source, /*readable=*/true));
+  Node origin;
+  Node target;
+  Exposure exposure = must(origin.expose(buffers, /*readable=*/true));
+  Region region = must(target.register_region(memory));
+  Endpoint endpoint = origin.connect(target.address());
+  std::uint64_t rounds = 0;
 };
 
-TEST_F(RdmaMover, ReadsIntoExposedMemory) {
-  const auto pinned = must(reader.kind.expose(memory, /*readable=*/false));
-  EXPECT_TRUE(pull(whole()));
-  EXPECT_TRUE(test::same(memory, source));
-  EXPECT_FALSE(reader.mover->lend({memory.data(), kBytes}));
+TEST(RdmaDirect, CarriesPutsAndGetsWithNoCopyAtEitherEnd) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  EXPECT_EQ(total(nodes.origin, &RdmaSnapshot::copied_bytes), 0U);
+  EXPECT_EQ(total(nodes.target, &RdmaSnapshot::copied_bytes), 0U);
 }
 
-TEST_F(RdmaMover, AndIntoAnyOtherByWayOfItsBuffer) {
-  EXPECT_TRUE(pull(whole()));
-  EXPECT_TRUE(test::same(memory, source));
+TEST(RdmaDirect, SendsBytesOnceTheMemoryIsNoLongerExposed) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  nodes.exposure = {};
+  const std::uint64_t before = nodes.origin.snapshot().counters.referenced_bytes;
+  for (int count = 0; count < 3; ++count) nodes.go_round();
+  EXPECT_EQ(nodes.origin.snapshot().counters.referenced_bytes, before);
 }
 
-TEST_F(RdmaMover, BringsNothingFromALenderThatHasClosed) {
-  const Read read = whole();
-  lender.mover->close();
-  await("it has closed", [&] { return lender.mover->stage() == Stage::closed; });
-  EXPECT_FALSE(pull(read));
-  EXPECT_TRUE(test::untouched(memory));
-}
-
-TEST_F(RdmaMover, NorFromMemoryThatIsNoLongerExposed) {
-  const Read read = whole();
-  exposure.reset();
-  EXPECT_FALSE(pull(read));
-  EXPECT_TRUE(test::untouched(memory));
-}
-
-/// No setting asks for this kind yet, so it is handed to the node. Its frames go by TCP.
-struct DirectNode {
-  DirectNode(int side, std::vector<std::byte> its_memory) : memory(std::move(its_memory)) {
-    static const ClusterKey key = ClusterKey::generate();
-    Config config{.key = key};
-    std::vector<std::shared_ptr<Rail>> rails;
-    for (unsigned rail = 0; rail < 3; ++rail) {
-      config.lanes[rail].listen = fmt::format("198.18.{}.{}:0", rail, side);
-      rails.push_back(
-          must(Rail::open({}, must(SocketAddress::parse(config.lanes[rail].listen)), 8)));
-    }
-    auto kind = std::make_unique<Direct>(rails);
-    exposure = must(kind->expose(memory, /*readable=*/true));
-    node::NodeCore::of(node.emplace(must(Node::start(config))))
-        .context->movers.add(std::move(kind));
+TEST(RdmaDirect, SendsBytesToAPeerThatEncryptsOrIsNotDirect) {
+  Config encrypting = config_of(2, "");
+  encrypting.encrypt = true;
+  for (const Config& config : {encrypting, config_of(2, "auto")}) {
+    Nodes nodes(config);
+    for (int count = 0; count < 3; ++count) nodes.go_round();
+    EXPECT_EQ(total(nodes.origin, &RdmaSnapshot::connections), 0U);
+    EXPECT_EQ(nodes.origin.snapshot().counters.referenced_bytes, 0U);
   }
+}
 
-  [[nodiscard]] std::uint64_t pulled_bytes() const {
-    return node->snapshot().counters.pulled_bytes;
+TEST(RdmaDirect, LeavesItsWorkToTcpWhileRoceIsLostAndThenComesBack) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  {
+    const Change lost = drop_roce();
+    for (int count = 0; count < 5; ++count) nodes.go_round();
   }
+  EXPECT_GT(nodes.origin.snapshot().counters.reissued_operations, 0U);
+  nodes.go_round_by_rdma();
+}
 
-  std::vector<std::byte> memory;
-  std::shared_ptr<void> exposure;
-  std::optional<Node> node;
-};
+// Five packets of the block land, and then the cables go dead.
+TEST(RdmaDirect, FinishesABlockByTcpInMidReadAndLandsNoneOfItLater) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  const std::uint64_t read_before = read_by(nodes.target);
+  const Change cut = drop_roce("udp length > 1000 numgen inc mod 100000 >= 5");
+  fill_pattern(nodes.out(), 100);
+  must(nodes.endpoint.put(nodes.out(), nodes.region.handle().at(0), Tag{}));
+  EXPECT_EQ(nodes.outcome(), Errc::ok);
+  EXPECT_TRUE(same(nodes.memory, nodes.out()));
+  EXPECT_LT(read_by(nodes.target) - read_before, kBytes);
+  std::ranges::fill(nodes.memory, std::byte{0});
+  run("nft flush chain bridge roce cut");
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));  // Twice a card's retries.
+  EXPECT_TRUE(untouched(nodes.memory));
+}
 
-TEST(RdmaMovers, CarryPutsAndGetsBetweenNodesAndLeaveThemToTcpWhenTheCablesArePulled) {
-  constexpr std::size_t kBlock = 128 << 10;
-  DirectNode origin(1, std::vector<std::byte>(2 * kBlock));
-  DirectNode target(2, std::vector<std::byte>(kBlock));
-  const Region region = must(target.node->register_region(target.memory));
-  Endpoint endpoint = origin.node->connect(target.node->address());
-  const MutableBytes out = std::span(origin.memory).first(kBlock);
-  const MutableBytes back = std::span(origin.memory).last(kBlock);
-  std::uint64_t seed = 0;
-  const auto go_round = [&] {
-    test::fill_pattern(out, ++seed);
-    must(endpoint.put(out, region.handle().at(0)));
-    endpoint.fence();
-    must(endpoint.get(back, region.handle().at(0), Tag{seed}));
-    const auto completion = origin.node->completions().wait(test::kPatience);
-    EXPECT_TRUE(completion && completion->code == Errc::ok);
-    EXPECT_TRUE(test::same(back, out));
-  };
-  await("both ends have pulled", [&] {
-    go_round();
-    return std::min(origin.pulled_bytes(), target.pulled_bytes()) > 8 * kBlock;
+TEST(RdmaDirect, ComesBackAfterItsCablesWerePulled) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  {
+    const Change pulled("for n in 0 1 2; do ip link set to_a$n down; done",
+                        "for n in 0 1 2; do ip link set to_a$n up; done");
+    for (int count = 0; count < 3; ++count) nodes.go_round();
+  }
+  nodes.go_round_by_rdma();
+}
+
+TEST(RdmaDirect, ServesTransfersBetweenRegionsAndTheirTicketsWithNoOtherCall) {
+  Nodes nodes;
+  nodes.exposure = {};
+  const Region own = must(nodes.origin.register_region(nodes.buffers));
+  const Tickets tickets = must(Tickets::serve(nodes.target));
+  must(nodes.region.revoke());
+  const Region pool = must(tickets.register_region(nodes.target, nodes.memory));
+  Transfers transfers(nodes.origin);
+  const Pages theirs(pool.handle().at(0), kBytes);
+  await("both cards have read", [&] {
+    fill_pattern(nodes.out(), ++nodes.rounds);
+    const Address& peer = nodes.target.address();
+    must(must(transfers.push(peer, Pages(nodes.out()), theirs, {.ticketed = true})).wait());
+    must(must(transfers.pull(peer, theirs, Pages(nodes.back()), {.ticketed = true})).wait());
+    EXPECT_TRUE(same(nodes.back(), nodes.out()));
+    return read_by(nodes.origin) > 0 && read_by(nodes.target) > 0;
   });
-  const test::Change pulled("for rail in 0 1 2; do ip link set to_a$rail down; done",
-                            "for rail in 0 1 2; do ip link set to_a$rail up; done");
-  for (int times = 0; times < 10; ++times) go_round();
-  EXPECT_GT(origin.node->snapshot().counters.reissued_bytes, 0U);
+}
+
+TEST(RdmaDirect, RefusesAnOvertakenTicketsWriteBeforeItsCardReadsAnything) {
+  Nodes nodes;
+  nodes.go_round_by_rdma();
+  const Tickets tickets = must(Tickets::serve(nodes.target));
+  const Region pool = must(tickets.register_region(nodes.target, nodes.memory));
+  const auto take_ticket = [&](std::uint64_t writer) {
+    CallResult answer;
+    must(Ticket::ask(nodes.endpoint, {.writer = writer}, answer, Tag{}));
+    EXPECT_EQ(nodes.outcome(), Errc::ok);
+    return must(Ticket::from(answer));
+  };
+  const auto write = [&](const Ticket& ticket, ConstBytes from) {
+    must(ticket.write(nodes.endpoint, std::array{Put{from, pool.handle().at(0)}}, Tag{}));
+    return nodes.outcome();
+  };
+  const Ticket older = take_ticket(1);
+  const Ticket newer = take_ticket(2);
+  fill_pattern(nodes.out(), 100);
+  fill_pattern(nodes.back(), 101);
+  EXPECT_EQ(write(newer, nodes.out()), Errc::ok);
+  EXPECT_NE(write(older, nodes.back()), Errc::ok);
+  EXPECT_TRUE(same(nodes.memory, nodes.out()));
+}
+
+TEST(RdmaDirect, LandsAnOutboxsBlocksStraightInTheInbox) {
+  Nodes nodes;
+  Inbox inbox = must(Inbox::open(nodes.target, {.slots = 2, .block_bytes = kBytes}));
+  Outbox outbox = must(Outbox::open(nodes.origin, nodes.target.address()));
+  await("its card has read", [&] {
+    fill_pattern(nodes.out(), ++nodes.rounds);
+    must(must(outbox.send(nodes.out())).wait());
+    const Block block = must(inbox.receive(kPatience));
+    EXPECT_TRUE(same(must(block.data()), nodes.out()));
+    return read_by(nodes.target) > 0;
+  });
+  EXPECT_EQ(total(nodes.target, &RdmaSnapshot::copied_bytes), 0U);
 }
 
 }  // namespace
-}  // namespace stile::movers::verbs
+}  // namespace stile::test

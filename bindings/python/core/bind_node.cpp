@@ -39,7 +39,8 @@ py::object describe(const std::optional<RdmaSnapshot>& rdma) {
   if (!rdma) return py::none();
   return py::dict("device"_a = to_text(rdma->device), "fault"_a = to_text(rdma->fault),
                   "connections"_a = rdma->connections, "failed_setups"_a = rdma->failed_setups,
-                  "sent_bytes"_a = rdma->sent_bytes, "received_bytes"_a = rdma->received_bytes);
+                  "sent_bytes"_a = rdma->sent_bytes, "received_bytes"_a = rdma->received_bytes,
+                  "copied_bytes"_a = rdma->copied_bytes);
 }
 
 py::dict describe(const PortSnapshot& port) {

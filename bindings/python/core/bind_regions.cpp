@@ -68,6 +68,27 @@ class OwnedRegion {
   Owned<Region> region_;
 };
 
+/// An exposure, and the memory that must outlast it.
+class OwnedExposure {
+ public:
+  OwnedExposure(const OwnedNode& node, Memory memory, bool readable) : memory_(std::move(memory)) {
+    const auto shared = node.node().share();
+    const Unlocked unlocked;  // Pinning gigabytes takes a while.
+    exposure_ = must(shared->expose(memory_.bytes, readable));
+  }
+
+  void close() {
+    const Memory released = std::exchange(memory_, {});
+    Exposure ending = std::exchange(exposure_, {});
+    const Unlocked unlocked;
+    ending = {};
+  }
+
+ private:
+  Memory memory_;
+  Exposure exposure_;
+};
+
 void bind_shared_region(py::module_& module) {
   using Path = std::filesystem::path;
   py::class_<OwnedShared>(module, "SharedRegion")
@@ -119,6 +140,10 @@ void bind_regions(py::module_& module) {
       .def("wait", &OwnedRegion::wait)
       .def("grant", &OwnedRegion::grant)
       .def("revoke", &OwnedRegion::revoke);
+
+  py::class_<OwnedExposure>(module, "Exposure")
+      .def(py::init<const OwnedNode&, Memory, bool>())
+      .def("close", &OwnedExposure::close);
 
   bind_shared_region(module);
 }

@@ -38,6 +38,7 @@ from ._errors import (
     TryAgain,
     UnreleasedBlock,
 )
+from ._exposure import Exposure
 from ._grant import Grant
 from ._inbox import Block, Inbox
 from ._memory import memory_at
@@ -73,7 +74,7 @@ __all__ = [
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",
-    "RdmaSnapshot",
+    "RdmaSnapshot", "Exposure",
     "Registry", "NameClaim",
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",

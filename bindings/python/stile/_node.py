@@ -16,6 +16,7 @@ from ._closing import Closing
 from ._config import ClusterKey, Config
 from ._endpoint import Endpoint
 from ._errors import Closed, Error
+from ._exposure import Exposure
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
@@ -100,6 +101,16 @@ class Node(Parent):
         region = Region(self, buffer, rights)
         self._adopt(region)
         return region
+
+    def expose(self, buffer: Buffer, *, readable: bool) -> Exposure:
+        """Pins `buffer` for the lanes whose `rdma` is direct, and does nothing if there are none.
+
+        Their cards can then land gets in it, and serve puts from it if it is `readable`: which
+        lets any admitted peer read all of it. A buffer that is registered needs no such call.
+        """
+        exposure = Exposure(self, buffer, readable)
+        self._adopt(exposure)
+        return exposure
 
     def connect(self, peer: Address | str, *, priority: Priority = "normal") -> Endpoint:
         """Returns at once. Every call makes a new endpoint, with its own order and error.

@@ -66,6 +66,7 @@ class RdmaSnapshot:
     failed_setups: int
     sent_bytes: int
     received_bytes: int
+    copied_bytes: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -86,8 +86,7 @@ stile_status stile_config_set_streams(stile_config* config, unsigned streams);
 stile_status stile_config_set_dscp(stile_config* config, unsigned urgent, unsigned normal,
                                    unsigned bulk);
 
-/// Whether large puts are copied into the kernel, or their pages lent to it. The default is never
-/// to lend: what is written to a lent buffer after its completion may still leave the process.
+/// Ignored, since no page is lent to the kernel any more. Movers do what this was for.
 typedef int stile_zero_copy;
 enum { STILE_ZERO_COPY_AUTOMATIC, STILE_ZERO_COPY_NEVER, STILE_ZERO_COPY_ALWAYS };
 stile_status stile_config_set_zero_copy(stile_config* config, stile_zero_copy when);

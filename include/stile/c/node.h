@@ -41,6 +41,14 @@ stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_
                                     stile_rights rights, stile_doorbell* doorbell,
                                     uint64_t first_offset, stile_region** region);
 
+/// Pins host or GPU memory for the lanes whose RDMA is "direct" (docs/rdma.md), and does nothing if
+/// there are none. If it is `readable`, puts from it go by RDMA, and any admitted peer can read all
+/// of it. It must stay mapped to the same pages until the exposure is freed. A region needs none.
+typedef struct stile_exposure stile_exposure;
+stile_status stile_node_expose(stile_node* node, void* memory, size_t size_bytes, bool readable,
+                               stile_exposure** exposure);
+void stile_exposure_free(stile_exposure* exposure);
+
 /// Returns at once; lanes connect when there is work for them. Every call makes a
 /// new endpoint. Its completions go to `queue`, or to the node's own if that is NULL.
 /// Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a

@@ -125,6 +125,7 @@ typedef struct stile_rdma_snapshot {
   uint64_t failed_setups;
   uint64_t sent_bytes;
   uint64_t received_bytes;
+  uint64_t copied_bytes;  ///< Of those, what the CPU then had to copy into place.
 } stile_rdma_snapshot;
 
 /// This machine's end of one lane. A text that does not apply is empty.

@@ -21,10 +21,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kBetweenLooks{500};
 
-/// A device that is added again may get the same name, but not the same inode.
-std::optional<ino_t> entry_of(const ibv_context& context) {
+std::optional<ino_t> inode_of(const std::string& path) {
   struct stat entry {};
-  if (::stat(context.device->dev_path, &entry) != 0) return std::nullopt;
+  if (::stat(path.c_str(), &entry) != 0) return std::nullopt;
   return entry.st_ino;
 }
 
@@ -54,23 +53,35 @@ std::vector<ibv_gid_entry> gids_of(ibv_context* context) {
 
 Result<DeviceName> DeviceName::parse(std::string_view text) {
   ServiceClass service;
+  bool is_direct = false;
   for (std::size_t comma = 0; (comma = text.rfind(',')) != std::string_view::npos;) {
     const std::string_view option = text.substr(comma + 1);
     text = text.substr(0, comma);
     const auto value = values::parse_digits<std::uint8_t>(option.substr(option.find('=') + 1));
-    if (value && option.starts_with("tc=")) {
+    if (option == "direct") {
+      is_direct = true;
+    } else if (value && option.starts_with("tc=")) {
       service.traffic_class = *value;
     } else if (value && option.starts_with("sl=") && *value < 16) {
       service.level = *value;
     } else {
       return fail(Errc::invalid_argument,
-                  fmt::format("rdma's options are tc=0 to 255 and sl=0 to 15, and not {}",
+                  fmt::format("rdma's options are direct, tc=0 to 255 and sl=0 to 15, and not {}",
                               values::quote(option)));
     }
   }
   auto name = parse_port(text);
-  if (name) name->service = service;
+  if (!name) return name;
+  name->service = service;
+  name->is_direct = is_direct;
   return name;
+}
+
+Entry::Entry(std::string path) : path_(std::move(path)), inode_(inode_of(path_)) {}
+
+bool Entry::has_gone() const {
+  const std::optional<ino_t> now = inode_of(path_);
+  return inode_ && (now ? now != inode_ : errno == ENOENT);
 }
 
 Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const SocketAddress& local,
@@ -118,6 +129,13 @@ std::optional<Attachment> Device::find(const DeviceName& name, const SocketAddre
   return std::nullopt;
 }
 
+Status Device::check_active(const Attachment& at) const {
+  if (at.state.state == IBV_PORT_ACTIVE) return {};
+  const bool has_a_cable = at.state.state == IBV_PORT_INIT || at.state.state == IBV_PORT_ARMED;
+  return fail(Errc::try_again, fmt::format("the RDMA port {}:{} is down{}", name(), at.port,
+                                           has_a_cable ? ": no subnet manager has set it up" : ""));
+}
+
 Result<std::unique_ptr<LockedPages>> Device::lock_pages(std::size_t bytes) {
   for (auto& spare : spares_) {
     if (spare && spare->pages.bytes().size() == bytes) return std::move(spare);
@@ -146,7 +164,6 @@ Status Device::start(std::function<void()> on_loss) {
   if (channel_) stop_signal_ = os::File(::eventfd(0, EFD_CLOEXEC));
   if (!stop_signal_) return system_failure(attempt);
   for (const int fd : {channel_->fd, context_->async_fd}) ::fcntl(fd, F_SETFL, O_NONBLOCK);
-  entry_ = entry_of(*context());
   try {
     thread_ = os::start_thread([this, on_loss = std::move(on_loss)] {
       if (pass_on_events()) return;
@@ -192,13 +209,13 @@ bool Device::pass_on_events() {
                                   {.fd = context_->async_fd, .events = POLLIN}}};
   Instant look_at{};
   while (waits[0].revents == 0) {
-    ::poll(waits.data(), waits.size(), entry_ ? static_cast<int>(kBetweenLooks.count()) : -1);
+    ::poll(waits.data(), waits.size(),
+           entry_.is_known() ? static_cast<int>(kBetweenLooks.count()) : -1);
     if (!pass_on_completions() || (waits[2].revents != 0 && !take_async_events())) return false;
     const Instant now = std::chrono::steady_clock::now();
-    if (!entry_ || now < look_at) continue;
+    if (now < look_at) continue;
     look_at = now + kBetweenLooks;
-    const std::optional<ino_t> entry = entry_of(*context());
-    if (entry ? entry != entry_ : errno == ENOENT) return false;
+    if (entry_.has_gone()) return false;
   }
   return true;
 }

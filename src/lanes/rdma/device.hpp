@@ -23,11 +23,12 @@ struct ServiceClass {
   std::uint8_t level = 0;
 };
 
-/// As LaneConfig::rdma says it: "auto", "mlx5_0" or "mlx5_0:2", and then perhaps ",tc=106,sl=3".
+/// As LaneConfig::rdma says it: "auto", "mlx5_0" or "mlx5_0:2", and then ",direct,tc=106" or so.
 struct DeviceName {
   std::string device{};   ///< If empty, whichever has the lane's address for a GID.
   std::uint8_t port = 0;  ///< Zero for any.
   ServiceClass service{};
+  bool is_direct = false;  ///< Payload goes by READ, and frames by TCP.
 
   [[nodiscard]] static Result<DeviceName> parse(std::string_view text);
 };
@@ -58,13 +59,29 @@ struct LockedPages {
   Owned<ibv_mr> memory;
 };
 
+/// One of a device's entries in sysfs. If it is added again it may get the same name, but not the
+/// same inode.
+class Entry {
+ public:
+  explicit Entry(std::string path);
+
+  /// It is not, if sysfs is not mounted.
+  [[nodiscard]] bool is_known() const { return inode_.has_value(); }
+  [[nodiscard]] bool has_gone() const;
+
+ private:
+  std::string path_;
+  std::optional<ino_t> inode_;
+};
+
 class Device {
  public:
   /// `local` is the lane's address. `on_loss` is called once, on the device's thread, if is_lost().
   [[nodiscard]] static Result<std::shared_ptr<Device>> open(
       const DeviceName& name, const SocketAddress& local, std::function<void()> on_loss = [] {});
 
-  explicit Device(Owned<ibv_context> context) : context_(std::move(context)) {}
+  explicit Device(Owned<ibv_context> context)
+      : context_(std::move(context)), entry_(context_->device->dev_path) {}
   Device(const Device&) = delete;
   Device& operator=(const Device&) = delete;
   ~Device();
@@ -72,6 +89,9 @@ class Device {
   /// Empty if this is not, or no longer, the device that is meant.
   [[nodiscard]] std::optional<Attachment> find(const DeviceName& name,
                                                const SocketAddress& local) const;
+
+  /// Gives try_again for a port that is down.
+  [[nodiscard]] Status check_active(const Attachment& at) const;
 
   [[nodiscard]] std::string_view name() const { return context_->device->name; }
   /// It has been reset, or is being removed, which may wait until it has been closed. It tells of
@@ -104,7 +124,7 @@ class Device {
   std::array<std::unique_ptr<LockedPages>, 16> spares_;
   std::mutex listeners_mutex_;  // For the queues' contexts. It is held while one is called.
   std::atomic<bool> lost_{false};
-  std::optional<ino_t> entry_;  // In sysfs, if that is mounted.
+  const Entry entry_;  // It goes as soon as the removal begins.
   os::File stop_signal_;
   std::thread thread_;
 };

@@ -12,13 +12,14 @@ Joiners::Joiners() {
   threads_.push_back(os::start_thread([this] { work(); }));
 }
 
-Joiners::~Joiners() {
+void Joiners::stop() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   changed_.notify_all();
   for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
 void Joiners::add(Job& job, const Gid& peer) {

@@ -34,7 +34,10 @@ class Joiners {
   Joiners();
   Joiners(const Joiners&) = delete;
   Joiners& operator=(const Joiners&) = delete;
-  ~Joiners();
+  ~Joiners() { stop(); }
+
+  /// Waits for the jobs that are running. No other is begun.
+  void stop();
 
   /// One peer's jobs run in order, one at a time.
   void add(Job& job, const Gid& peer);

@@ -246,12 +246,14 @@ void VerbsPort::stop_waking() {
 
 RdmaSnapshot VerbsPort::snapshot() const {
   const std::lock_guard lock(mutex_);
+  const std::uint64_t received_bytes = received_bytes_;
   return {.device = device_text_,
           .fault = last_outcome_ ? "" : std::string(last_outcome_.error().message()),
           .connections = connections_,
           .failed_setups = failures_,
           .sent_bytes = sent_bytes_,
-          .received_bytes = received_bytes_};
+          .received_bytes = received_bytes,
+          .copied_bytes = received_bytes};
 }
 
 // Closing comes first: it stops what a lane that was given up is still sending, and makes room.
@@ -415,10 +417,7 @@ Result<Attachment> VerbsPort::attach(const SocketAddress& local) {
   devices_.splice(devices_.begin(), devices_, found);
   const std::lock_guard lock(mutex_);
   device_text_ = fmt::format("{}:{}", devices_.front()->name(), at->port);
-  if (at->state.state == IBV_PORT_ACTIVE) return *at;
-  const bool has_a_cable = at->state.state == IBV_PORT_INIT || at->state.state == IBV_PORT_ARMED;
-  return fail(Errc::try_again, fmt::format("the RDMA port {} is down{}", device_text_,
-                                           has_a_cable ? ": no subnet manager has set it up" : ""));
+  return devices_.front()->check_active(*at).map([&] { return *at; });
 }
 
 }  // namespace

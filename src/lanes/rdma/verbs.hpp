@@ -19,7 +19,7 @@ namespace stile::lanes::rdma {
   X(query_port) X(alloc_pd) X(dealloc_pd) X(reg_mr) X(dereg_mr) X(create_comp_channel) \
   X(destroy_comp_channel) X(create_cq) X(destroy_cq) X(get_cq_event) X(ack_cq_events) \
   X(get_async_event) X(ack_async_event) X(create_qp) X(modify_qp) X(destroy_qp) X(wc_status_str) \
-  X(query_device) X(fork_init) X(is_fork_initialized)
+  X(query_device) X(reg_mr_iova2) X(reg_dmabuf_mr) X(fork_init) X(is_fork_initialized)
 // clang-format on
 
 struct Verbs {

@@ -1,6 +1,7 @@
 // The mover for lanes that have `rdma = "...,direct"`: the card READs exposed memory of the peer's.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -18,14 +19,18 @@ class Direct final : public Kind {
   [[nodiscard]] bool reaches(unsigned lane, bool /*may_share_host*/) const override {
     return lane < rails_.size() && rails_[lane];
   }
-  [[nodiscard]] bool reaches_devices() const override { return false; }
+  /// A target cannot refuse a reference, so it does not once any GPU's memory could not be pinned.
+  [[nodiscard]] bool reaches_devices() const override { return !has_missed_a_device_; }
   [[nodiscard]] bool suits(const Place& place) const override;
   [[nodiscard]] std::unique_ptr<Mover> make(const Setting& setting) const override;
   [[nodiscard]] Result<std::shared_ptr<void>> expose(MutableBytes memory,
                                                      bool readable) const override;
+  /// The same, once it is known where the memory is.
+  [[nodiscard]] Result<std::shared_ptr<void>> expose(Memory memory) const;
 
  private:
   const std::vector<std::shared_ptr<Rail>> rails_;
+  mutable std::atomic<bool> has_missed_a_device_{false};
 };
 
 }  // namespace stile::movers::verbs

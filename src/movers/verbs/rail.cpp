@@ -2,34 +2,39 @@
 
 #include <fmt/core.h>
 
-#include <bit>
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
 #include "os/thread.hpp"
-#include "values/errno_text.hpp"
 
 namespace stile::movers::verbs {
+namespace {
 
 namespace rdma = lanes::rdma;
+using namespace std::chrono_literals;
 
-Result<std::shared_ptr<Rail>> Rail::open(const rdma::DeviceName& name, const SocketAddress& local,
-                                         std::size_t most_pairs) try {
-  return rdma::load_verbs()
-      .and_then([&] { return rdma::Device::open(name, local); })
-      .map([&](const auto& device) {
-        return std::make_shared<Rail>(device, name, local, most_pairs);
-      });
+/// Enough to fill 400 Gbit/s over 80 µs.
+constexpr std::size_t kMostWindowBytes = 4 << 20;
+constexpr std::size_t kLeastWindowBytes = 64 << 10;
+constexpr std::size_t kPortBytes = 4 * kMostWindowBytes;
+
+constexpr Duration kFirstRetry = 200us;
+constexpr Duration kLongestRetry = 100ms;
+
+}  // namespace
+
+Result<std::shared_ptr<Rail>> Rail::start(rdma::DeviceName name, RailSettings settings) try {
+  return rdma::load_verbs().map(
+      [&] { return std::make_shared<Rail>(std::move(name), std::move(settings)); });
 } catch (const std::system_error& error) {
   return fail(Errc::system, fmt::format("cannot start a thread for RDMA: {}", error.what()));
 }
 
-Rail::Rail(std::shared_ptr<rdma::Device> device, rdma::DeviceName name, const SocketAddress& local,
-           std::size_t most_pairs)
-    : device_(std::move(device)),
-      name_(std::move(name)),
-      local_(local),
-      most_pairs_(most_pairs),
+Rail::Rail(rdma::DeviceName name, RailSettings settings)
+    : name_(std::move(name)),
+      most_pairs_(settings.most_pairs),
+      settings_(std::move(settings)),
       thread_(os::start_thread([this] { serve(); })) {}
 
 Rail::~Rail() {
@@ -37,66 +42,165 @@ Rail::~Rail() {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  posted_.notify_one();
+  changed_.notify_one();
   thread_.join();
+  // Its device's thread uses the mutex.
+  if (const auto card = exposures_.card()) exposures_.let_go_of(*card);
 }
 
-// No peer is ever given the right to write.
-Result<Rail::Exposures::iterator> Rail::expose(MutableBytes memory, bool readable) {
-  const int access = IBV_ACCESS_LOCAL_WRITE | (readable ? IBV_ACCESS_REMOTE_READ : 0);
-  rdma::Owned<ibv_mr> pinned(
-      rdma::verbs().reg_mr(device_->domain(), memory.data(), memory.size(), access));
-  if (!pinned) {
-    return fail(Errc::system,
-                fmt::format("cannot pin {} KiB for {}: {}; it must be writable host memory, "
-                            "within `ulimit -l`",
-                            memory.size() >> 10U, device_->name(), values::errno_text(errno)));
-  }
-  const auto start = std::bit_cast<std::uintptr_t>(memory.data());
-  const std::lock_guard lock(exposures_mutex_);
-  longest_bytes_ = std::max(longest_bytes_, memory.size());
-  return exposures_.emplace(start, Exposed{start + memory.size(), std::move(pinned), readable});
+Status Rail::try_out(const SocketAddress& local) {
+  const Status outcome = attach(local).map([](const Port& /*port*/) {});
+  note(outcome);
+  return outcome || outcome.error().code() == Errc::try_again ? Status() : outcome;
 }
 
-void Rail::withdraw(Exposures::iterator exposure) noexcept {
-  Exposures::node_type unpinned_after_the_lock;
-  const std::lock_guard lock(exposures_mutex_);
-  unpinned_after_the_lock = exposures_.extract(exposure);
+void Rail::detach() {
+  const std::lock_guard lock(news_mutex_);
+  settings_.reset();
 }
 
-std::optional<Rail::Keys> Rail::keys_for(Bytes memory) const {
-  const auto start = std::bit_cast<std::uintptr_t>(memory.data());
-  const std::shared_lock lock(exposures_mutex_);
-  std::optional<Keys> found;
-  for (auto at = exposures_.upper_bound(start); at != exposures_.begin();) {
-    const auto& [begin, each] = *--at;
-    if (start - begin >= longest_bytes_) break;
-    if (each.end < start + memory.size()) continue;
-    if (each.readable) return Keys{each.memory->lkey, each.memory->rkey};
-    found = Keys{each.memory->lkey, std::nullopt};
-  }
-  return found;
+void Rail::note(const Status& outcome) {
+  const std::lock_guard lock(news_mutex_);
+  failures_ += outcome ? 0 : 1;
+  tell(outcome);
 }
 
-void Rail::post(Chores& chores, bool urgent) noexcept {
+void Rail::note_failed_read(std::string_view why) {
+  const std::lock_guard lock(news_mutex_);
+  tell(fail(Errc::system, fmt::format("a READ failed, and its work is sent again: {}", why)));
+}
+
+void Rail::tell(const Status& outcome) {
+  if (settings_ && !outcome &&
+      (last_outcome_ || last_outcome_.error().message() != outcome.error().message()))
+    settings_->report(outcome.error().message());
+  last_outcome_ = outcome;
+}
+
+RdmaSnapshot Rail::snapshot() const {
+  const std::lock_guard lock(news_mutex_);
+  return {.device = device_text_,
+          .fault = last_outcome_ ? "" : std::string(last_outcome_.error().message()),
+          .connections = pairs_,
+          .failed_setups = failures_,
+          .sent_bytes = totals_.lent_bytes,
+          .received_bytes = totals_.read_bytes,
+          .copied_bytes = totals_.copied_bytes};
+}
+
+Rail::Members::iterator Rail::enrol(std::shared_ptr<Member> member) {
   const std::lock_guard lock(mutex_);
-  chores_.splice(urgent ? chores_.begin() : chores_.end(), chores, chores.begin());
-  posted_.notify_one();
+  return members_.insert(members_.end(), std::move(member));
 }
 
-std::optional<rdma::Attachment> Rail::attachment() const {
-  return device_->is_lost() ? std::nullopt : device_->find(name_, local_);
+void Rail::retire(Members::iterator member) noexcept {
+  const std::lock_guard lock(mutex_);
+  retired_.splice(retired_.end(), members_, member);
+  changed_.notify_one();
 }
 
-void Rail::serve() {
-  for (Chores next;; next.clear()) {
-    {
-      std::unique_lock lock(mutex_);
-      posted_.wait(lock, [&] { return stopping_ || !chores_.empty(); });
-      if (chores_.empty()) return;
-      next.splice(next.end(), chores_, chores_.begin());
+// One that finds no room asks again, by when the idle one has been destroyed.
+Result<Rail::Port> Rail::claim_pair() {
+  std::unique_lock news(news_mutex_);
+  const std::optional<SocketAddress> local = settings_ ? settings_->local() : std::nullopt;
+  news.unlock();
+  if (!local) return fail(Errc::try_again, "the lane has no address");
+  Result<Port> port = attach(*local);
+  if (!port) return port;
+  for (std::size_t pairs = pairs_; pairs < most_pairs_;) {
+    if (pairs_.compare_exchange_weak(pairs, pairs + 1)) return port;
+  }
+  evict_longest_idle();
+  return fail(
+      Errc::try_again,
+      fmt::format("the lane has {} queue pairs, which is all that it may; raise max_queue_pairs",
+                  most_pairs_));
+}
+
+// A flap only takes the address's GID away for a while. Then no other card has it either, and this
+// one is kept, with all that it has pinned.
+Result<Rail::Port> Rail::attach(const SocketAddress& local) {
+  const std::lock_guard lock(attaching_);
+  std::shared_ptr<Card> card = exposures_.card();
+  const auto find = [&] {
+    return card && !card->device().is_lost() ? card->device().find(name_, local) : std::nullopt;
+  };
+  std::optional<rdma::Attachment> at = find();
+  if (!at) {
+    const auto opened = Card::open(name_, local, [this] {
+      const std::lock_guard for_the_thread(mutex_);
+      has_lost_a_card_ = true;
+      changed_.notify_one();
+    });
+    if (!opened) return tl::unexpected(opened.error());
+    if (at = find(); !at) {
+      if (card) evict_users_of(*card);
+      card = *opened;
+      if (const Status moved = exposures_.move_to(card); !moved)
+        return tl::unexpected(moved.error());
+      at = find();
     }
-    next.front()->run();
+  }
+  if (!at) {
+    if (card->device().is_lost()) exposures_.let_go_of(*card);
+    return fail(Errc::try_again, fmt::format("{} has failed", card->device().name()));
+  }
+  const std::lock_guard news(news_mutex_);
+  device_text_ = fmt::format("{}:{}", card->device().name(), at->port);
+  return card->device().check_active(*at).map([&] { return Port{card, *at}; });
+}
+
+// Each retires as it is evicted, and so is not found again.
+void Rail::evict_users_of(const Card& card) noexcept {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    const auto found =
+        std::ranges::find_if(members_, [&](const auto& each) { return each->uses(card); });
+    if (found == members_.end()) return;
+    const std::shared_ptr<Member> member = *found;
+    lock.unlock();
+    member->evict();
+  }
+}
+
+void Rail::evict_longest_idle() {
+  std::unique_lock lock(mutex_);
+  const auto found = std::ranges::min_element(members_, {}, &Member::used_at);
+  if (found == members_.end() || (*found)->used_at() > Instant::clock::now() - kIdleAfter) return;
+  const std::shared_ptr<Member> member = *found;
+  lock.unlock();
+  member->evict();
+}
+
+std::size_t Rail::window_bytes() const {
+  const std::size_t readers = std::max<std::size_t>(readers_.load(std::memory_order_relaxed), 1);
+  return std::clamp(kPortBytes / readers, kLeastWindowBytes, kMostWindowBytes);
+}
+
+// A card's removal may wait until we have closed it, so its idle movers must not keep it open.
+void Rail::serve() {
+  const auto is_torn_down = [](const auto& member) { return member->tear_down(); };
+  const auto has_news = [&] { return stopping_ || has_lost_a_card_ || !retired_.empty(); };
+  Members lingering;
+  Duration retry = kFirstRetry;
+  std::unique_lock lock(mutex_);
+  for (bool is_last = false; !is_last; lock.lock()) {
+    if (lingering.empty()) changed_.wait(lock, has_news);
+    retry =
+        changed_.wait_for(lock, retry, has_news) ? kFirstRetry : std::min(2 * retry, kLongestRetry);
+    lingering.splice(lingering.begin(), retired_);
+    const bool has_lost_a_card = std::exchange(has_lost_a_card_, false);
+    is_last = stopping_;
+    lock.unlock();
+    if (const auto card = exposures_.card(); has_lost_a_card && card && card->device().is_lost()) {
+      evict_users_of(*card);
+      exposures_.let_go_of(*card);
+    }
+    lingering.remove_if(is_torn_down);
+    if (!is_last) continue;
+    joiners_.stop();
+    lingering.remove_if(is_torn_down);
+    lingering.clear();
   }
 }
 

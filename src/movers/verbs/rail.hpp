@@ -1,88 +1,126 @@
-// One lane's RDMA device, as its movers share it: the memory that has been exposed to it, and a
-// thread for the calls that may block. A port that is dead holds up no other lane's.
+// One direct lane's RDMA port, as its movers share it: the card, the memory that is exposed to it,
+// its budgets, and the threads for calls that may block. A dead port holds up no other lane's.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <list>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <shared_mutex>
 #include <thread>
 
-#include "lanes/rdma/device.hpp"
-#include "values/bytes.hpp"
+#include "lanes/rdma/joiners.hpp"
+#include "movers/verbs/exposures.hpp"
+#include "stile/snapshot.hpp"
+#include "values/time.hpp"
 
 namespace stile::movers::verbs {
+
+struct RailSettings {
+  std::size_t most_pairs = 0;
+  /// The lane's address now, if it has one.
+  std::function<std::optional<SocketAddress>()> local;
+  /// Something has failed, and not as the last thing did.
+  std::function<void(std::string_view why)> report = [](std::string_view /*why*/) {};
+};
 
 /// Any thread may use it.
 class Rail {
  public:
-  class Chore {
+  /// One mover's queue pairs, which may outlast it.
+  class Member {
    public:
-    virtual ~Chore() = default;
-    /// On the rail's thread.
-    virtual void run() noexcept = 0;
+    virtual ~Member() = default;
+    // These two are asked under the rail's lock.
+    /// When it was last used, or never if it has no queue pair that it could give up.
+    [[nodiscard]] virtual Instant used_at() const = 0;
+    [[nodiscard]] virtual bool uses(const Card& card) const = 0;
+    /// Closes it, and tells its connection.
+    virtual void evict() noexcept = 0;
+    /// On the rail's thread, once it has retired, until it gives true.
+    [[nodiscard]] virtual bool tear_down() noexcept = 0;
   };
-  /// Made beforehand, so that to close a mover takes no memory.
-  using Chores = std::list<std::shared_ptr<Chore>>;
+  using Members = std::list<std::shared_ptr<Member>>;
 
-  struct Keys {
-    std::uint32_t local = 0;
-    std::optional<std::uint32_t> remote;  ///< If peers may read it.
+  struct Port {
+    std::shared_ptr<Card> card;
+    lanes::rdma::Attachment at;
   };
-  struct Exposed {
-    std::uintptr_t end = 0;
-    lanes::rdma::Owned<ibv_mr> memory;
-    bool readable = false;
+  struct Totals {
+    std::atomic<std::uint64_t> lent_bytes{0};
+    std::atomic<std::uint64_t> read_bytes{0};
+    std::atomic<std::uint64_t> copied_bytes{0};
   };
-  using Exposures = std::multimap<std::uintptr_t, Exposed>;
 
-  [[nodiscard]] static Result<std::shared_ptr<Rail>> open(const lanes::rdma::DeviceName& name,
-                                                          const SocketAddress& local,
-                                                          std::size_t most_pairs);
-  Rail(std::shared_ptr<lanes::rdma::Device> device, lanes::rdma::DeviceName name,
-       const SocketAddress& local, std::size_t most_pairs);
+  /// A queue pair that has been idle for so long gives way to a new one, when there is no room.
+  static constexpr std::chrono::seconds kIdleAfter{1};
+
+  [[nodiscard]] static Result<std::shared_ptr<Rail>> start(lanes::rdma::DeviceName name,
+                                                           RailSettings settings);
+  Rail(lanes::rdma::DeviceName name, RailSettings settings);
   Rail(const Rail&) = delete;
   Rail& operator=(const Rail&) = delete;
-  /// It first finishes its chores.
+  /// It tries once more to tear down each member. All have retired.
   ~Rail();
 
-  /// Pins it, which takes a while.
-  [[nodiscard]] Result<Exposures::iterator> expose(MutableBytes memory, bool readable);
-  /// Reads under its keys fail once this has returned.
-  void withdraw(Exposures::iterator exposure) noexcept;
-  /// Those of an exposure that has all of it, and a readable one if there is any. No system call.
-  [[nodiscard]] std::optional<Keys> keys_for(Bytes memory) const;
+  /// Opens the card that has this address. A port that is down may come up, so that is no error.
+  [[nodiscard]] Status try_out(const SocketAddress& local);
+  /// Its settings' functions are not called once this has returned.
+  void detach();
+  [[nodiscard]] RdmaSnapshot snapshot() const;
 
-  /// Takes the first of them. Those that are `urgent` go ahead: destroy before creating.
-  void post(Chores& chores, bool urgent) noexcept;
+  [[nodiscard]] Exposures& exposures() { return exposures_; }
+  [[nodiscard]] Totals& totals() { return totals_; }
+  [[nodiscard]] lanes::rdma::Joiners& joiners() { return joiners_; }
+  /// Of pinning, or of setting a mover up.
+  void note(const Status& outcome);
+  void note_failed_read(std::string_view why);
 
-  // For chores.
-  [[nodiscard]] lanes::rdma::Device& device() const { return *device_; }
-  [[nodiscard]] std::optional<lanes::rdma::Attachment> attachment() const;
-  [[nodiscard]] bool claim_pair() { return pairs_ < most_pairs_ && ++pairs_ > 0; }
+  [[nodiscard]] Members::iterator enrol(std::shared_ptr<Member> member);
+  /// Once for each. It takes no memory.
+  void retire(Members::iterator member) noexcept;
+
+  /// The right to make one queue pair, and where. It may block, and may open a card.
+  [[nodiscard]] Result<Port> claim_pair();
   void release_pair() { --pairs_; }
 
+  /// How many bytes one mover may be reading. They share a budget, which bounds incast at the port.
+  [[nodiscard]] std::size_t window_bytes() const;
+  void begin_reading() { ++readers_; }
+  void end_reading() { --readers_; }
+
  private:
+  [[nodiscard]] Result<Port> attach(const SocketAddress& local);
+  /// With `news_mutex_` held.
+  void tell(const Status& outcome);
+  void evict_users_of(const Card& card) noexcept;
+  void evict_longest_idle();
   void serve();
 
-  const std::shared_ptr<lanes::rdma::Device> device_;
   const lanes::rdma::DeviceName name_;
-  const SocketAddress local_;
   const std::size_t most_pairs_;
-  std::size_t pairs_ = 0;
-
-  mutable std::shared_mutex exposures_mutex_;
   Exposures exposures_;
-  std::size_t longest_bytes_ = 0;  // Ever. A search need look no further back.
+  Totals totals_;
+  std::atomic<std::size_t> pairs_{0};
+  std::atomic<std::size_t> readers_{0};
+  std::mutex attaching_;
+
+  mutable std::mutex news_mutex_;
+  std::optional<RailSettings> settings_;  // Until it is detached.
+  std::string device_text_;
+  Status last_outcome_;
+  std::uint64_t failures_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable posted_;
-  Chores chores_;
+  std::condition_variable changed_;
+  Members members_;
+  Members retired_;
+  bool has_lost_a_card_ = false;
   bool stopping_ = false;
-  std::thread thread_;
+  lanes::rdma::Joiners joiners_;  // They connect, which blocks if the peer's card cannot be found.
+  std::thread thread_;            // It only destroys, so that nothing holds up a close.
 };
 
 }  // namespace stile::movers::verbs

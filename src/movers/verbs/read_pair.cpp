@@ -1,53 +1,79 @@
 #include "movers/verbs/read_pair.hpp"
 
+#include <fmt/core.h>
 #include <sodium.h>
 
+#include <tuple>
+
 #include "lanes/rdma/connecting.hpp"
+#include "lanes/socket.hpp"
 
 namespace stile::movers::verbs {
 
 namespace rdma = lanes::rdma;
 
 // A number that is used again starts elsewhere in the sequence, so old packets do not fit in.
-ReadPair::ReadPair(rdma::Device& device, const rdma::Attachment& at)
-    : device_(device), at_(at), first_packet_(randombytes_uniform(1U << 24U)) {}
+ReadPair::ReadPair(const Card& card, const rdma::Attachment& at)
+    : card_(card), at_(at), first_packet_(randombytes_uniform(1U << 24U)) {}
 
 ReadPair::~ReadPair() {
-  if (queue_) device_.silence(*queue_);
+  if (queue_) card_.device().silence(*queue_);
+}
+
+Result<std::unique_ptr<ReadPair>> ReadPair::make(const Card& card, const rdma::Attachment& at,
+                                                 rdma::CompletionListener& listener) {
+  auto made = std::make_unique<ReadPair>(card, at);
+  return made->create(card.device().domain(), listener).map([&] { return std::move(made); });
+}
+
+Result<std::unique_ptr<ReadPair>> ReadPair::make_loop(const Card& card, const rdma::Attachment& at,
+                                                      rdma::CompletionListener& listener) {
+  auto made = std::make_unique<ReadPair>(card, at);
+  return made->create(card.flush_domain(), listener)
+      .and_then([&] { return made->connect(made->parameters()); })
+      .map([&] { return std::move(made); });
 }
 
 // Only the last of a wave is signalled. With `sq_sig_all`, mlx5 would deliver short reads by
-// memcpy.
-std::unique_ptr<ReadPair> ReadPair::make(rdma::Device& device, const rdma::Attachment& at,
-                                         rdma::CompletionListener& listener) {
-  auto made = std::make_unique<ReadPair>(device, at);
-  made->queue_ = device.make_queue(kDepth, listener);
-  if (!made->queue_) return nullptr;
-  ibv_qp_init_attr wanted{.send_cq = made->queue_.get(),
-                          .recv_cq = made->queue_.get(),
+// memcpy, which faults on a GPU's address.
+Status ReadPair::create(ibv_pd* domain, rdma::CompletionListener& listener) {
+  const std::string attempt = fmt::format("make a queue pair on {}", card_.device().name());
+  queue_ = card_.device().make_queue(kDepth, listener);
+  if (!queue_) return lanes::system_failure(attempt);
+  ibv_qp_init_attr wanted{.send_cq = queue_.get(),
+                          .recv_cq = queue_.get(),
                           .cap = {.max_send_wr = kDepth, .max_send_sge = 1},
                           .qp_type = IBV_QPT_RC};
-  made->pair_.reset(rdma::verbs().create_qp(device.domain(), &wanted));
+  pair_.reset(rdma::verbs().create_qp(domain, &wanted));
+  if (!pair_) return lanes::system_failure(attempt);
   ibv_qp_attr state{
-      .qp_state = IBV_QPS_INIT, .qp_access_flags = IBV_ACCESS_REMOTE_READ, .port_num = at.port};
+      .qp_state = IBV_QPS_INIT, .qp_access_flags = IBV_ACCESS_REMOTE_READ, .port_num = at_.port};
   constexpr int kSet = IBV_QP_STATE | IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_ACCESS_FLAGS;
-  if (!made->pair_ || rdma::verbs().modify_qp(made->pair_.get(), &state, kSet) != 0 ||
-      ibv_req_notify_cq(made->queue_.get(), /*solicited_only=*/0) != 0) {
-    return nullptr;
-  }
-  return made;
+  int error = rdma::verbs().modify_qp(pair_.get(), &state, kSet);
+  if (error == 0) error = ibv_req_notify_cq(queue_.get(), /*solicited_only=*/0);
+  errno = error;
+  return error == 0 ? Status() : lanes::system_failure(attempt);
+}
+
+bool ReadPair::destroy() {
+  if (pair_ && rdma::verbs().destroy_qp(pair_.get()) != 0) return false;
+  std::ignore = pair_.release();
+  return true;
 }
 
 lanes::LinkParameters ReadPair::parameters() const {
-  return rdma::parameters_of(*pair_, at_, first_packet_, device_.most_reads());
+  return rdma::parameters_of(*pair_, at_, first_packet_, card_.most_reads());
 }
 
 // An answer that was delayed may land until the reader's retries end, which must be well within a
 // lease's term. These take 4 µs times 2^13, seven times: a quarter of a second.
-bool ReadPair::connect(const lanes::LinkParameters& peers) {
+Status ReadPair::connect(const lanes::LinkParameters& peers) {
   constexpr std::uint8_t kTimeout = 13;
-  return rdma::share_a_link_layer(at_, peers) &&
-         rdma::connect(*pair_, at_, first_packet_, peers, {kTimeout, device_.most_reads()}) == 0;
+  if (!rdma::share_a_link_layer(at_, peers))
+    return fail(Errc::invalid_argument, "one end is on InfiniBand, and the other on RoCE");
+  const std::string attempt = fmt::format("reach the peer from {}", card_.device().name());
+  errno = rdma::connect(*pair_, at_, first_packet_, peers, {kTimeout, card_.most_reads()});
+  return errno == 0 ? Status() : lanes::system_failure(attempt);
 }
 
 bool ReadPair::post(ibv_send_wr& first) {

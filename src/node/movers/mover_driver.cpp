@@ -79,6 +79,7 @@ std::size_t MoverDriver::work() {
   is_over_ |= stage != Stage::joining && stage != Stage::open;
   if (is_over_) return 0;
   if (!has_message()) say(kind_.number(), mover_->take_message());
+  has_opened_ |= mover_->stage() == Stage::open;  // That message may say so.
   start_pulls();
   return collect_pulls();
 }

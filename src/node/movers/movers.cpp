@@ -21,6 +21,17 @@ const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {
   return found != kinds_.end() ? found->get() : nullptr;
 }
 
+Result<Exposure> Movers::expose(MutableBytes memory, bool readable) const {
+  Exposed exposed;
+  for (const auto& kind : kinds_) {
+    auto part = kind->expose(memory, readable);
+    if (!part) return tl::unexpected(part.error());
+    if (*part) exposed.parts.push_back(std::move(*part));
+  }
+  if (exposed.parts.empty()) return Exposure();
+  return Exposure(std::make_shared<Exposed>(std::move(exposed)));
+}
+
 Instant Movers::may_join_at(const Route& route) const {
   const std::lock_guard lock(mutex_);
   const auto found = backoffs_.find(route);

@@ -12,9 +12,15 @@
 #include "protocol/pulls.hpp"
 #include "stile/address.hpp"
 #include "stile/config.hpp"
+#include "stile/exposure.hpp"
 #include "stile/snapshot.hpp"
 
 namespace stile::node {
+
+/// What each kind that needs pinned memory holds of one range.
+struct Exposed {
+  std::vector<std::shared_ptr<void>> parts;
+};
 
 /// Once it has its kinds, any thread may use it.
 class Movers {
@@ -28,6 +34,11 @@ class Movers {
   void add(std::unique_ptr<movers::Kind> kind) { kinds_.insert(kinds_.begin(), std::move(kind)); }
   /// Null if that connection is to carry all its payload.
   [[nodiscard]] const movers::Kind* kind_for(unsigned lane, bool may_share_host) const;
+
+  /// It is tried only where no other reaches.
+  void add_last(std::unique_ptr<movers::Kind> kind) { kinds_.push_back(std::move(kind)); }
+  /// To every kind, or to none.
+  [[nodiscard]] Result<Exposure> expose(MutableBytes memory, bool readable) const;
 
   /// As the JoinBackoff's.
   [[nodiscard]] Instant may_join_at(const Route& route) const;

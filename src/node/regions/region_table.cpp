@@ -44,6 +44,11 @@ Status Registration::is_quiet() const {
   return pump_ ? pump_->is_quiet() : Status();
 }
 
+void Registration::withdraw_exposure() {
+  const std::lock_guard lock(exposure_mutex_);
+  exposure_ = {};
+}
+
 void Registration::announce_revocation() {
   if (pins_.revoke()) ring_unless_missing(doorbell_);
 }
@@ -96,6 +101,7 @@ void RegionTable::revoke(Registration& region) {
   lock.unlock();
   if (first) region.unpin(true);
   region.pins_.await_unpinned([&] { recalls_.recall(region); });
+  region.withdraw_exposure();
 }
 
 // The lock keeps the regions from being destroyed meanwhile. The I/O threads have ended, and a
@@ -103,8 +109,10 @@ void RegionTable::revoke(Registration& region) {
 void RegionTable::clear() {
   const std::lock_guard lock(mutex_);
   for (const auto& [key, region] : regions_) region->announce_revocation();
-  for (const auto& each : regions_)
+  for (const auto& each : regions_) {
     each.second->pins_.await_unpinned([&] { recalls_.recall(*each.second); });
+    each.second->withdraw_exposure();
+  }
   regions_.clear();
   listeners_.clear();
   size_ = 0;

@@ -15,6 +15,7 @@
 #include "node/regions/pins.hpp"
 #include "protocol/target_memory.hpp"
 #include "stile/doorbell.hpp"
+#include "stile/exposure.hpp"
 
 namespace stile::node {
 
@@ -46,6 +47,9 @@ class Registration : public protocol::RegionView,
   [[nodiscard]] bool is_ticketed_as(RegionKey other) const;
   [[nodiscard]] bool is_revoked() const { return pins_.is_revoked(); }
 
+  /// Before it is added to the table. It is kept until the region has been revoked.
+  void hold(Exposure exposure) { exposure_ = std::move(exposure); }
+
   /// False if it has been revoked.
   [[nodiscard]] bool pin() { return pins_.pin(); }
   /// `signalled` says that an atomic was applied under this pin.
@@ -56,11 +60,15 @@ class Registration : public protocol::RegionView,
 
   /// Tells the threads that sleep with a pin to give it up.
   void announce_revocation();
+  /// Once no pin is left. A second revocation waits for the first's.
+  void withdraw_exposure();
 
   std::shared_ptr<RegionTable> table_;
   IssuedKeys::Entry among_issued_;
   std::shared_ptr<CopyPump> pump_;
   std::shared_ptr<Ledger> ledger_;
+  std::mutex exposure_mutex_;
+  Exposure exposure_;
   Doorbell own_doorbell_;
   Doorbell& doorbell_;
   // The memory and the doorbell are used only under a pin, or under the table's lock while the

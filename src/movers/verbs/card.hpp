@@ -1,0 +1,66 @@
+// One opening of a rail's device. A card that is reset or removed is opened anew, as another.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "lanes/rdma/device.hpp"
+#include "os/file.hpp"
+#include "values/bytes.hpp"
+
+namespace stile::movers::verbs {
+
+/// A range that is exposed, and what it takes to pin it for any card.
+struct Memory {
+  MutableBytes bytes;
+  bool readable = false;
+  std::optional<int> device{};  ///< If it is a GPU's.
+  bool needs_flush = false;     ///< A completion may overtake the card's writes to it.
+  os::File dma_buf{};           ///< If its driver gave one. `bytes` is then whole pages.
+};
+
+/// A byte of a GPU's. Once the card has read it, that card's earlier writes to that GPU are there.
+struct Flush {
+  int device = 0;
+  std::uint64_t address = 0;
+  std::uint32_t key = 0;
+};
+
+/// Any thread may use it.
+class Card {
+ public:
+  struct Pin {
+    lanes::rdma::Owned<ibv_mr> memory;
+    bool is_writable = false;
+    lanes::rdma::Owned<ibv_mr> for_flushes{};
+  };
+
+  [[nodiscard]] static Result<std::shared_ptr<Card>> open(const lanes::rdma::DeviceName& name,
+                                                          const SocketAddress& local,
+                                                          std::function<void()> on_loss);
+  explicit Card(std::shared_ptr<lanes::rdma::Device> device);
+
+  /// It takes a while. The result must not outlast this.
+  [[nodiscard]] Result<Pin> pin(const Memory& memory) const;
+
+  [[nodiscard]] lanes::rdma::Device& device() const { return *device_; }
+  /// It goes only once the kernel has destroyed every queue pair of a card that is being removed.
+  [[nodiscard]] const lanes::rdma::Entry& last_entry() const { return last_entry_; }
+  [[nodiscard]] std::uint8_t most_reads() const { return most_reads_; }
+
+  /// A flush needs a key that can read. No peer's queue pair is in this domain, so none can use it.
+  [[nodiscard]] ibv_pd* flush_domain() const { return flush_domain_.get(); }
+  /// Where flushes put the byte that they read.
+  [[nodiscard]] ibv_sge sink() const;
+
+ private:
+  const std::shared_ptr<lanes::rdma::Device> device_;
+  const lanes::rdma::Entry last_entry_;
+  const std::uint8_t most_reads_;
+  lanes::rdma::Owned<ibv_pd> flush_domain_;
+  std::byte sink_{};
+  lanes::rdma::Owned<ibv_mr> sink_pin_;
+};
+
+}  // namespace stile::movers::verbs
