@@ -14,6 +14,7 @@ import checker
 from checker.verdict import SKIPPED
 from driver import congestion, damage, saturation
 from driver.cluster import Cluster
+from driver.direct import Direct
 from driver.episodes import Episodes, sleep_ms
 from driver.mishaps import Damage, Mishaps
 from driver.network import NODES, Network, Unavailable
@@ -60,6 +61,7 @@ def parse_arguments():
     mode.add_argument(
         "--one-host", action="store_true", help="the nodes share a host, and so use movers"
     )
+    parser.add_argument("--direct", action="store_true", help="with --rdma: the cards READ")
     parser.add_argument(
         "--no-faults", action="store_true", help="with --rdma: to see what load the guest carries"
     )
@@ -132,6 +134,16 @@ def play_rdma(options: argparse.Namespace, network: Network, cluster: Cluster) -
         deal(episodes, cluster, episodes.deck(), options.seconds)
 
 
+def play_direct(options: argparse.Namespace, network: Rails, cluster: Cluster) -> None:
+    """Given time, the usual episodes follow its own."""
+    direct = Direct(network, cluster, options.seed)
+    for episode in direct.own_deck():
+        if cluster.all_alive():
+            episode()
+    if options.seconds:
+        deal(direct, cluster, direct.deck(), options.seconds)
+
+
 def play_on_one_host(options: argparse.Namespace, network: Network, cluster: Cluster) -> None:
     """No node has a card of its own to lose. A pause or a kill is all that strikes a pull."""
     episodes = Episodes(network, cluster, options.seed, has_cards=False)
@@ -168,6 +180,7 @@ def record(options, network, scratch):
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested
     command += ["--wide"] * options.wide + ["--rdma"] * options.rdma
+    command += ["--direct"] * options.direct
     if options.saturated:
         command += ["--crowd", str(crowd_of(options))]
     cluster = Cluster(command, scratch)
@@ -182,7 +195,7 @@ def record(options, network, scratch):
             cluster.record("saturation")
             cluster.announce("batch", options.batch or saturation.FIRST_BATCH)
         elif options.rdma:
-            cluster.record("rdma")
+            cluster.record("direct" if options.direct else "rdma")
         elif options.one_host:
             cluster.record("one_host")
         else:
@@ -195,6 +208,7 @@ def record(options, network, scratch):
         mode = play_wide if options.wide else play_congested if options.congested else play
         mode = play_saturated if options.saturated else play_rdma if options.rdma else mode
         mode = play_on_one_host if options.one_host else mode
+        mode = play_direct if options.direct else mode
         mode(options, network, cluster)
     finally:
         cluster.finish()

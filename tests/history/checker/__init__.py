@@ -1,7 +1,7 @@
 """Judges a history against the promises. It knows Stile only from its public documents."""
 
 from . import congested_coverage, coverage, rdma_coverage, saturated_coverage, wide_coverage
-from . import health, memory, one_host_coverage
+from . import direct_coverage, health, memory, one_host_coverage
 from . import batches, damage, failover, trains  # noqa: F401 (they add rules)
 from . import identity, linearizability, outcomes, widths  # noqa: F401
 from .history import load  # noqa: F401
@@ -13,6 +13,8 @@ EXAMPLES = 3
 
 def exercised(history):
     """How often the run met each case that its mode is there for."""
+    if history.direct:
+        return direct_coverage.measure(history)
     if history.rdma:
         return rdma_coverage.measure(history)
     if history.on_one_host:

@@ -124,6 +124,10 @@ class History:
         return bool(self.records.get("rdma"))
 
     @property
+    def direct(self) -> bool:
+        return bool(self.records.get("direct"))
+
+    @property
     def on_one_host(self) -> bool:
         return bool(self.records.get("one_host"))
 

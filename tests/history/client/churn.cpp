@@ -34,6 +34,8 @@ class Churn final : public Workload {
         source_(data_bytes(Kind::churn)),
         copy_(kPileOffset) {
     paint_evenly(source_, dice.bits(), 8);
+    stream.expose(source_);
+    stream.expose(copy_);
   }
 
   std::chrono::microseconds burst(const Window& window) override {

@@ -31,6 +31,7 @@ struct Options {
   bool congested = false;    ///< The links are shaped, and trains are to overload them.
   bool wide = false;         ///< There are extra streams, and long trains when the driver says so.
   bool rdma = false;  ///< On the fabric lanes, in an emulated guest that has little time to spare.
+  bool direct = false;  ///< With that, the cards READ.
 
   /// On every other node it is small enough to fill.
   [[nodiscard]] std::size_t queue_depth() const {

@@ -21,6 +21,7 @@ class Handoffs final : public Workload {
         sources_(data_bytes(kind)),
         decoy_(is_wide(kind) ? sources_.size() / kSlots : 0) {
     paint(decoy_, kDecoy);
+    stream.expose(sources_);
   }
 
   void resume(const Window& window) override {

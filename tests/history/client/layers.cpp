@@ -25,6 +25,8 @@ class Layers final : public Workload {
       source.resize(data_bytes(kind));
       copy.resize(source.size());
       paint(copy, kScribble);
+      stream.expose(source);
+      stream.expose(copy);
     }
   }
 

@@ -16,10 +16,11 @@ namespace {
 stile::Node start_node(const Options& options) {
   stile::Config config;
   config.lanes.clear();
+  const char* const rdma = options.direct ? "auto,direct" : "auto";
   for (const auto& lane : options.addresses.at(options.node).lanes) {
     config.lanes.push_back({.listen = lane.socket.to_string(),
                             .fallback = lane.fallback,
-                            .rdma = options.rdma && !lane.fallback ? "auto" : ""});
+                            .rdma = options.rdma && !lane.fallback ? rdma : ""});
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = options.io_threads();
@@ -48,14 +49,17 @@ unsigned lanes_that(bool (*are_so)(stile::LaneState), const Peers& peers) {
 
 void add_bytes_received(Record& record, const stile::Snapshot& snapshot) {
   std::uint64_t by_rdma = 0;
+  std::uint64_t copied = 0;
   std::uint64_t fabric = 0;
   std::uint64_t fallback = 0;
   for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
     const auto& rdma = snapshot.ports[lane].rdma;
     (rdma ? fabric : fallback) += snapshot.lanes[lane].received_bytes;
     by_rdma += rdma ? rdma->received_bytes : 0;
+    copied += rdma ? rdma->copied_bytes : 0;
   }
   record.with("bytes_by_rdma", by_rdma)
+      .with("bytes_copied_from_rdma", copied)
       .with("bytes_on_the_fabric", fabric)
       .with("bytes_on_the_fallback", fallback);
 }
@@ -168,6 +172,7 @@ int main(int argc, char** argv) {
   app.add_flag("--congested", options.congested);
   app.add_flag("--wide", options.wide);
   app.add_flag("--rdma", options.rdma);
+  app.add_flag("--direct", options.direct);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);

@@ -59,6 +59,12 @@ void Stream::atomic(const stile::Atomic& atomic, Tagged tagged) {
   submit(tagged, [&](OptionalTag tag) { return endpoint_.atomic(atomic, tag); });
 }
 
+void Stream::expose(std::span<std::byte> buffer) {
+  auto exposure = client_.node.expose(buffer, /*readable=*/true);
+  if (!exposure) give_up(exposure.error().message());
+  exposures_.push_back(std::move(*exposure));
+}
+
 void Stream::fence() {
   if (!client_.options.omit_fences) timed([&] { endpoint_.fence(); });
 }

@@ -43,6 +43,9 @@ class Stream {
   /// Flushes first, unless the step's last call was accepted with a tag.
   void end(Witness witness = {});
 
+  /// For a buffer that outlasts every step. It stays exposed for as long as the stream.
+  void expose(std::span<std::byte> buffer);
+
   void put(std::span<const std::byte> from, stile::RemoteAddress to, Tagged tagged = Tagged::no);
   void put(std::span<const stile::Put> puts, Tagged tagged = Tagged::no);
   void get(std::span<std::byte> into, stile::RemoteAddress from, Tagged tagged = Tagged::no);
@@ -101,6 +104,7 @@ class Stream {
   const std::uint32_t id_;
   Dice dice_;
   stile::CompletionQueue completions_;
+  std::vector<stile::Exposure> exposures_;
   stile::Endpoint endpoint_;
   std::deque<Step> steps_;
   std::uint64_t next_step_ = 0;

@@ -5,6 +5,7 @@ same address, on a bridge of the driver's. Faults go by address, and so strike b
 """
 
 import itertools
+from collections.abc import Iterable
 from pathlib import Path
 
 from .network import FABRIC, NODES, Network, Unavailable, host, run
@@ -39,6 +40,13 @@ class Rails(Network):
         if not Path("/run/stile-guest").exists():
             raise Unavailable("this is not the guest of ./dev rdma")
         super().__init__(scratch, _add_twins)
+
+    @staticmethod
+    def roce_cables(node: int, lanes: Iterable[int], plugged: bool) -> None:
+        """The lanes' TCP goes on. Nothing tells the node, since the fault is beyond its switch."""
+        master = "master rail{lane}" if plugged else "nomaster"
+        lines = (f"link set to_roce{node}{lane} {master.format(lane=lane)}" for lane in lanes)
+        run("ip", "-batch", "-", script="\n".join(lines))
 
     @staticmethod
     def link_down(node: int, lane: int) -> None:
