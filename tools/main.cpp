@@ -14,6 +14,7 @@
 #include "doctor.hpp"
 #include "etcd_settings.hpp"
 #include "ping.hpp"
+#include "qualify.hpp"
 #include "show.hpp"
 #include "status.hpp"
 #include "stile/config.hpp"
@@ -46,6 +47,7 @@ struct Flags {
   std::string peer;
   unsigned pings = 10;
   ClusterSize cluster;
+  QualifyFlags qualify;
 };
 
 constexpr const char* kKeyFileHelp = "The cluster key; by default $STILE_KEY_FILE";
@@ -176,6 +178,23 @@ void add_doctor_flags(CLI::App& command, Flags& flags) {
       ->check(CLI::Range(1, 1024).description(""));
 }
 
+void add_qualify_flags(CLI::App& command, Flags& flags) {
+  QualifyFlags& own = flags.qualify;
+  command.add_option("peer", own.peer, "The HOST:PORT that --serve printed; by default, itself");
+  command.add_option("-c,--config", flags.agent.config_file, "Use this node's key and cards")
+      ->type_name("FILE");
+  command.add_option("--key-file", flags.agent.key_file, kKeyFileHelp)->type_name("FILE");
+  command.add_flag("--serve", own.serve, "Be the other end, until interrupted")->excludes("peer");
+  command.add_option("--gpu", own.gpu, "Use the memory of this CUDA device")
+      ->check(CLI::Range(0, 254).description(""));
+  command.add_option("--block-kib", own.block_kib, "Of each of eight blocks; the server's counts")
+      ->capture_default_str()
+      ->check(CLI::Range(64, 32 << 10).description(""));
+  command.add_option("--seconds", own.seconds, "For each trial")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 3600.0).description(""));
+}
+
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
   command.add_option("action", flags.action, "clear ends every fault")
       ->required()
@@ -198,7 +217,7 @@ void make_numbers_decimal(CLI::App& command) {
     return text;
   };
   for (const char* flag : {"--for", "--after-bytes", "--interval", "--count", "--io-threads",
-                           "--busy-poll-us", "--hosts", "--ranks"}) {
+                           "--busy-poll-us", "--hosts", "--ranks", "--gpu", "--block-kib"}) {
     if (CLI::Option* option = command.get_option_no_throw(flag)) {
       option->transform(without_leading_zeros);
     }
@@ -227,6 +246,9 @@ void add_commands(CLI::App& app, Flags& flags) {
 
   add_doctor_flags(
       *app.add_subcommand("doctor", "Check this machine, and say what mends each fault"), flags);
+
+  add_qualify_flags(*app.add_subcommand("qualify", "Test and time direct RDMA on real cards"),
+                    flags);
 
   CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
   add_fault_flags(*fault, flags.fault);
@@ -300,6 +322,11 @@ Status run(std::string_view command, const Flags& flags) {
             ? settle(flags.agent).map([](const AgentSettings& settings) { return settings.node; })
             : Config::from_environment();
     return config.and_then([&](const Config& node) { return run_doctor(node, flags.cluster); });
+  }
+  if (command == "qualify") {
+    return settle(flags.agent).and_then([&](const AgentSettings& settings) {
+      return run_qualify(settings.node, flags.qualify);
+    });
   }
   if (command == "ping") {
     return settle(flags.agent).and_then([&](const AgentSettings& settings) {
