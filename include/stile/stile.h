@@ -33,3 +33,4 @@
 #include "stile/c/snapshot.h"
 #include "stile/c/status.h"
 #include "stile/c/transfers.h"
+#include "stile/c/weights.h"

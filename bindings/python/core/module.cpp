@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "bind_nixl.hpp"
+#include "bind_weights.hpp"
 #include "bindings.hpp"
 #include "thread.hpp"
 
@@ -217,6 +218,7 @@ PYBIND11_MODULE(_core, module) {
   bind_transfers(module);
   bind_inbox(module);
   bind_outbox(module);
+  bind_weights(module);
   bind_intake(module);
   bind_services(module);
   bind_mooncake(module);

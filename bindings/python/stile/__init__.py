@@ -60,6 +60,7 @@ from ._snapshot import (
 )
 from ._transfer import Transfer, TransferState
 from ._values import Address, RegionHandle, RemoteAddress, Rights
+from ._weights import Fetch, FetchProgress, Offer
 
 __version__: str = _core.VERSION
 
@@ -70,6 +71,7 @@ __all__ = [
     "Notification", "Notifications",
     "Transfer", "TransferState", "PagePool", "Pages",
     "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
+    "Offer", "Fetch", "FetchProgress",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",

@@ -9,9 +9,9 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from . import _config, _core, _exit, _snapshot, _transfer, _work
+from . import _config, _core, _exit, _snapshot, _transfer, _weights, _work
 from ._closing import Closing
 from ._config import ClusterKey, Config
 from ._endpoint import Endpoint
@@ -24,6 +24,7 @@ from ._region import Region
 from ._snapshot import Snapshot
 from ._values import Address, RegionHandle, Rights, encodable, expect, to_address
 from ._transfer import PagePairs, Transfer
+from ._weights import Fetch, Offer
 
 
 class Fault(enum.Enum):
@@ -63,6 +64,8 @@ class Node(Parent):
         self._bell = _core.Bell(self._core)
         self._notifications = Notifications(self._core)
         self._transfers = _core.Transfers(self._core)
+        self._weights: _weights.NodeWeights | None = None
+        self._opening_weights = threading.RLock()
         self._dependents: set[Closing] = set()
         _nodes.add(self)
         _listed_nodes[id(self)] = self
@@ -152,6 +155,40 @@ class Node(Parent):
         """As `push()`, but it fills each `local` from its `remote`."""
         to = to_address(peer)
         return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=True)
+
+    def offer(self, name: str, tensors: Mapping[str, Buffer], *, version: int) -> Offer:
+        """Lets peers fetch `tensors`, which must not change until the offer is closed.
+
+        Nothing is copied. A node holds one version of a name, so this closes its last offer or
+        fetch of that name.
+        """
+        return _weights.offer(self, self._open_weights(), name, tensors, version)
+
+    def fetch(
+        self,
+        name: str,
+        seeds: Address | str | Iterable[Address | str],
+        *,
+        into: Mapping[str, Buffer],
+        version: int,
+        timeout: float = 30,
+    ) -> Fetch:
+        """Starts to fill `into`, whose names and sizes must be the offer's. Returns at once.
+
+        A seed is any node that offers or fetches that version, or soon will. It fails after
+        `timeout` seconds with no progress. It serves other receivers meanwhile and afterwards, so
+        the tensors must not change until it is closed, as the next offer or fetch of `name` does.
+        """
+        return _weights.fetch(self, self._open_weights(), name, seeds, into, version, timeout)
+
+    def _open_weights(self) -> _weights.NodeWeights:
+        if self.closed:  # In a forked child, the lock may be held.
+            raise Closed("the node has been closed, or belongs to the process that forked this one")
+        with self._opening_weights:
+            if (weights := self._weights) is None:
+                weights = self._weights = _weights.NodeWeights(self)
+                self._adopt(weights)
+        return weights
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""

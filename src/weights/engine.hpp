@@ -1,0 +1,58 @@
+// A node's holdings, and the thread that runs them. One mutex guards them all. The node's I/O
+// threads take only another, to queue a message.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "weights/holding.hpp"
+
+namespace stile::weights {
+
+class Engine final : public std::enable_shared_from_this<Engine>, private CallHandler {
+ public:
+  Engine(Node& node, Doorbell* doorbell) : node_(node), callers_doorbell_(doorbell), mail_(node) {}
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  ~Engine() { close(); }
+
+  [[nodiscard]] Status start();
+  [[nodiscard]] Result<std::shared_ptr<Record>> add(Holding::Request request);
+  void cancel(const Record& record);
+  void close(const Record& record);
+  void close();
+
+ private:
+  struct Arrival {
+    Address from;
+    std::vector<std::byte> bytes;
+  };
+
+  CallResult handle(const Caller& caller, Bytes request) noexcept override;
+  Doorbell* doorbell_to_ring() noexcept override { return &doorbell_; }
+
+  void run();
+  [[nodiscard]] Instant advance(Instant now);
+  void deliver(const Arrival& arrival, Instant now);
+  void forget_closed();
+
+  Node& node_;
+  Doorbell* const callers_doorbell_;
+  Doorbell doorbell_;
+
+  std::mutex arrivals_mutex_;
+  std::vector<Arrival> arrivals_;
+
+  /// Held for the whole of add() and close(), so that registering tensors holds up no other set.
+  std::mutex changing_;
+  std::optional<Serving> serving_;
+  std::thread thread_;
+
+  std::mutex mutex_;
+  bool closed_ = false;
+  Mail mail_;
+  std::map<std::string, std::unique_ptr<Holding>> holdings_;
+};
+
+}  // namespace stile::weights

@@ -1,0 +1,223 @@
+#include "weights/follower.hpp"
+
+#include <algorithm>
+
+namespace stile::weights {
+namespace {
+
+constexpr std::size_t kMostOpenAsks = 1024;
+constexpr int kMostWaitFactor = 16;
+
+}  // namespace
+
+Follower::Follower(std::vector<Address> seeds, std::uint64_t random, Instant now)
+    : search_(std::move(seeds), random),
+      first_serial_(random >> 1U),
+      next_serial_(first_serial_),
+      moved_at_(now),
+      progressed_at_(now),
+      advanced_at_(now) {}
+
+void Follower::handle_serve(Stock& stock, const Address& from, const Header& serve, Instant now) {
+  for (std::optional<Link>* const link : {&parent_, &trial_}) {
+    if (*link && (*link)->address.incarnation == from.incarnation)
+      return update(stock, **link, serve, now);
+  }
+  const auto asked = open_asks_.find(serve.serial);
+  if (asked == open_asks_.end() || !is_searching(now)) {
+    stock.post(from, Kind::leave, 0);
+    return;
+  }
+  if (parent_) wait_factor_ = std::min(2 * wait_factor_, kMostWaitFactor);
+  leave(stock, trial_);
+  follow(stock, {from, serve, now, asked->second ? now + kGuestStay : Instant()}, now);
+  restart_reads(stock);
+}
+
+void Follower::update(const Stock& stock, Link& link, const Header& serve, Instant now) {
+  const Header before = std::exchange(link.latest, serve);
+  link.heard_at = now;
+  if (serve.catalogue.key != before.catalogue.key) {
+    pace_.restart();
+    if (&link == read_link()) restart_reads(stock);
+    return;
+  }
+  link.latest.have_bytes = std::max(serve.have_bytes, before.have_bytes);
+  // One that has been sent down the line waits for its source to catch up.
+  if (serve.have_bytes > before.have_bytes && before.have_bytes <= stock.have_bytes)
+    moved_at_ = progressed_at_ = now;
+}
+
+void Follower::follow(Stock& stock, Link link, Instant now) {
+  leave(stock, parent_);
+  parent_ = std::move(link);
+  moved_at_ = now;
+  pace_.restart();
+}
+
+void Follower::handle_referral(Stock& stock, const Address& from, const Message& referral,
+                               Instant now) {
+  const bool is_sent_away = parent_ && parent_->address.incarnation == from.incarnation;
+  if (is_sent_away && referral.header.is_passed != 0) is_passed_ = true;
+  lose(stock, from.incarnation);
+  if (!is_sent_away && (open_asks_.erase(referral.header.serial) == 0 || !is_searching(now)))
+    return;
+  const Address& to = referral.members.front();
+  if (to.incarnation == stock.self) return;
+  if (const auto candidate = search_.handle_referral(from, to, now)) ask(stock, *candidate);
+}
+
+void Follower::handle_decline(const Stock& stock, const Address& from) {
+  lose(stock, from.incarnation);
+}
+
+void Follower::lose(const Stock& stock, std::uint64_t incarnation) {
+  const Link* const read = read_link();
+  for (std::optional<Link>* const link : {&parent_, &trial_})
+    if (*link && (*link)->address.incarnation == incarnation) link->reset();
+  if (read_link() != read) restart_reads(stock);
+}
+
+void Follower::leave(Stock& stock, std::optional<Link>& link) {
+  if (!link) return;
+  const Link* const read = read_link();
+  stock.post(link->address, Kind::leave, 0);
+  link.reset();
+  if (read_link() != read) restart_reads(stock);
+}
+
+void Follower::stop(Stock& stock) {
+  leave(stock, trial_);
+  leave(stock, parent_);
+  stock.bottleneck = {};
+  open_asks_.clear();
+}
+
+const Follower::Link* Follower::read_link() const {
+  if (trial_ && trial_->latest.kind == Kind::serve) return &*trial_;
+  return parent_ ? &*parent_ : nullptr;
+}
+
+std::optional<Source> Follower::source() const {
+  const Link* const link = read_link();
+  if (link == nullptr) return std::nullopt;
+  return Source{link->address, link->latest.catalogue, era_};
+}
+
+void Follower::restart_reads(const Stock& stock) {
+  ++era_;
+  window_ = ReadWindow(stock.have_bytes);
+}
+
+std::optional<ByteRange> Follower::next_read(Instant now) {
+  const Link* const link = read_link();
+  return link == nullptr ? std::nullopt : window_.next(link->latest.have_bytes, now);
+}
+
+void Follower::handle_landed(Stock& stock, Instant now) {
+  stock.have_bytes = window_.handle_landed(now);
+  moved_at_ = progressed_at_ = now;
+  if (parent_ && read_link() == &*parent_) parent_->heard_at = now;
+  wait_factor_ = 1;
+  search_.handle_progress();
+}
+
+void Follower::handle_failed_read(Stock& stock) {
+  const bool was_of_trial = trial_ && read_link() == &*trial_;
+  leave(stock, was_of_trial ? trial_ : parent_);
+  if (!was_of_trial) search_.hold_until(advanced_at_ + kHeartbeat / 4);
+}
+
+bool Follower::is_cut_off(Instant now) const {
+  return !parent_ || now - parent_->heard_at >= wait_factor_ * kSourceSilence;
+}
+
+// It keeps its parent meanwhile, in case that is only late.
+bool Follower::is_searching(Instant now) const {
+  return is_cut_off(now) || now - moved_at_ >= wait_factor_ * kStall;
+}
+
+Message& Follower::ask(Stock& stock, const Address& to, Claim claim, bool is_referred) {
+  Message& message = stock.post(to, Kind::ask, next_serial_++);
+  message.header.claim = claim;
+  message.header.is_referred = is_referred ? 1 : 0;
+  message.header.is_passed = is_passed_ ? 1 : 0;
+  return message;
+}
+
+void Follower::ask(Stock& stock, const Search::Candidate& candidate) {
+  if (open_asks_.size() == kMostOpenAsks) open_asks_.erase(open_asks_.begin());
+  open_asks_[next_serial_] = candidate.as_guest;
+  ask(stock, candidate.address, candidate.as_guest ? Claim::guest : Claim::turn,
+      candidate.is_referred);
+}
+
+void Follower::advance(Stock& stock, Instant now) {
+  // Time for which this process did not run is nobody's silence.
+  if (const Duration gap = now - std::exchange(advanced_at_, now); gap > 2 * kHeartbeat) {
+    const auto excuse = [&](Instant& since) { since = std::min(since + gap - kHeartbeat, now); };
+    excuse(moved_at_);
+    excuse(progressed_at_);
+    if (parent_) excuse(parent_->heard_at);
+    pace_.restart();
+    leave(stock, trial_);
+  }
+  if (trial_) run_trial(stock, now);
+  if (parent_) {
+    stock.upstream = {parent_->address.incarnation};
+    std::copy_n(parent_->latest.upstream.begin(), stock.upstream.size() - 1, &stock.upstream[1]);
+    if (!trial_) watch_pace(stock, now);
+  }
+  if (now >= heartbeat_at_) {
+    heartbeat_at_ = now + kHeartbeat;
+    if (parent_) {
+      const Claim claim = now < parent_->guest_until ? Claim::guest : Claim::turn;
+      stock.roster.tell(ask(stock, parent_->address, claim, true), parent_->told);
+    }
+  }
+  deadline_ = heartbeat_at_;
+  if (!is_searching(now)) {
+    search_.stop();
+    open_asks_.clear();
+    deadline_ = std::min(deadline_, parent_->heard_at + wait_factor_ * kSourceSilence);
+    return;
+  }
+  for (const Search::Candidate& candidate : search_.poll(stock, is_cut_off(now), now))
+    ask(stock, candidate);
+  deadline_ = std::min(deadline_, search_.deadline());
+}
+
+void Follower::watch_pace(Stock& stock, Instant now) {
+  pace_.measure(stock, parent_->latest.have_bytes, now);
+  Bottleneck above = parent_->latest.bottleneck;
+  stock.bottleneck = {above.source, above.distance + 1};
+  if (pace_.is_lagging()) {
+    stock.bottleneck = {parent_->address.incarnation, 1};
+    above = {stock.upstream[1], 0};
+  }
+  if (!pace_.wants_trial(above, now) || is_searching(now)) return;
+  const Address* const member = stock.roster.find(above.source);
+  if (member == nullptr || above.source == stock.self || above.source == stock.upstream[0]) return;
+  pace_.begin_trial(now);
+  trial_ = {*member};
+  ask(stock, trial_->address, Claim::guest, false);
+}
+
+void Follower::run_trial(Stock& stock, Instant now) {
+  if (read_link() != &*trial_) {
+    if (pace_.has_trial_lapsed(now)) leave(stock, trial_);
+    return;
+  }
+  const std::optional<bool> won = pace_.judge_trial(stock.have_bytes, now);
+  if (!won) return;
+  if (*won) {
+    ask(stock, trial_->address, Claim::pass, true);
+    follow(stock, *trial_, now);
+    trial_.reset();
+  } else {
+    leave(stock, trial_);
+    pace_.restart();
+  }
+}
+
+}  // namespace stile::weights

@@ -1,0 +1,99 @@
+// What the members of a fleet tell each other, in calls that need no result.
+//
+// Every member holds a prefix of the set's bytes, and reads more from one source. A source has one
+// heir, so a fleet forms a line, in which each link carries every byte once. A message may be
+// lost: a follower repeats its ask, and each is answered afresh.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "stile/calls.hpp"
+#include "weights/layout.hpp"
+
+namespace stile::weights {
+
+inline constexpr Service kService{65};
+
+/// One call of Weights::offer(). Only its members' bytes are known to be alike.
+struct OfferId {
+  std::uint64_t number = 0;  ///< Random. Zero while a fetch has met no offer.
+  std::uint64_t ties = 0;    ///< Its Layout::ties().
+};
+
+/// A member's region with the key of each tensor's, and then its manifest. All are revoked before
+/// the memory is put to another use, so a read by these keys gives that offer's bytes or fails.
+struct Catalogue {
+  RegionKey key{};
+  std::uint64_t manifest_offset = 0;
+  std::uint64_t manifest_bytes = 0;
+};
+
+enum class Kind : std::uint8_t {
+  ask,      ///< To be served, or to go on being.
+  leave,    ///< The sender follows the receiver no more.
+  serve,    ///< An answer, which is repeated as the sender's prefix grows.
+  refer,    ///< An answer: ask the first of `members` instead.
+  decline,  ///< An answer: the sender has nothing for the asker.
+};
+
+enum class Claim : std::uint8_t {
+  turn,   ///< To be the heir, if the place is free or the asker is ahead of its holder.
+  guest,  ///< To be served beside the heir.
+  pass,   ///< To replace the heir, which has held the asker back.
+};
+
+/// The nearest link up the line that is slower than those before it.
+struct Bottleneck {
+  std::uint64_t source = 0;    ///< The incarnation of its sending end, or zero if there is none.
+  std::uint64_t distance = 0;  ///< How many members are between it and the message's receiver.
+};
+
+/// Incarnations, from the nearest on. Zero is nobody.
+using Upstream = std::array<std::uint64_t, 4>;
+
+struct Header {
+  std::uint8_t format = 1;
+  Kind kind = Kind::ask;
+  Claim claim = Claim::turn;
+  /// Of an ask: the receiver is thought to be fed by others, so it will do though it has no more.
+  std::uint8_t is_referred = 0;
+  /// The asker has been passed, or in a referral it now is. It then belongs at the end of the line.
+  std::uint8_t is_passed = 0;
+  std::uint8_t has_other_version = 0;  ///< Of a decline, with `other_version`.
+  std::uint16_t reserved = 0;
+  std::uint64_t serial = 0;  ///< Of the ask, or of the latest that this answers.
+  std::uint64_t version = 0;
+  std::uint64_t other_version = 0;
+  Digest layout{};
+  OfferId offer{};
+  std::uint64_t have_bytes = 0;
+  Catalogue catalogue{};
+  Upstream upstream{};
+  Bottleneck bottleneck{};
+};
+static_assert(sizeof(Header) == 144);
+
+struct Message {
+  Header header;
+  std::string name;
+  std::vector<Address> members;  ///< Each with its incarnation.
+
+  [[nodiscard]] bool is_answer() const { return header.kind >= Kind::serve; }
+};
+
+struct Letter {
+  Address to;  ///< With no incarnation, it is for whoever has those lanes.
+  Message message;
+};
+
+/// Members with this many lanes in all fit in a message, however long their addresses.
+inline constexpr std::size_t kLanesInAMessage = 48;
+
+[[nodiscard]] std::vector<std::byte> encode(const Message& message);
+[[nodiscard]] std::optional<Message> decode(Bytes bytes);
+
+}  // namespace stile::weights

@@ -1,0 +1,76 @@
+#include "weights/reader.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace stile::weights {
+
+Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, Source source)
+    : layout_(layout),
+      source_(std::move(source)),
+      keys_(layout.tensors().size()),
+      completions_(&doorbell),
+      endpoint_(node.connect(source_.address, completions_)) {
+  const RemoteAddress keys{source_.catalogue.key, 0, source_.address.incarnation};
+  const Status issued = endpoint_.set_priority(Priority::bulk).and_then([&] {
+    return endpoint_.get(std::as_writable_bytes(std::span(keys_)), keys, Tag{});
+  });
+  if (!issued) error_ = issued.error();
+}
+
+void Reader::read(ByteRange range) {
+  gets_.clear();
+  const std::uint64_t end = range.offset + range.size_bytes;
+  const std::vector<Layout::Tensor>& tensors = layout_.tensors();
+  for (std::size_t index = layout_.index_at(range.offset);
+       index < tensors.size() && tensors[index].position < end; ++index) {
+    const Layout::Tensor& tensor = tensors[index];
+    // A tied one has landed under an earlier name, and is being served.
+    if (tensor.memory.empty() || tensor.is_tied) continue;
+    const std::uint64_t from = std::max(range.offset, tensor.position) - tensor.position;
+    const std::uint64_t to = std::min<std::uint64_t>(end - tensor.position, tensor.memory.size());
+    gets_.push_back({tensor.memory.subspan(from, to - from),
+                     {keys_[index], from, source_.address.incarnation}});
+  }
+  const Status issued = gets_.empty() ? endpoint_.ping(Tag{}) : endpoint_.get(gets_, Tag{});
+  if (issued) return;
+  if (issued.error().code() == Errc::try_again) {
+    refused_ = range;
+  } else {
+    error_ = issued.error();
+  }
+}
+
+std::size_t Reader::poll() {
+  std::size_t landed = 0;
+  std::array<Completion, 32> completions;
+  while (const std::size_t count = error_ ? 0 : completions_.poll(completions)) {
+    for (const Completion& completion : std::span(completions).first(count)) {
+      if (!completion.ok()) {
+        error_ = endpoint_.error().value_or(Error(completion.code));
+        return landed;
+      }
+      if (std::exchange(has_keys_, true)) ++landed;
+    }
+  }
+  if (refused_ && !error_) read(*std::exchange(refused_, std::nullopt));
+  return landed;
+}
+
+ManifestReader::ManifestReader(Node& node, Doorbell& doorbell, const Address& member,
+                               const Catalogue& catalogue)
+    : completions_(&doorbell), endpoint_(node.connect(member, completions_)) {
+  constexpr std::uint64_t kMostBytes = 16 << 20;  // The peer gives the size.
+  manifest_.resize(std::min(catalogue.manifest_bytes, kMostBytes));
+  const RemoteAddress from{catalogue.key, catalogue.manifest_offset, member.incarnation};
+  is_issued_ = endpoint_.get(manifest_, from, Tag{}).has_value();
+}
+
+std::optional<Bytes> ManifestReader::poll() {
+  if (!is_issued_) return Bytes();
+  Completion completion;
+  if (completions_.poll({&completion, 1}) == 0) return std::nullopt;
+  return completion.ok() ? Bytes(manifest_) : Bytes();
+}
+
+}  // namespace stile::weights

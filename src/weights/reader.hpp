@@ -1,0 +1,52 @@
+// Reads ranges of a set from one source, at bulk priority. Once it is destroyed nothing more lands.
+#pragma once
+
+#include <vector>
+
+#include "stile/node.hpp"
+#include "weights/follower.hpp"
+
+namespace stile::weights {
+
+class Reader {
+ public:
+  /// `layout` and `doorbell` must outlive it.
+  Reader(Node& node, Doorbell& doorbell, const Layout& layout, Source source);
+
+  [[nodiscard]] const Source& source() const { return source_; }
+  /// It has the source's keys, and the endpoint has taken every read.
+  [[nodiscard]] bool is_ready() const { return has_keys_ && !refused_ && !error_; }
+  void read(ByteRange range);
+  /// How many more reads have landed. They do so in order.
+  [[nodiscard]] std::size_t poll();
+  /// No later read lands.
+  [[nodiscard]] const std::optional<Error>& error() const { return error_; }
+
+ private:
+  const Layout& layout_;
+  Source source_;
+  std::vector<RegionKey> keys_;
+  bool has_keys_ = false;
+  std::vector<Get> gets_;
+  std::optional<ByteRange> refused_;  // For lack of room in the endpoint's queue.
+  std::optional<Error> error_;
+  CompletionQueue completions_;
+  Endpoint endpoint_;  // It is closed before the keys' memory goes.
+};
+
+/// Reads a member's manifest, to say how it differs.
+class ManifestReader {
+ public:
+  ManifestReader(Node& node, Doorbell& doorbell, const Address& member, const Catalogue& catalogue);
+
+  /// Once the read has ended. Empty if it has failed.
+  [[nodiscard]] std::optional<Bytes> poll();
+
+ private:
+  std::vector<std::byte> manifest_;
+  bool is_issued_ = false;
+  CompletionQueue completions_;
+  Endpoint endpoint_;
+};
+
+}  // namespace stile::weights
