@@ -18,6 +18,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
+from pathlib import Path
 
 import numpy as np
 import stile
@@ -30,12 +31,12 @@ Words = NDArray[np.uint64]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--receivers", type=int, nargs="+", default=[1, 64], choices=range(1, 250))
+    parser.add_argument("--receivers", type=int, nargs="+", default=[1, 64], help="up to 250")
     parser.add_argument("--via", nargs="+", default=["fetch"], choices=["fetch", "direct"])
-    parser.add_argument("--mib", type=int, default=48)
+    parser.add_argument("--mib", type=int, default=64)
     parser.add_argument("--tensors", type=int, default=300)
-    parser.add_argument("--mbit", type=float, default=40, help="of a node's lanes together")
-    parser.add_argument("--lanes", type=int, default=2)
+    parser.add_argument("--mbit", type=float, default=20, help="of a node's lanes together")
+    parser.add_argument("--lanes", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--kill", type=int, default=0, help="so many receivers, at random times")
     parser.add_argument("--pause", type=int, default=0, help="stop so many until the rest finish")
@@ -163,6 +164,8 @@ def run_round(receivers: int, via: str, version: int, options: argparse.Namespac
     slow = victims[len(signals) :]
     if options.mbit:
         unshare_network()
+        with contextlib.suppress(FileNotFoundError):  # Filtering on the bridges only costs CPU time.
+            Path("/proc/sys/net/bridge/bridge-nf-call-iptables").write_text("0")
         batch("ip", [f"link add bridge{n} up mtu 9000 type bridge" for n in range(options.lanes)])
     key, pipes, pids = stile.ClusterKey.generate(), [], []
     with contextlib.ExitStack() as stack:

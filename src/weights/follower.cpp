@@ -10,8 +10,9 @@ constexpr int kMostWaitFactor = 16;
 
 }  // namespace
 
-Follower::Follower(std::vector<Address> seeds, std::uint64_t random, Instant now)
+Follower::Follower(std::vector<Address> seeds, std::uint64_t random, Duration timeout, Instant now)
     : search_(std::move(seeds), random),
+      starvation_(std::min(kStarvation, timeout / 3)),
       first_serial_(random >> 1U),
       next_serial_(first_serial_),
       moved_at_(now),
@@ -19,12 +20,17 @@ Follower::Follower(std::vector<Address> seeds, std::uint64_t random, Instant now
       advanced_at_(now) {}
 
 void Follower::handle_serve(Stock& stock, const Address& from, const Header& serve, Instant now) {
+  const auto asked = open_asks_.find(serve.serial);
+  if (asked != open_asks_.end() && serve.have_bytes <= stock.have_bytes) {
+    // The search has led to a place in a line. If that stands still, the fault is further up.
+    search_.forget_referrals();
+    if (parent_ && parent_->address.incarnation == from.incarnation) moved_at_ = now;
+  }
   for (std::optional<Link>* const link : {&parent_, &trial_}) {
     if (*link && (*link)->address.incarnation == from.incarnation)
       return update(stock, **link, serve, now);
   }
-  const auto asked = open_asks_.find(serve.serial);
-  if (asked == open_asks_.end() || !is_searching(now)) {
+  if (asked == open_asks_.end() || !is_searching(stock, now)) {
     stock.post(from, Kind::leave, 0);
     return;
   }
@@ -60,7 +66,7 @@ void Follower::handle_referral(Stock& stock, const Address& from, const Message&
   const bool is_sent_away = parent_ && parent_->address.incarnation == from.incarnation;
   if (is_sent_away && referral.header.is_passed != 0) is_passed_ = true;
   lose(stock, from.incarnation);
-  if (!is_sent_away && (open_asks_.erase(referral.header.serial) == 0 || !is_searching(now)))
+  if (!is_sent_away && (open_asks_.erase(referral.header.serial) == 0 || !is_searching(stock, now)))
     return;
   const Address& to = referral.members.front();
   if (to.incarnation == stock.self) return;
@@ -119,7 +125,7 @@ void Follower::handle_landed(Stock& stock, Instant now) {
   moved_at_ = progressed_at_ = now;
   if (parent_ && read_link() == &*parent_) parent_->heard_at = now;
   wait_factor_ = 1;
-  search_.handle_progress();
+  search_.forget_referrals();
 }
 
 void Follower::handle_failed_read(Stock& stock) {
@@ -133,8 +139,10 @@ bool Follower::is_cut_off(Instant now) const {
 }
 
 // It keeps its parent meanwhile, in case that is only late.
-bool Follower::is_searching(Instant now) const {
-  return is_cut_off(now) || now - moved_at_ >= wait_factor_ * kStall;
+bool Follower::is_searching(const Stock& stock, Instant now) const {
+  if (is_cut_off(now)) return true;
+  const bool is_starved = parent_->latest.have_bytes <= stock.have_bytes;
+  return now - moved_at_ >= (is_starved ? starvation_ : wait_factor_ * kReadStall);
 }
 
 Message& Follower::ask(Stock& stock, const Address& to, Claim claim, bool is_referred) {
@@ -172,11 +180,13 @@ void Follower::advance(Stock& stock, Instant now) {
     heartbeat_at_ = now + kHeartbeat;
     if (parent_) {
       const Claim claim = now < parent_->guest_until ? Claim::guest : Claim::turn;
-      stock.roster.tell(ask(stock, parent_->address, claim, true), parent_->told);
+      Message& heartbeat = ask(stock, parent_->address, claim, true);
+      heartbeat.header.is_heartbeat = 1;
+      stock.roster.tell(heartbeat, parent_->told);
     }
   }
   deadline_ = heartbeat_at_;
-  if (!is_searching(now)) {
+  if (!is_searching(stock, now)) {
     search_.stop();
     open_asks_.clear();
     deadline_ = std::min(deadline_, parent_->heard_at + wait_factor_ * kSourceSilence);
@@ -195,7 +205,9 @@ void Follower::watch_pace(Stock& stock, Instant now) {
     stock.bottleneck = {parent_->address.incarnation, 1};
     above = {stock.upstream[1], 0};
   }
-  if (!pace_.wants_trial(above, now) || is_searching(now)) return;
+  const bool wants_trial = pace_.wants_trial(above, now);
+  if (pace_.is_acquitted() && !pace_.is_lagging()) stock.bottleneck = {};
+  if (!wants_trial || is_searching(stock, now)) return;
   const Address* const member = stock.roster.find(above.source);
   if (member == nullptr || above.source == stock.self || above.source == stock.upstream[0]) return;
   pace_.begin_trial(now);

@@ -20,7 +20,7 @@ struct Source {
 
 class Follower {
  public:
-  Follower(std::vector<Address> seeds, std::uint64_t random, Instant now);
+  Follower(std::vector<Address> seeds, std::uint64_t random, Duration timeout, Instant now);
 
   /// Whether it answers an ask of this follower's, and not one of an earlier fetch's.
   [[nodiscard]] bool has_asked(std::uint64_t serial) const {
@@ -56,7 +56,7 @@ class Follower {
 
   [[nodiscard]] const Link* read_link() const;
   [[nodiscard]] bool is_cut_off(Instant now) const;
-  [[nodiscard]] bool is_searching(Instant now) const;
+  [[nodiscard]] bool is_searching(const Stock& stock, Instant now) const;
   void update(const Stock& stock, Link& link, const Header& serve, Instant now);
   void follow(Stock& stock, Link link, Instant now);
   void lose(const Stock& stock, std::uint64_t incarnation);
@@ -73,6 +73,7 @@ class Follower {
   std::optional<Link> parent_;
   std::optional<Link> trial_;  // It is read from once it has served.
   std::uint64_t era_ = 0;
+  Duration starvation_;
   bool is_passed_ = false;
 
   std::uint64_t first_serial_;

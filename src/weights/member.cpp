@@ -5,7 +5,7 @@ namespace stile::weights {
 Member::Member(Stock stock, Fetching fetching, Instant now)
     : stock_(std::move(stock)),
       state_(State::fetching),
-      follower_(std::in_place, std::move(fetching.seeds), fetching.random, now),
+      follower_(std::in_place, std::move(fetching.seeds), fetching.random, fetching.timeout, now),
       timeout_(fetching.timeout),
       ties_(fetching.ties) {}
 

@@ -64,7 +64,8 @@ struct Header {
   /// The asker has been passed, or in a referral it now is. It then belongs at the end of the line.
   std::uint8_t is_passed = 0;
   std::uint8_t has_other_version = 0;  ///< Of a decline, with `other_version`.
-  std::uint16_t reserved = 0;
+  std::uint8_t is_heartbeat = 0;       ///< Of an ask: the sender is being served already.
+  std::uint8_t reserved = 0;
   std::uint64_t serial = 0;  ///< Of the ask, or of the latest that this answers.
   std::uint64_t version = 0;
   std::uint64_t other_version = 0;

@@ -38,12 +38,18 @@ bool Pace::wants_trial(const Bottleneck& bottleneck, Instant now) {
     suspect_ = bottleneck.source;
     suspected_at_ = now;
     lost_trials_ = 0;
+    acquitted_at_rate_.reset();
   }
+  if (is_acquitted()) suspected_at_ = now;
   constexpr std::uint64_t kNeverMind = 8;
   const std::uint64_t nearer = std::clamp<std::uint64_t>(bottleneck.distance, 1, kNeverMind) - 1;
   const std::uint64_t steps = nearer + std::min<std::uint64_t>(lost_trials_, 3);
   return suspect_ != 0 && nearer + 1 < kNeverMind &&
          now - suspected_at_ >= kPeriod * (std::int64_t{1} << (2 * steps));
+}
+
+bool Pace::is_acquitted() const {
+  return acquitted_at_rate_ && kMuchFaster * bytes_per_second_ > *acquitted_at_rate_;
 }
 
 void Pace::begin_trial(Instant now) {
@@ -65,8 +71,10 @@ std::optional<bool> Pace::judge_trial(std::uint64_t have_bytes, Instant now) {
   if (!first_landing_) return has_trial_lapsed(now) ? std::optional(false) : std::nullopt;
   const Duration time = now - first_landing_->at;
   if (time < kTrial) return std::nullopt;
-  const bool won =
-      rate_of(have_bytes - first_landing_->have_bytes, time) > kMuchFaster * bytes_per_second_;
+  const double rate = rate_of(have_bytes - first_landing_->have_bytes, time);
+  // This member's own link has carried more, so it is the source's that is full.
+  if (kMuchFaster * rate < bytes_per_second_) acquitted_at_rate_ = bytes_per_second_;
+  const bool won = rate > kMuchFaster * bytes_per_second_;
   if (won) is_lagging_ = false;
   return won;
 }

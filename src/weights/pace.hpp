@@ -22,6 +22,9 @@ class Pace {
 
   /// Whether it is time to try the member above `bottleneck`.
   [[nodiscard]] bool wants_trial(const Bottleneck& bottleneck, Instant now);
+  /// A trial has shown that the suspect's source has nothing to spare, and the line is still as
+  /// fast.
+  [[nodiscard]] bool is_acquitted() const;
   void begin_trial(Instant now);
   [[nodiscard]] bool has_trial_lapsed(Instant now) const;
   /// Whether the trial has won, once it is over.
@@ -41,6 +44,7 @@ class Pace {
   std::uint64_t suspect_ = 0;
   Instant suspected_at_{};
   std::uint64_t lost_trials_ = 0;
+  std::optional<double> acquitted_at_rate_;
   Instant trial_began_at_{};
   std::optional<std::uint64_t> bytes_before_trial_;
   std::optional<Mark> first_landing_;

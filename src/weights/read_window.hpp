@@ -15,7 +15,7 @@ namespace stile::weights {
 /// The window holds two round trips and kQueueTime of work, in eight reads.
 class ReadWindow {
  public:
-  static constexpr std::uint64_t kLeastBytes = 128 << 10;
+  static constexpr std::uint64_t kLeastBytes = 512 << 10;
   static constexpr std::uint64_t kMostBytes = 64 << 20;
   static constexpr Duration kQueueTime = 10ms;
 

@@ -20,8 +20,9 @@ void Relay::handle_ask(Stock& stock, const Address& from, const Header& ask, Ins
     return;
   }
   Client& client = followers_[from.incarnation];
-  client = {from, ask.serial, ask.have_bytes, now, client.told};
-  serve(stock, client);
+  client = {from, ask.serial, ask.have_bytes, now, client.served_at, client.told};
+  // A follower that hears of progress needs no other sign of life.
+  if (ask.is_heartbeat == 0 || now - client.served_at >= kHeartbeat / 2) serve(stock, client, now);
 }
 
 // A member that has no more than the asker may be behind it in the line.
@@ -58,7 +59,7 @@ void Relay::announce(Stock& stock, Instant now) {
   for (auto next = followers_.begin(); next != followers_.end();) {
     auto& [incarnation, client] = *next++;
     if (now - client.heard_at < kFollowerForgotten) {
-      serve(stock, client);
+      serve(stock, client, now);
     } else {
       handle_leave(std::uint64_t{incarnation});
     }
@@ -72,7 +73,8 @@ void Relay::dismiss(Stock& stock) {
   heir_ = 0;
 }
 
-void Relay::serve(Stock& stock, Client& client) {
+void Relay::serve(Stock& stock, Client& client, Instant now) {
+  client.served_at = now;
   stock.roster.tell(stock.post(client.address, Kind::serve, client.serial), client.told);
 }
 

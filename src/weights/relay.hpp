@@ -27,12 +27,13 @@ class Relay {
     std::uint64_t serial = 0;
     std::uint64_t have_bytes = 0;
     Instant heard_at{};
+    Instant served_at{};
     std::size_t told = 0;  ///< Of the roster.
   };
 
   [[nodiscard]] bool is_of_use(const Stock& stock, std::uint64_t asker, const Header& ask) const;
   [[nodiscard]] bool take_place(Stock& stock, const Address& from, const Header& ask, Instant now);
-  static void serve(Stock& stock, Client& client);
+  static void serve(Stock& stock, Client& client, Instant now);
 
   std::map<std::uint64_t, Client> followers_;
   std::uint64_t heir_ = 0;  // One of them, or zero.

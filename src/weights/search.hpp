@@ -35,7 +35,7 @@ class Search {
   /// The next search begins at once, from the nearest member upstream.
   void stop();
   void hold_until(Instant time) { next_at_ = std::max(next_at_, time); }
-  void handle_progress() { referred_at_.clear(); }
+  void forget_referrals() { referred_at_.clear(); }
 
  private:
   void begin_round(const Stock& stock, bool is_cut_off);

@@ -16,9 +16,11 @@ inline constexpr Duration kHeartbeat = 100ms;
 inline constexpr Duration kHeirSilence = 250ms;
 inline constexpr Duration kSourceSilence = 400ms;
 inline constexpr Duration kFollowerForgotten = 2s;
-/// A break stalls the whole line behind it, and only the member at the break should act. The others
-/// look around after so long, in case they follow each other in a ring.
-inline constexpr Duration kStall = 1500ms;
+/// A source that has more, and answers, has so long to give some.
+inline constexpr Duration kReadStall = 1500ms;
+/// A break starves the whole line behind it, and only the member at the break should act. The
+/// others look around after so long, in case they follow each other in a ring.
+inline constexpr Duration kStarvation = 5s;
 /// If a referral has brought nothing for so long, its sender is asked to serve a guest.
 inline constexpr Duration kReferralWait = 1s;
 inline constexpr Duration kGuestStay = 2s;
