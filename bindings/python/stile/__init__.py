@@ -61,6 +61,7 @@ from ._snapshot import (
 )
 from ._transfer import Transfer, TransferState, TransferStats
 from ._values import Address, RegionHandle, RemoteAddress, Rights
+from ._weights import Fetch, FetchProgress, Offer
 
 __version__: str = _core.VERSION
 
@@ -71,6 +72,7 @@ __all__ = [
     "Notification", "Notifications",
     "Transfer", "TransferState", "TransferStats", "PagePool", "Pages",
     "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
+    "Offer", "Fetch", "FetchProgress",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",
