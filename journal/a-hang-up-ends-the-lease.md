@@ -23,3 +23,16 @@ Work stood still in a silent fabric for 1,132 to 1,381 ms in those, and for 1,46
 So the rule was removed. That was a wrong guess: the standstill stayed, and traces put it down to [work that waited for dead fabric lanes](bugs/work-waits-for-dead-fabric-lanes.md).
 
 With that fixed, the saturated history ran with and without the rule, side by side on a busy machine, for two seeds. The longest standstill in a silent fabric was 443 and 551 ms with it, and 558 and 699 ms without. So it is back.
+
+## Dials that were given up
+
+The simulator then failed seed 38144. On a link of 2 Mbit/s, dials arrive long after their origin has dropped them. Each said hello and closed, and cut the lease again before any proof of life could cross the queue.
+
+| In 20,000 seeds of *crawl* | Seeds in which a write expired | Seed 38144 |
+|---|---|---|
+| No rule (a third of 60,000) | 2,300 | passes |
+| Every hang-up counts (likewise) | 11,100 | fails |
+| Proof need only be later than the first hang-up | 11,000 | fails |
+| Only a connection that has brought a frame counts: chosen | 4,000 | passes |
+
+So a sender that dies with one used connection, and that one held up, keeps its whole lease. The tests' connection now brings a probe before it closes.

@@ -100,7 +100,8 @@ void Target::abandon() noexcept {
 
 void Target::handle_closed(TargetChannel& channel, Instant now) noexcept {
   const bool used_regions = channel.uses_regions();
-  if (channel.is_open()) {
+  // Behind a deep queue, a living origin's abandoned dials keep arriving and closing.
+  if (channel.is_open() && channel.read_bytes > 0) {
     lease_.read(host_.clock);
     lease_.handle_hang_up();
   }

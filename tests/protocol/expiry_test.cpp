@@ -110,13 +110,28 @@ class HangUp : public Expiry {
     const Duration deadline = grantor_.grant(now);
     survivor_ = &connect_until(0, deadline);
     write_ = forge::bundle(1_s, {forge::put(slot(0), 'a'), forge::add()}, {.deadline = deadline});
-    kill(connect_until(1, deadline));
+    kill(use_until(1, deadline));
+  }
+
+  TargetEnd& use_until(unsigned lane, Duration deadline) {
+    TargetEnd& end = connect_until(lane, deadline);
+    tell(end, forge::frame(wire::FrameType::probe, bytes_of(wire::Probe{1_s, deadline})));
+    return end;
   }
 
   LeaseGrantor grantor_;
   TargetEnd* survivor_;
   Buffer write_;
 };
+
+TEST_F(Expiry, IsNotHastenedByTheEndOfAConnectionThatBroughtNothing) {
+  const Duration deadline = in(1s);
+  TargetEnd& survivor = connect_until(0, deadline);
+  kill(connect_until(1, deadline));
+  now += 900ms;
+  tell(survivor, forge::bundle(1_s, {forge::put(slot(0), 'a')}, {.deadline = deadline}));
+  EXPECT_TRUE(holds(0, 'a'));
+}
 
 TEST_F(HangUp, HoldsUpNoWorkOfAFailover) {
   now += 199ms;
@@ -138,7 +153,7 @@ TEST_F(HangUp, SoonEndsTheLeaseUntilTheOriginShowsThatItHasLivedSince) {
 }
 
 TEST_F(HangUp, OfAnotherConnectionDoesNotReviveIt) {
-  TargetEnd& third = connect_until(2, in(1s));
+  TargetEnd& third = use_until(2, in(1s));
   now += 200ms;
   kill(third);
   tell(*survivor_, write_);
