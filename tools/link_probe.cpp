@@ -75,7 +75,7 @@ class Probe {
       while (Clock::now() < start + kSpan) {
         // No more than has arrived lately, so that a slow link is soon through with it.
         const std::size_t window = std::clamp(done_ - first_, kLeastSteps, kMostSteps);
-        while (issued_ - done_ < window) {
+        while (issued_ - done_ < window && Clock::now() < start + kSpan) {
           if (!issue(way, kStepBytes)) return false;
         }
         if (!collect(kSpan)) return false;

@@ -78,6 +78,12 @@ def test_sound_links_pass_and_their_own_rate_is_measured(ping: list[str]) -> Non
     assert run([*ping, "--min-rate", "400"])[:2] == (1, ["faulty"] * 3)
 
 
+def test_it_ends_on_links_that_are_faster_than_its_window() -> None:
+    with stile.Node(stile.Config(lanes=[stile.Lane("127.0.0.1:0")])) as peer:
+        text = run([COMMAND, "ping", "--bandwidth", peer.address.lanes[0]])[2]
+    assert re.search(r"out [\d.]+ MB/s.* in [\d.]+ MB/s", text)
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_it_finds_the_faulty_link(ping: list[str], fault: str) -> None:
     if not ping:

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "lanes/ports/pairing.hpp"
+#include "node/compact_vector.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::node {
@@ -55,7 +56,7 @@ class Partners {
   [[nodiscard]] std::uint64_t uncounted_bytes(const protocol::Origin& origin,
                                               std::size_t lane) const;
 
-  std::vector<Lane> lanes_;
+  CompactVector<Lane> lanes_;
   std::unique_ptr<std::array<Counted, kMaxLanes + 1>> counted_;  // By either number. Usually null.
 };
 

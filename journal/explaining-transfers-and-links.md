@@ -1,0 +1,23 @@
+# Explaining a transfer, and checking a link
+
+**Problem.** An independent model could not trace one transfer, and `stile ping` passed a link at a tenth of its rate and one with 2% loss.
+
+## A transfer's bytes by lane
+
+| Option | |
+|---|---|
+| Count for each operation | Exact, but the protocol would carry a transfer's identity through every bundle. Not built |
+| Read the endpoint's totals under its lock, at the start and the end | A caller must not wait for that lock. Not built |
+| **The endpoint copies its totals to atomics ahead of each completion** | Exact for a transfer that runs alone. Overlapping ones count each other's |
+
+Its pointer took an endpoint from 2,560 bytes to 2,624, until `Partners` gave eight back. The slowest are kept for each minute, so that one bad minute cannot hide later ones for ever, and a quick transfer takes no lock.
+
+COST
+
+## A link
+
+The probe uses gets of the directory and calls, so it works against 0.3.0 and needs no memory at the peer. A scratch region would measure faster links, at the price of both.
+
+Loss is not counted under the flood, which overflows any queue, but in a trickle before it. Outward it is TCP's retransmissions less duplicates. Inward only the peer has that count, so it is the number of gaps that TCP saw. A switch's small MTU is sought with single packets of growing size.
+
+**What failed.** The flood's first loop refilled a window that an endpoint's limit on calls never let fill, and so never ended on a link of 2 Gbit/s. The tests' links of 400 Mbit/s had missed that, so one now runs on loopback.
