@@ -12,7 +12,13 @@
 
 Its pointer took an endpoint from 2,560 bytes to 2,624, until `Partners` gave eight back. The slowest are kept for each minute, so that one bad minute cannot hide later ones for ever, and a quick transfer takes no lock.
 
-COST
+**Cost.** The main job gains one load in each issuing call, and one branch for each batch of completions. A transfer reads the clock twice more. Old and new were timed in turn, four times each, with a key, but on three cores that were also compiling, so this bounds little. In a profile of all three jobs, no new function had over 0.2% of the samples.
+
+| CPU at both ends, µs | Before | After |
+|---|---|---|
+| The main job | 921 to 1,184 | 1,026 to 1,519 |
+| A transfer of 2 MiB | 552 to 1,238 | 1,211 to 1,654 |
+| One of 64 bytes, 256 in flight | 1.6 to 2.9 | 2.9 to 6.2 |
 
 ## A link
 

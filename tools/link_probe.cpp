@@ -62,7 +62,7 @@ class Probe {
     return true;
   }
 
-  /// The best of several spans, since a busy machine only ever makes one worse. The first is left
+  /// The best of several spans, since a busy machine mostly makes one worse. The first is left
   /// out, as it has TCP's start and a shaper's burst.
   [[nodiscard]] bool measure_rate(Way way, double& bytes_per_second) {
     constexpr std::size_t kStepBytes = 64 << 10;

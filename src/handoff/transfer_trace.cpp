@@ -3,29 +3,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
+#include <nlohmann/json.hpp>
 
 namespace stile::handoff {
 namespace {
 
-/// With no overlong form, surrogate, or code point past the last.
-bool is_utf8(std::string_view text) {
-  constexpr std::array<char32_t, 5> kLeastOfLength = {0, 0, 0x80, 0x800, 0x10000};
-  for (std::size_t at = 0; at < text.size();) {
-    const auto lead = static_cast<unsigned char>(text[at++]);
-    const auto length = static_cast<unsigned>(std::countl_one(lead));
-    if (length == 0) continue;
-    if (length == 1 || length > 4 || text.size() - at < length - 1) return false;
-    char32_t point = lead & (0x7fU >> length);
-    for (unsigned more = 1; more < length; ++more) {
-      const auto next = static_cast<unsigned char>(text[at++]);
-      if (std::countl_one(next) != 1) return false;
-      point = point << 6U | (next & 0x3fU);
-    }
-    if (point < kLeastOfLength[length] || point > 0x10ffff || (point >= 0xd800 && point < 0xe000))
-      return false;
-  }
-  return true;
+bool is_utf8(std::string_view text) try {
+  const auto is_ascii = [](unsigned char each) { return each < 0x80; };
+  return std::ranges::all_of(text, is_ascii) || !nlohmann::json(text).dump().empty();
+} catch (const nlohmann::json::type_error&) {
+  return false;
 }
 
 /// A lane's count starts again if the peer's address changes.

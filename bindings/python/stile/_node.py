@@ -140,7 +140,8 @@ class Node(Parent):
         `label` is up to 128 bytes of UTF-8, such as a request's id, for `stile transfers`.
         """
         to = to_address(peer)
-        return _transfer.start(self, to, pages, notify, deadline, after, priority, label, pull=False)
+        how = notify, deadline, after, priority, label
+        return _transfer.start(self, to, pages, *how, pull=False)
 
     def pull(
         self,

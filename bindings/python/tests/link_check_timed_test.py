@@ -65,7 +65,8 @@ def ping(isolated: bool, tmp_path: Path) -> Iterator[list[str]]:
 def run(command: list[str]) -> tuple[int, list[str], str]:
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     print(done.stdout, done.stderr)
-    return done.returncode, re.findall(r"(?m)^lane \d +\S+ +fabric +(\w+)", done.stdout), done.stdout
+    verdicts = re.findall(r"(?m)^lane \d +\S+ +fabric +(\w+)", done.stdout)
+    return done.returncode, verdicts, done.stdout
 
 
 def test_sound_links_pass_and_their_own_rate_is_measured(ping: list[str]) -> None:
