@@ -10,7 +10,7 @@
 | Read the endpoint's totals under its lock, at the start and the end | A caller must not wait for that lock. Not built |
 | **The endpoint copies its totals to atomics ahead of each completion** | Exact for a transfer that runs alone. Overlapping ones count each other's |
 
-Its pointer took an endpoint from 2,560 bytes to 2,624, until `Partners` gave eight back. The slowest are kept for each minute, so that one bad minute cannot hide later ones for ever, and a quick transfer takes no lock.
+The first reading was at first taken after the endpoint had accepted the work, and on a busy machine missed a whole transfer. Its pointer took an endpoint from 2,560 bytes to 2,624, until `Partners` gave eight back. The slowest are kept for each minute, so that one bad minute cannot hide later ones for ever, and a quick transfer takes no lock.
 
 **Cost.** The main job gains one load in each issuing call, and one branch for each batch of completions. A transfer reads the clock twice more. Old and new were timed in turn, four times each, with a key, but on three cores that were also compiling, so this bounds little. In a profile of all three jobs, no new function had over 0.2% of the samples.
 

@@ -189,12 +189,12 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   const std::size_t before = issued_.size();
   try {
     issued_.push_back(issued);
+    if (Job* const job = issued.job) job->state.trace.note_issuing(meter_, job->state.load());
     const Status accepted = call(Tag{reinterpret_cast<std::uintptr_t>(this)});
     if (accepted && issued.job != nullptr) {
       ++issued.job->in_flight;
       issued.job->process = process_;
-      issued.job->state.trace.note_issued(meter_, issued_.back().batch.bytes,
-                                          issued.job->state.load());
+      issued.job->state.trace.note_issued(meter_, issued_.back().batch.bytes);
     }
     if (accepted) return true;
     issued_.pop_back();

@@ -48,7 +48,6 @@ void TransferTrace::begin(node::TransferHistory& history, Instant now) {
 
 void TransferTrace::start_meter(const node::LaneMeter& meter, TransferState state) noexcept {
   leave(state);
-  meter_ = &meter;
   figures_.sent = meter.read();
 }
 
@@ -86,7 +85,10 @@ void TransferTrace::charge(node::TransferFigures& figures, TransferState state) 
 
 void TransferTrace::read_meter(node::TransferFigures& figures,
                                std::uint64_t fed_bytes) const noexcept {
-  if (meter_ == nullptr) return;
+  if (meter_ == nullptr) {
+    figures.sent = {};
+    return;
+  }
   const node::LaneMeter::Reading now = meter_->read();
   node::LaneMeter::Reading& sent = figures.sent;
   sent.lanes = now.lanes;

@@ -16,11 +16,14 @@ class TransferTrace {
   void describe(const Address& peer, bool is_push, std::uint64_t size_bytes,
                 std::string_view label);
   void begin(node::TransferHistory& history, Instant now);
-  /// The endpoint, whose `meter` must last until end(), has accepted a part of it.
-  void note_issued(const node::LaneMeter& meter, std::uint64_t bytes,
-                   TransferState state) noexcept {
-    issued_bytes_ += bytes;
+  /// Ahead of each call to the endpoint, since the work may be done before that returns.
+  void note_issuing(const node::LaneMeter& meter, TransferState state) noexcept {
     if (meter_ == nullptr) start_meter(meter, state);
+  }
+  /// The endpoint, whose `meter` must last until end(), has accepted that call.
+  void note_issued(const node::LaneMeter& meter, std::uint64_t bytes) noexcept {
+    meter_ = &meter;
+    issued_bytes_ += bytes;
   }
   void leave(TransferState state) noexcept;
   /// Of what was issued, all but `fed_bytes` was issued again.

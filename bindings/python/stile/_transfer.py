@@ -203,7 +203,7 @@ def start(
     """If this raises, it has started nothing, unless the exception is a signal handler's."""
     if notify is not None and type(notify) is not bytes:
         notify = bytes(memoryview(borrow_from_host(notify)))  # type: ignore[arg-type]
-    how = pull, notify, float(deadline)
+    deadline = float(deadline)
     rank = _priority.to_number(priority)
     if type(label) is not str or label:
         encodable(label)
@@ -230,8 +230,8 @@ def start(
             for array, device in arrays.values():
                 check_outside_capture(array, device)
         work.held.append(after)
-        when = _cuda.handle_of(after), is_own, rank, label
-        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how, *when)
+        how = pull, notify, deadline, _cuda.handle_of(after), is_own, rank, label
+        node._transfers.start(node._core, work.core, peer.text, pairs, work.held, *how)
     except BaseException:
         memory = None
         if work.core.wait(0):

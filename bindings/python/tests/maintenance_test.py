@@ -182,7 +182,8 @@ def test_a_drain_that_runs_out_of_time_says_for_what_it_waits(pair: Any) -> None
 
 
 def test_labels_stay_text_and_do_nothing_to_a_terminal(pair: Any, tmp_path: Path) -> None:
-    labels = ["007", "null", '"},{\\', "\x1b[2J\r\n\x00\x7f\x9b\u202e", "é😀" * 21, "{}%s", "x" * 128]
+    labels = ["007", "null", '"},{\\', "\x1b[2J\r\n\x00\x7f\x9b\u202e", "é😀" * 21, "{}%s"]
+    labels.append("x" * 128)
     pages = [(bytes(MIB), pair.at(0))]
     for label in labels:
         began = time.monotonic()
