@@ -11,7 +11,7 @@ target_link_libraries(fuzz_entry PUBLIC stile_protocol stile_lanes)
 
 add_custom_target(fuzzers)
 foreach(name address config frames handle handshake inbox key_file nixl origin signet target
-    record_reader)
+    record_reader weights)
   add_executable(fuzz_${name} ${name}.cpp)
   set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(fuzz_${name} PRIVATE fuzz_entry)
@@ -23,3 +23,4 @@ foreach(name address config frames handle handshake inbox key_file nixl origin s
 endforeach()
 target_link_libraries(fuzz_inbox PRIVATE stile_handoff)
 target_link_libraries(fuzz_nixl PRIVATE stile_nixl)
+target_link_libraries(fuzz_weights PRIVATE stile_weights)

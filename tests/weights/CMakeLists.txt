@@ -1,0 +1,1 @@
+stile_test(weights stile_weights)

@@ -1,0 +1,155 @@
+// How a fleet arranges and repairs itself, on a virtual clock. Times are in those of one receiver.
+#include "fleet.hpp"
+
+namespace stile::weights {
+namespace {
+
+class AFleet : public testing::TestWithParam<int>, public Fleet {
+ protected:
+  AFleet() : Fleet(GetParam()) { offer(); }
+
+  [[nodiscard]] std::set<std::size_t> some_receivers(std::size_t count) {
+    std::set<std::size_t> chosen;
+    while (chosen.size() < count) chosen.insert(1 + random() % (hosts.size() - 1));
+    return chosen;
+  }
+  void run_for_up_to(Duration time) { run_for(Duration(random() % time.count())); }
+};
+INSTANTIATE_TEST_SUITE_P(, AFleet, testing::Range(1, 4));
+
+TEST_P(AFleet, OfSixtyFourTakesAboutAsLongAsOneAndSparesItsSeed) {
+  fetch(64);
+  EXPECT_LT(finish(), 1.15);
+  EXPECT_LT(hosts[0].sent_bytes, kBytes + kBytes / 20);
+}
+
+TEST_P(AFleet, LosesLittleWhenATenthAreKilledOneByOne) {
+  fetch(64);
+  for (const std::size_t victim : some_receivers(6)) {
+    run_for_up_to(kAlone / 4);
+    hosts[victim].member.reset();
+  }
+  EXPECT_LT(finish(), 1.6);
+}
+
+TEST_P(AFleet, ClosesTheGapThatAWholeMachineLeaves) {
+  fetch(64);
+  run_for_up_to(kAlone);
+  for (std::size_t victim = 20; victim < 36; ++victim) hosts[victim].member.reset();
+  EXPECT_LT(finish(), 1.4);
+}
+
+TEST_P(AFleet, FormsThoughSomeDieAsTheyJoin) {
+  fetch(64);
+  run_for(2 * kTick);
+  for (const std::size_t victim : some_receivers(16)) hosts[victim].member.reset();
+  EXPECT_LT(finish(), 1.4);
+}
+
+TEST_P(AFleet, GoesRoundPausedRelaysWhichThenCatchUp) {
+  fetch(32);
+  const std::set<std::size_t> paused = some_receivers(3);
+  for (const std::size_t victim : paused) {
+    run_for_up_to(kAlone / 4);
+    hosts[victim].paused_until = now + 3s;
+  }
+  EXPECT_LT(finish(paused), 1.4);
+}
+
+TEST_P(AFleet, KeepsItsLineThroughAPauseOfItsSeed) {
+  fetch(32);
+  run_for_up_to(kAlone / 2);
+  hosts[0].paused_until = now + kAlone;
+  EXPECT_LT(finish(), 2.25);
+}
+
+TEST_P(AFleet, PassesRelaysWhoseLinksAreSlowInEitherDirection) {
+  fetch(32);
+  // The first is the head of the line, where nothing shows what the rate could be.
+  hosts[1].in_rate = hosts[1].out_rate = hosts[10].in_rate = hosts[20].out_rate = kRate / 10;
+  EXPECT_LT(finish({1, 10, 20}), 1.6);
+}
+
+TEST_P(AFleet, PassesTwoSlowRelaysInARow) {
+  fetch(32);
+  for (const std::size_t slow : {10, 11}) hosts[slow].in_rate = hosts[slow].out_rate = kRate / 10;
+  EXPECT_LT(finish({10, 11}), 1.6);
+}
+
+TEST_P(AFleet, IsNotHeldBackByLatecomers) {
+  fetch(16);
+  run_for(kAlone / 2);
+  std::set<std::size_t> late;
+  while (late.size() < 16) late.insert(fetch(1));
+  EXPECT_LT(finish(late), 1.15);
+  EXPECT_LT(finish(), 1.65);
+}
+
+TEST_P(AFleet, OutlivesItsSeedAndAllButItsFirstAndLastMembers) {
+  fetch(64);
+  hosts[64].paused_until = now + kAlone / 2;
+  run_for(kAlone / 2);
+  while (have(1) < kBytes) run_for(kTick);
+  ASSERT_LT(have(64), kBytes);
+  for (std::size_t victim = 0; victim < 64; ++victim)
+    if (victim != 1) hosts[victim].member.reset();
+  EXPECT_LT(finish(), 2.2);
+}
+
+TEST_P(AFleet, AdmitsALatecomerByAnyMemberOnceItsSeedIsDead) {
+  fetch(8);
+  ASSERT_LT(finish(), 1.15);
+  hosts[0].member.reset();
+  fetch(8, {0, 5});
+  EXPECT_LT(finish(), 2.3);
+}
+
+TEST_P(AFleet, FeedsAMemberThatCanReachOnlyTheSeed) {
+  const std::size_t loner = fetch(8);
+  for (std::size_t other = 1; other < loner; ++other) cuts.emplace(other, loner);
+  EXPECT_LT(finish(), 2.5);
+}
+
+TEST_P(AFleet, FormsALineBehindEachOfTwoOffersAndNeverMixesThem) {
+  const std::size_t second = offer(2);
+  fetch(32, {0, second});
+  EXPECT_LT(finish(), 1.2);
+  EXPECT_GE(hosts[0].sent_bytes, kBytes);
+  EXPECT_GE(hosts[second].sent_bytes, kBytes);
+}
+
+TEST_P(AFleet, GivesUpInTimeIfItsSeedTakesTheRestWithIt) {
+  fetch(8);
+  run_for(kAlone / 2);
+  hosts[0].member.reset();
+  run_for(29s);
+  for (std::size_t n = 1; n <= 8; ++n) EXPECT_EQ(hosts[n].member->state(), Member::State::fetching);
+  run_for(2s);
+  for (std::size_t n = 1; n <= 8; ++n) EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
+}
+
+TEST(Fleets, FinishWhateverBefallsThem) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Fleet fleet(seed);
+    fleet.offer();
+    fleet.fetch(12);
+    auto& random = fleet.random;
+    fleet.lost_percent = random() % 30;
+    for (int mishap = 0; mishap < 16; ++mishap) {
+      fleet.run_for(Duration(random() % Duration(1s).count()));
+      const std::size_t victim = 1 + random() % (fleet.hosts.size() - 1);
+      const std::uint64_t kind = random() % 6;
+      if (kind == 0) fleet.hosts[victim].member.reset();
+      if (kind == 1) fleet.hosts[victim - 1].paused_until = fleet.now + 1s * (random() % 8);
+      if (kind == 2) fleet.hosts[victim].in_rate = Fleet::kRate / 3;
+      if (kind == 3) fleet.hosts[victim].out_rate = Fleet::kRate / 3;
+      if (kind == 4) fleet.cuts.emplace(victim, 1 + random() % (fleet.hosts.size() - 1));
+      if (kind == 5) fleet.fetch(2);
+    }
+    EXPECT_LT(fleet.finish(), 10);
+  }
+}
+
+}  // namespace
+}  // namespace stile::weights

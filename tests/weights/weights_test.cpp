@@ -1,0 +1,222 @@
+// Offers and fetches between real nodes.
+#include "stile/weights.hpp"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "stile/node.hpp"
+#include "support/blocks.hpp"
+#include "support/checks.hpp"
+#include "support/result_matchers.hpp"
+
+namespace stile::test {
+namespace {
+
+using Sizes = std::map<std::string, std::size_t>;
+using Model = std::map<std::string, std::vector<std::byte>>;
+
+const Sizes kSizes{{"bias", 3}, {"embedding", 8 * kMiB + 1}, {"empty", 0}, {"head", 70'000}};
+
+/// Seed 0 gives zeros.
+Model model(std::uint64_t seed, const Sizes& sizes = kSizes) {
+  Model tensors;
+  for (const auto& [name, size] : sizes)
+    tensors[name] = seed == 0 ? std::vector<std::byte>(size) : pattern(size, seed + 64 * tensors.size());
+  return tensors;
+}
+
+template <typename Tensor>
+std::vector<Tensor> views(Model& tensors) {
+  std::vector<Tensor> result;
+  for (auto& [name, bytes] : tensors) result.push_back({name, bytes});
+  return result;
+}
+
+struct Rank {
+  explicit Rank(std::uint64_t seed = 0, const Sizes& sizes = kSizes, const Config& config = {})
+      : tensors(model(seed, sizes)), node(must(Node::start(config))) {}
+
+  Offer offer(std::uint64_t version = 1) {
+    return must(weights.offer("policy", views<OfferedTensor>(tensors), version));
+  }
+  Fetch fetch(const std::vector<Address>& seeds, std::uint64_t version = 1,
+              std::chrono::nanoseconds timeout = kPatience) {
+    return must(weights.fetch("policy", seeds, views<FetchedTensor>(tensors), version, {timeout}));
+  }
+  Fetch fetch(const Rank& seed, std::uint64_t version = 1) {
+    return fetch({seed.node.address()}, version);
+  }
+
+  /// Starts a fetch that stops part of the way, until the seed's faults are cleared.
+  Fetch fetch_a_part(Rank& seed) {
+    must(seed.node.inject(
+        {.action = FaultAction::stall, .direction = FaultDirection::sent, .after_bytes = 1 * kMiB}));
+    const Fetch part = fetch(seed);
+    await("some has landed", [&] { return part.landed_bytes() > 0; });
+    must(seed.node.inject({.action = FaultAction::stall}));
+    return part;
+  }
+
+  Model tensors;
+  Node node;
+  Weights weights = must(Weights::open(node));
+};
+
+class AFetch : public testing::Test {
+ protected:
+  Rank seed{1};
+  Rank worker;
+};
+
+TEST_F(AFetch, FillsEveryRankOfAFleetThatBeganBeforeTheOffer) {
+  std::deque<Rank> ranks(6);
+  std::vector<Fetch> fetches;
+  for (Rank& rank : ranks) fetches.push_back(rank.fetch(seed));
+  seed.offer();
+  for (const Fetch& fetch : fetches) {
+    EXPECT_THAT(fetch.wait(), Succeeds());
+    EXPECT_EQ(fetch.landed_bytes(), 8 * kMiB + 70'004);
+    EXPECT_EQ(fetch.total_bytes(), fetch.landed_bytes());
+  }
+  for (const Rank& rank : ranks) EXPECT_TRUE(rank.tensors == seed.tensors);
+}
+
+TEST_F(AFetch, TakesThousandsOfTensorsThroughAShortQueue) {
+  Sizes sizes{{"huge", 16 * kMiB}};
+  for (std::size_t n = 0; n < 3000; ++n) sizes["t" + std::to_string(n)] = n % 500;
+  Rank from(1, sizes);
+  Rank to(0, sizes, {.queue_depth = 16});
+  from.offer();
+  EXPECT_THAT(to.fetch(from).wait(), Succeeds());
+  EXPECT_TRUE(to.tensors == from.tensors);
+}
+
+TEST_F(AFetch, OfNoBytesStillNeedsItsOffer) {
+  Rank from(1, {});
+  Rank to(0, {});
+  EXPECT_THAT(to.fetch({from.node.address()}, 1, 50ms).wait(), FailsWith(Errc::not_found, "policy"));
+  from.offer();
+  EXPECT_THAT(to.fetch(from).wait(), Succeeds());
+}
+
+TEST_F(AFetch, OfUnlikeTensorsNamesTheDifferenceAndWritesNothing) {
+  seed.offer();
+  const auto refusal = [&](const std::string& name, std::optional<std::size_t> size) {
+    Sizes sizes = kSizes;
+    sizes.erase(name);
+    if (size) sizes[name] = *size;
+    Rank unlike(0, sizes);
+    Status outcome = unlike.fetch(seed).wait();
+    EXPECT_TRUE(unlike.tensors == model(0, sizes));
+    return outcome;
+  };
+  EXPECT_THAT(refusal("head", 9), FailsWith(Errc::invalid_argument, "'head' has 70000 bytes, not 9"));
+  EXPECT_THAT(refusal("head", {}), FailsWith(Errc::invalid_argument, "'head', which is missing"));
+  EXPECT_THAT(refusal("extra", 0), FailsWith(Errc::invalid_argument, "no tensor 'extra'"));
+}
+
+TEST_F(AFetch, TakesTiedTensorsOnlyIfTheOffersAreTiedToo) {
+  std::vector<std::byte> shared = pattern(kMiB, 1);
+  std::vector<std::byte> here(kMiB);
+  const std::vector<FetchedTensor> tied{{"a", here}, {"b", here}};
+  Rank untied(0, {{"a", kMiB}, {"b", kMiB}});
+  const std::vector seeds{untied.node.address()};
+  untied.offer(1);
+  EXPECT_THAT(must(worker.weights.fetch("policy", seeds, tied, 1)).wait(),
+              FailsWith(Errc::invalid_argument, "share memory"));
+
+  must(seed.weights.offer("policy", std::vector<OfferedTensor>{{"a", shared}, {"b", shared}}, 2));
+  EXPECT_THAT(untied.fetch(seed, 2).wait(), Succeeds());
+  EXPECT_TRUE(untied.tensors["a"] == shared && untied.tensors["b"] == shared);
+  seed.weights.close();
+  EXPECT_THAT(must(worker.weights.fetch("policy", seeds, tied, 2)).wait(), Succeeds());
+  EXPECT_TRUE(here == shared);
+  worker.weights.close();
+}
+
+TEST_F(AFetch, IsRefusedAtOnceIfItsTensorsMakeNoSense) {
+  const Offer offer = worker.offer();
+  const Bytes bytes = worker.tensors["head"];
+  const auto refusal = [&](const std::vector<FetchedTensor>& into) {
+    return worker.weights.fetch("policy", {&seed.node.address(), 1}, into, 2);
+  };
+  static constexpr std::array<std::byte, 8> kConstant{std::byte{1}};
+  constexpr Errc kInvalid = Errc::invalid_argument;
+  EXPECT_THAT(refusal({{"a", bytes}, {"a", {}}}), FailsWith(kInvalid, "two tensors are named 'a'"));
+  EXPECT_THAT(refusal({{"a", bytes}, {"b", bytes.last(1)}}), FailsWith(kInvalid, "overlap"));
+  EXPECT_THAT(refusal({{"a", {const_cast<std::byte*>(kConstant.data()), kConstant.size()}}}),
+              FailsWith(kInvalid, "tensor 'a'"));
+  EXPECT_THAT(refusal(std::vector<FetchedTensor>(Weights::kMaxTensors + 1)),
+              FailsWith(kInvalid, "up to 262144 tensors"));
+  EXPECT_THAT(Weights::open(worker.node), FailsWith(kInvalid, "already"));
+  EXPECT_FALSE(offer.is_closed());
+}
+
+TEST_F(AFetch, NeverTakesAnotherVersion) {
+  seed.offer(2);
+  EXPECT_THAT(worker.fetch({seed.node.address()}, 1, 200ms).wait(),
+              FailsWith(Errc::not_found, "version 1"));
+  EXPECT_TRUE(worker.tensors == model(0));
+}
+
+class APartialFetch : public testing::Test {
+ protected:
+  // More than the seed's connections could pass before they stall, however many there are.
+  const Sizes sizes{{"a", 31 * kMiB}, {"b", 33 * kMiB}};
+  Rank seed{1, sizes};
+  Rank worker{0, sizes};
+  const Offer offer = seed.offer();
+  const Fetch part = worker.fetch_a_part(seed);
+};
+
+TEST_F(APartialFetch, LandsNothingOnceItIsCancelled) {
+  part.cancel();
+  EXPECT_THAT(part.wait(0s), FailsWith(Errc::cancelled, "cancelled"));
+  for (auto& [name, bytes] : worker.tensors) std::ranges::fill(bytes, std::byte{});
+  seed.node.clear_faults();
+  Rank later(0, sizes);
+  EXPECT_THAT(later.fetch(seed).wait(), Succeeds());
+  for (const auto& [name, bytes] : worker.tensors) EXPECT_TRUE(untouched(bytes));
+}
+
+TEST_F(APartialFetch, ServesWhatItHasButNothingOfItsNextVersion) {
+  Rank follower(0, sizes);
+  const Fetch behind = follower.fetch(worker);
+  await("the relay has served some", [&] { return behind.landed_bytes() > 0; });
+  EXPECT_EQ(behind.source(), worker.node.address());
+
+  Rank next(2, sizes);
+  next.offer(2);
+  EXPECT_THAT(worker.fetch(next, 2).wait(), Succeeds());
+  EXPECT_THAT(part.wait(0s), FailsWith(Errc::cancelled, "gave way to version 2"));
+  EXPECT_TRUE(worker.tensors == next.tensors);
+
+  seed.node.clear_faults();  // The follower knows of it only from the relay.
+  EXPECT_THAT(behind.wait(), Succeeds());
+  EXPECT_TRUE(follower.tensors == seed.tensors);
+}
+
+TEST_F(APartialFetch, BeginsAgainIfOtherBytesAreOfferedAsItsVersion) {
+  EXPECT_THAT(offer.close(), Succeeds());
+  for (auto& [name, bytes] : seed.tensors) fill_pattern(bytes, 99);
+  seed.offer();
+  seed.node.clear_faults();
+  EXPECT_THAT(part.wait(), Succeeds());
+  EXPECT_TRUE(worker.tensors == seed.tensors);
+}
+
+TEST_F(APartialFetch, GivesWayToAnotherNameThatWritesItsMemory) {
+  const std::vector<FetchedTensor> into{{"x", Bytes(worker.tensors["b"]).last(1)}};
+  const Fetch other = must(worker.weights.fetch("other", {&seed.node.address(), 1}, into, 1));
+  EXPECT_THAT(part.wait(0s), FailsWith(Errc::cancelled, "'other'"));
+  EXPECT_TRUE(part.is_closed());
+  worker.weights.close();
+  EXPECT_THAT(other.wait(0s), FailsWith(Errc::cancelled, ""));
+  EXPECT_THAT(worker.weights.offer("other", {}, 1), FailsWith(Errc::closed, "closed"));
+}
+
+}  // namespace
+}  // namespace stile::test
