@@ -1,0 +1,1 @@
+"""A recorded history of offers and fetches."""
