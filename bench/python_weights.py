@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--receivers", type=int, nargs="+", default=[1, 64], help="up to 250")
     parser.add_argument("--via", nargs="+", default=["fetch"], choices=["fetch", "direct"])
-    parser.add_argument("--mib", type=int, default=64)
+    parser.add_argument("--mib", type=int, default=128)
     parser.add_argument("--tensors", type=int, default=300)
     parser.add_argument("--mbit", type=float, default=20, help="of a node's lanes together")
     parser.add_argument("--lanes", type=int, default=1)

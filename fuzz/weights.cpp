@@ -54,10 +54,9 @@ void check_parsers(Bytes bytes) {
 void run(Input input) {
   check_parsers(input.rest());
   Instant now{1h};
-  Member member({.self = kSelf,
-                 .name = std::string(Weights::kMaxNameBytes, 'n'),
-                 .total_bytes = kTotalBytes},
-                {.seeds = {address_of(2)}, .timeout = 30s}, now);
+  Member member(
+      {.self = kSelf, .name = std::string(Weights::kMaxNameBytes, 'n'), .total_bytes = kTotalBytes},
+      {.seeds = {address_of(2)}, .timeout = 30s}, now);
   std::uint64_t serial = 0;
   std::uint64_t offer = 0;
   std::optional<std::uint64_t> era;

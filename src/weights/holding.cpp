@@ -36,9 +36,9 @@ void Holding::join(OfferId offer, Instant now) {
               .offer = offer,
               .have_bytes = request_.seeds.empty() ? layout.total_bytes() : 0};
   if (request_.seeds.empty()) {
-    member_.emplace(std::move(stock));
+    member_ = Member(std::move(stock));
   } else {
-    member_.emplace(
+    member_ = Member(
         std::move(stock),
         Member::Fetching{request_.seeds, request_.timeout, layout.ties(), random_word()}, now);
   }

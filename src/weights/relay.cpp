@@ -1,12 +1,17 @@
 #include "weights/relay.hpp"
 
+#include <algorithm>
+
 #include "weights/tuning.hpp"
 
 namespace stile::weights {
 
 void Relay::handle_ask(Stock& stock, const Address& from, const Header& ask, Instant now) {
   if (!is_of_use(stock, from.incarnation, ask)) {
-    stock.post(from, Kind::decline, ask.serial);
+    // Those who are cut off pool what they know, since any of them may have heard of a holder.
+    if (ask.have_bytes > 0) stock.roster.add(from);
+    std::size_t told = ask.serial % std::max<std::size_t>(stock.roster.members().size(), 1);
+    stock.roster.tell(stock.post(from, Kind::decline, ask.serial), told);
     return;
   }
   // Only one that nobody follows yet may be sent to the end, or that could be behind itself.

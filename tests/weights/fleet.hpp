@@ -86,7 +86,7 @@ class Fleet {
   std::mt19937_64 random;
   std::deque<Host> hosts;
   std::set<std::pair<std::size_t, std::size_t>> cuts;  ///< Nothing passes between these.
-  unsigned lost_percent = 0;                           ///< Of messages.
+  std::uint64_t lost_percent = 0;                      ///< Of messages.
 
  private:
   static Address address_of(std::size_t index) {
@@ -171,7 +171,8 @@ class Fleet {
     }
     member.advance(now);
     follow_source();
-    while (const auto range = member.next_read(now)) host.reads.push_back({*range, range->size_bytes});
+    while (const auto range = member.next_read(now))
+      host.reads.push_back({*range, range->size_bytes});
     if (member.state() == Member::State::whole && !host.finished_at) host.finished_at = now;
   }
 };

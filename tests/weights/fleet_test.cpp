@@ -96,6 +96,21 @@ TEST_P(AFleet, OutlivesItsSeedAndAllButItsFirstAndLastMembers) {
   EXPECT_LT(finish(), 2.2);
 }
 
+TEST_P(AFleet, TellsOneThatWasPausedOfAHolderThatItNeverMet) {
+  fetch(2);
+  run_for(kAlone / 4);
+  hosts[2].paused_until = now + 3 * kAlone;
+  run_for(kAlone / 8);
+  const std::size_t holder = fetch(1);
+  run_for(kAlone / 4);
+  hosts[1].paused_until = hosts[2].paused_until;
+  hosts[2].inbox.clear();
+  while (have(holder) < kBytes) run_for(kTick);
+  hosts[0].member.reset();
+  cuts.emplace(1, holder);
+  EXPECT_LT(finish(), 5);
+}
+
 TEST_P(AFleet, AdmitsALatecomerByAnyMemberOnceItsSeedIsDead) {
   fetch(8);
   ASSERT_LT(finish(), 1.15);
@@ -125,7 +140,8 @@ TEST_P(AFleet, GivesUpInTimeIfItsSeedTakesTheRestWithIt) {
   run_for(29s);
   for (std::size_t n = 1; n <= 8; ++n) EXPECT_EQ(hosts[n].member->state(), Member::State::fetching);
   run_for(2s);
-  for (std::size_t n = 1; n <= 8; ++n) EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
+  for (std::size_t n = 1; n <= 8; ++n)
+    EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
 }
 
 TEST(Fleets, FinishWhateverBefallsThem) {

@@ -24,7 +24,8 @@ const Sizes kSizes{{"bias", 3}, {"embedding", 8 * kMiB + 1}, {"empty", 0}, {"hea
 Model model(std::uint64_t seed, const Sizes& sizes = kSizes) {
   Model tensors;
   for (const auto& [name, size] : sizes)
-    tensors[name] = seed == 0 ? std::vector<std::byte>(size) : pattern(size, seed + 64 * tensors.size());
+    tensors[name] =
+        seed == 0 ? std::vector<std::byte>(size) : pattern(size, seed + 64 * tensors.size());
   return tensors;
 }
 
@@ -52,8 +53,9 @@ struct Rank {
 
   /// Starts a fetch that stops part of the way, until the seed's faults are cleared.
   Fetch fetch_a_part(Rank& seed) {
-    must(seed.node.inject(
-        {.action = FaultAction::stall, .direction = FaultDirection::sent, .after_bytes = 1 * kMiB}));
+    must(seed.node.inject({.action = FaultAction::stall,
+                           .direction = FaultDirection::sent,
+                           .after_bytes = 1 * kMiB}));
     const Fetch part = fetch(seed);
     await("some has landed", [&] { return part.landed_bytes() > 0; });
     must(seed.node.inject({.action = FaultAction::stall}));
@@ -97,7 +99,8 @@ TEST_F(AFetch, TakesThousandsOfTensorsThroughAShortQueue) {
 TEST_F(AFetch, OfNoBytesStillNeedsItsOffer) {
   Rank from(1, {});
   Rank to(0, {});
-  EXPECT_THAT(to.fetch({from.node.address()}, 1, 50ms).wait(), FailsWith(Errc::not_found, "policy"));
+  EXPECT_THAT(to.fetch({from.node.address()}, 1, 50ms).wait(),
+              FailsWith(Errc::not_found, "policy"));
   from.offer();
   EXPECT_THAT(to.fetch(from).wait(), Succeeds());
 }
@@ -113,7 +116,8 @@ TEST_F(AFetch, OfUnlikeTensorsNamesTheDifferenceAndWritesNothing) {
     EXPECT_TRUE(unlike.tensors == model(0, sizes));
     return outcome;
   };
-  EXPECT_THAT(refusal("head", 9), FailsWith(Errc::invalid_argument, "'head' has 70000 bytes, not 9"));
+  EXPECT_THAT(refusal("head", 9),
+              FailsWith(Errc::invalid_argument, "'head' has 70000 bytes, not 9"));
   EXPECT_THAT(refusal("head", {}), FailsWith(Errc::invalid_argument, "'head', which is missing"));
   EXPECT_THAT(refusal("extra", 0), FailsWith(Errc::invalid_argument, "no tensor 'extra'"));
 }

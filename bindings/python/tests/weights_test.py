@@ -164,3 +164,8 @@ def test_the_benchmark_runs_and_checks_its_bytes() -> None:
     flags = "--mbit 0 --mib 4 --rounds 1 --receivers 3 --via fetch direct".split()
     command = [sys.executable, os.fspath(ROOT / "bench/python_weights.py"), *flags]
     assert subprocess.check_output(command, text=True).count("wrong=0") == 2
+
+
+def test_the_code_in_the_document_runs() -> None:
+    page = (ROOT / "docs/weights.md").read_text()
+    assert run_program(page.split("```python\n")[1].split("```")[0]) == ""

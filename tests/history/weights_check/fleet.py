@@ -125,7 +125,9 @@ class Fleet:
         """Only one worker has every byte, and the stragglers were told only of the seed."""
         self.offer(TRAINER)
         first, late, *stragglers = self.draw.sample(WORKERS, len(WORKERS))
-        self.fetch([first, *stragglers], TRAINER)
+        self.fetch([first], TRAINER)
+        self.share_after(first, 0.01)
+        self.fetch(stragglers, TRAINER)
         shares = [self.share_after(node, 0.1) for node in stragglers]
         for node in stragglers:
             self.processes[node].send_signal(signal.SIGSTOP)

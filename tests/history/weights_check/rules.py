@@ -76,7 +76,7 @@ def _forge(verb: str, was: str = "ok", **changes: Any) -> Callable[[History], Hi
 
 
 FORGERIES = {
-    success_is_every_byte_of_one_offer_of_that_version: _forge("fetch", version=-1),
+    success_is_every_byte_of_one_offer_of_that_version: _forge("wait", digest="other"),
     faults_of_others_cost_only_time: _forge("wait", outcome="PeerFailed"),
     unlike_tensors_are_refused_unwritten: _forge("wait", was="InvalidArgument", digest="other"),
     nothing_lands_after_the_end: _forge("audit", digest="other"),
