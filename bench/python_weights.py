@@ -164,7 +164,7 @@ def run_round(receivers: int, via: str, version: int, options: argparse.Namespac
     slow = victims[len(signals) :]
     if options.mbit:
         unshare_network()
-        with contextlib.suppress(FileNotFoundError):  # Filtering on the bridges only costs CPU time.
+        with contextlib.suppress(FileNotFoundError):  # It would only cost CPU time.
             Path("/proc/sys/net/bridge/bridge-nf-call-iptables").write_text("0")
         batch("ip", [f"link add bridge{n} up mtu 9000 type bridge" for n in range(options.lanes)])
     key, pipes, pids = stile.ClusterKey.generate(), [], []

@@ -144,8 +144,11 @@ TEST_P(AFleet, GivesUpInTimeIfItsSeedTakesTheRestWithIt) {
     EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
 }
 
-TEST(Fleets, FinishWhateverBefallsThem) {
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+class Fleets : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, Fleets, testing::Values(0, 1, 2, 3));
+
+TEST_P(Fleets, FinishWhateverBefallsThem) {
+  for (std::uint64_t seed = GetParam(); seed < 20; seed += 4) {
     SCOPED_TRACE(seed);
     Fleet fleet(seed);
     fleet.offer();

@@ -56,7 +56,7 @@ struct Rank {
     must(seed.node.inject({.action = FaultAction::stall,
                            .direction = FaultDirection::sent,
                            .after_bytes = 1 * kMiB}));
-    const Fetch part = fetch(seed);
+    Fetch part = fetch(seed);
     await("some has landed", [&] { return part.landed_bytes() > 0; });
     must(seed.node.inject({.action = FaultAction::stall}));
     return part;
@@ -76,6 +76,7 @@ class AFetch : public testing::Test {
 TEST_F(AFetch, FillsEveryRankOfAFleetThatBeganBeforeTheOffer) {
   std::deque<Rank> ranks(6);
   std::vector<Fetch> fetches;
+  fetches.reserve(ranks.size());
   for (Rank& rank : ranks) fetches.push_back(rank.fetch(seed));
   seed.offer();
   for (const Fetch& fetch : fetches) {
