@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--receivers", type=int, nargs="+", default=[1, 64], help="up to 250")
     parser.add_argument("--via", nargs="+", default=["fetch"], choices=["fetch", "direct"])
-    parser.add_argument("--mib", type=int, default=64)
+    parser.add_argument("--mib", type=int, default=128)
     parser.add_argument("--tensors", type=int, default=300)
     parser.add_argument("--mbit", type=float, default=20, help="of a node's lanes together")
     parser.add_argument("--lanes", type=int, default=1)
@@ -164,7 +164,7 @@ def run_round(receivers: int, via: str, version: int, options: argparse.Namespac
     slow = victims[len(signals) :]
     if options.mbit:
         unshare_network()
-        with contextlib.suppress(FileNotFoundError):  # Filtering on the bridges only costs CPU time.
+        with contextlib.suppress(FileNotFoundError):  # It would only cost CPU time.
             Path("/proc/sys/net/bridge/bridge-nf-call-iptables").write_text("0")
         batch("ip", [f"link add bridge{n} up mtu 9000 type bridge" for n in range(options.lanes)])
     key, pipes, pids = stile.ClusterKey.generate(), [], []
