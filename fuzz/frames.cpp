@@ -12,10 +12,17 @@ void check_arrival(const wire::Arrival& arrival, Bytes body) {
   STILE_CHECK(arrival.barrier <= arrival.sequence);
   STILE_CHECK(arrival.sequence + wire::kWindowOperations > arrival.sequence);
   STILE_CHECK(operation.length <= wire::kMaxPieceBytes);
+  if (arrival.is_list()) {
+    STILE_CHECK(wire::may_be_listed(arrival.pages, operation.length / arrival.pages) &&
+                operation.length % arrival.pages == 0 && !arrival.stride);
+    STILE_CHECK(arrival.offsets >= body.data() &&
+                arrival.offsets + arrival.offset_bytes().size() <= body.data() + body.size());
+  }
   if (arrival.is_put_by_reference()) {
     STILE_CHECK(!arrival.is_bulk() && arrival.data >= body.data() &&
-                arrival.data + sizeof(Reference) <= body.data() + body.size());
-    STILE_CHECK(arrival.source().suits(operation.length));
+                arrival.data + arrival.source_bytes().size() <= body.data() + body.size());
+    for (std::size_t place = 0; place < arrival.places(); ++place)
+      STILE_CHECK(arrival.source(place).suits(operation.length / arrival.places()));
   } else if (operation.opcode == wire::Opcode::put || wire::is_call(operation.opcode)) {
     STILE_CHECK(operation.opcode == wire::Opcode::put ||
                 (!arrival.is_bulk() && operation.length <= kMaxCallBytes &&

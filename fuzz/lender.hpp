@@ -15,6 +15,11 @@ namespace stile::fuzz {
   return input.text().ends_with('M');
 }
 
+/// Likewise for lists of pages.
+[[nodiscard]] inline bool has_lists(const Input& input) {
+  return input.text().ends_with('L') || input.text().ends_with("LM");
+}
+
 class EchoingLender final : public protocol::Lender {
  public:
   std::optional<Reference> lend(const Place& source) override {

@@ -6,6 +6,7 @@
 #include <bit>
 #include <deque>
 #include <list>
+#include <map>
 
 #include "guarded_memory.hpp"
 #include "input.hpp"
@@ -18,11 +19,6 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kPieceBytes = 2200;
-constexpr Tuning kTuning{.piece_bytes = kPieceBytes,
-                         .bundle_bytes = 4 << 10,
-                         .opening_bytes = 6 << 10,
-                         .window_bytes = 16 << 10,
-                         .window_operations = 24};
 
 constexpr std::array kOpcodes = {wire::Opcode::put,   wire::Opcode::get,  wire::Opcode::atomic,
                                  wire::Opcode::fetch, wire::Opcode::call, wire::Opcode::notify};
@@ -112,9 +108,34 @@ class Attack {
                    .operand = notifies ? 0 : std::bit_cast<std::uint64_t>(buffer.data())});
   }
 
+  /// Its table is freed when it completes.
+  void issue_list(wire::Opcode opcode) {
+    const std::size_t count = 2 + 2 * input_.below(2);
+    const std::size_t page_bytes = piece_bytes_ / count / (1 + input_.below(2));
+    const Tag tag = next_tag(count * page_bytes);
+    GuardedMemory& words =
+        tables_.try_emplace(tag.value, 2 * count * sizeof(std::uint64_t)).first->second;
+    const MutableBytes buffer = buffers_.back().bytes();
+    auto* const table = reinterpret_cast<std::uint64_t*>(words.bytes().data());
+    for (std::size_t at = 0; at < count; ++at) {
+      table[at] = at;
+      table[count + at] =
+          std::bit_cast<std::uint64_t>(&buffer[buffer.size() - (at + 1) * page_bytes]);
+    }
+    if (opcode != wire::Opcode::get) buffers_.back().freeze();
+    Request list{.opcode = opcode,
+                 .tagged = true,
+                 .tag = tag.value,
+                 .length = page_bytes,
+                 .local = std::bit_cast<std::byte*>(table[count])};
+    list.set_pages({table, count}, &table[count]);
+    origin_.issue(list);
+  }
+
   void issue(wire::Opcode opcode) {
     if (wire::is_call(opcode)) return issue_call(opcode);
     const bool moves_bytes = opcode == wire::Opcode::put || opcode == wire::Opcode::get;
+    if (moves_bytes && lists_ && !input_.one_in(3)) return issue_list(opcode);
     const std::size_t length = moves_bytes ? input_.below(5) * kPieceBytes / 2 : 8;
     const Tag tag = next_tag(length);
     if (opcode != wire::Opcode::get) buffers_.back().freeze();
@@ -158,10 +179,12 @@ class Attack {
       const Bytes message = input_.take(input_.below(40));
       if (!wire::append_mover_frame(connection.unread, message)) return;
     } else {
+      const std::size_t places = lists_ ? input_.below(4) : 1;
       wire::append_frame(connection.unread, wire::FrameType::reply,
                          wire::Reply{.sequence = draw_sequence(), .by_reference = 1},
-                         sizeof(Reference));
-      connection.unread.append_value(draw_reference(input_));
+                         places * sizeof(Reference));
+      for (std::size_t at = 0; at < places; ++at)
+        connection.unread.append_value(draw_reference(input_));
     }
     if (action != 6 && input_.one_in(4)) add_credit(connection.unread, frame_at);
     read(connection, input_.one_in(8) ? input_.below(64) : SIZE_MAX);
@@ -234,7 +257,7 @@ class Attack {
   void send_reply(ByteQueue& out) {
     const wire::Reply reply{.sequence = draw_sequence(),
                             .code = static_cast<Errc>(input_.one_in(8) ? input_.below(16) : 0)};
-    const std::size_t length = input_.near(input_.below(3) * kPieceBytes / 2) % (2 * kPieceBytes);
+    const std::size_t length = input_.near(input_.below(3) * piece_bytes_ / 2) % (2 * piece_bytes_);
     wire::append_frame(out, wire::FrameType::reply, reply, length);
     test::append_forged_bytes(out, length);
   }
@@ -311,6 +334,7 @@ class Attack {
       if (channel->driver == nullptr)
         channel->driver = &connections_.emplace_back(Connection{channel});
       Connection& connection = *static_cast<Connection*>(channel->driver);
+      channel->takes_lists = lists_;
       if (movers_) channel->lender = &connection.lender;
       if (!channel->is_closed()) {
         read(connection, 0);
@@ -326,6 +350,7 @@ class Attack {
       STILE_CHECK(completion.ok() || completion.code >= Errc::bad_key);
       STILE_CHECK(completion.code <= Errc::peer_restarted ||
                   completion.code == Errc::device_failed);
+      tables_.erase(completed_);
       buffers_[completed_++].seal();
     }
     origin_.completions().clear();
@@ -334,10 +359,19 @@ class Attack {
   Input input_;
   const bool credits_ = input_.rest().size() % 4 == 1;
   const bool movers_ = has_movers(input_);
+  const bool lists_ = has_lists(input_);
+  // Two pages are then long enough to go by reference.
+  const std::size_t piece_bytes_ = lists_ ? 2 * kPieceBytes : kPieceBytes;
+  const Tuning tuning_{.piece_bytes = piece_bytes_,
+                       .bundle_bytes = 4 << 10,
+                       .opening_bytes = 6 << 10,
+                       .window_bytes = 16 << 10,
+                       .window_operations = 24};
   std::deque<GuardedMemory> buffers_;
+  std::map<std::uint64_t, GuardedMemory> tables_;  // By tag.
   std::size_t completed_ = 0;
   Debts debts_;
-  Origin origin_{EndpointId{1}, {false, false, true}, kTuning, debts_};
+  Origin origin_{EndpointId{1}, {false, false, true}, tuning_, debts_};
   std::list<Connection> connections_;
   Instant now_{1h};
 };

@@ -234,6 +234,22 @@ class Attack final : Sockets, BootClock {
         .offset = input_.one_in(8) ? input_.near(offset) : offset};
   }
 
+  /// Makes lists of some of them, and gives their offsets. Only in some inputs, so that the others
+  /// of the corpus mean what they did.
+  std::vector<std::uint64_t> make_lists(std::span<wire::Descriptor> operations) {
+    if (!lists_) return {};
+    std::vector<std::uint64_t> offsets(std::array{2, 4, 5, 11, 1, 44}.at(input_.below(6)));
+    for (std::uint64_t& offset : offsets)
+      offset = input_.one_in(8) ? input_.near(kRegionBytes - 550) : 275 * input_.below(4);
+    for (wire::Descriptor& operation : operations) {
+      if (input_.one_in(3)) continue;
+      operation.opcode = input_.one_in(3) ? wire::Opcode::get_list : wire::Opcode::put_list;
+      operation.offset = operation.length / offsets.size();
+      if (input_.one_in(16)) operation.offset = input_.near(operation.offset);
+    }
+    return offsets;
+  }
+
   void send_bundle(Connection& connection) {
     std::vector<wire::Descriptor> operations(1 + input_.below(6));
     for (wire::Descriptor& operation : operations) operation = draw_operation();
@@ -252,13 +268,14 @@ class Attack final : Sockets, BootClock {
       stride.step_bytes =
           static_cast<std::uint32_t>(input_.near(stride.slice_bytes * (1 + input_.below(6))));
     }
+    const std::vector<std::uint64_t> offsets = make_lists(operations);
     const Reference source = movers_ ? draw_reference(input_) : Reference();
     for (wire::Descriptor& operation : operations) {
       if (movers_ && operation.length > wire::kMaxInlineBytes && !input_.one_in(4))
         operation.atomic = wire::kByReference;
     }
     test::append_bundle(connection.unread, {first, confirmed}, operations, flush, input_.near(0),
-                        stride, movers_ ? &source : nullptr);
+                        stride, movers_ ? &source : nullptr, offsets);
   }
 
   void begin_pulls(Connection& connection) {
@@ -380,6 +397,7 @@ class Attack final : Sockets, BootClock {
 
   Input input_;
   const bool movers_ = has_movers(input_);
+  const bool lists_ = has_lists(input_);
   Memory memory_;
   Handlers handlers_{kTuning.credit_bytes};
   const bool credits_ = input_.rest().size() % 4 == 1;

@@ -84,6 +84,7 @@ if(NOT STILE_SANITIZE)
   add_weather_test(SlicesLandInTheirPlacesAndGrantsOpenNothingElse slices 10000)
   add_weather_test(ThePromisesHoldThoughPayloadGoesByReference movers 20000)
   add_weather_test(ThePromisesHoldThoughBulkBytesWaitForCredit credits 20000)
+  add_weather_test(ListsOfPagesKeepEveryPromise lists 20000)
   add_weather_test(GetsTakeLittleLongerThanAFullLinkNeeds pull 300)
 
   # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue

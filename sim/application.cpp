@@ -7,6 +7,8 @@ namespace stile::sim {
 using protocol::Request;
 using protocol::wire::Opcode;
 
+constexpr std::size_t kLeastListBytes = 2 * protocol::wire::kLeastPageBytes;
+
 Application::Application(World& world, const Keys& keys, OriginNode& node)
     : Task(world, node.process),
       scenario_(world.scenario),
@@ -137,6 +139,11 @@ Request Application::draw_transfer(Opcode opcode) {
   const std::size_t longest = scenario_.longest_transfer_bytes;
   const std::size_t length =
       random_.one_in(4) ? random_.spread(0, longest) : random_.between(longest / 3, longest);
+  if (scenario_.list_odds > 0 &&
+      std::min(length, scenario_.tuning.piece_bytes) >= kLeastListBytes &&
+      random_.one_in(scenario_.list_odds)) {
+    return draw_list(opcode, std::min(length, scenario_.tuning.piece_bytes));
+  }
   if (scenario_.stride_odds > 0 &&
       std::min(length, scenario_.tuning.piece_bytes) >= Stride::kLeastSliceBytes &&
       random_.one_in(scenario_.stride_odds)) {
@@ -145,6 +152,25 @@ Request Application::draw_transfer(Opcode opcode) {
   return {.opcode = opcode,
           .at = {draw_key(), random_.between(0, scenario_.region_bytes - length)},
           .length = length};
+}
+
+// Its pages are on a grid, so that many are neighbours and none overlap.
+Request Application::draw_list(Opcode opcode, std::size_t length) {
+  const std::size_t most =
+      std::min(length / protocol::wire::kLeastPageBytes, protocol::wire::kMaxListedPages);
+  const std::size_t count = random_.one_in(2) ? 2 : random_.spread(2, most);
+  const std::size_t page_bytes = length / count;
+  offsets_.resize(scenario_.region_bytes / page_bytes);
+  const std::size_t first = random_.between(0, scenario_.region_bytes % page_bytes);
+  for (std::size_t at = 0; at < offsets_.size(); ++at) offsets_[at] = first + at * page_bytes;
+  for (std::size_t at = 0; at < count; ++at) {
+    if (!random_.one_in(3))
+      std::swap(offsets_[at], offsets_[random_.between(at, offsets_.size() - 1)]);
+  }
+  offsets_.resize(count);
+  Request list{.opcode = opcode, .at = {draw_key(), offsets_.front()}, .length = page_bytes};
+  list.set_pages(offsets_, nullptr);
+  return list;
 }
 
 Request Application::draw_strided(Opcode opcode, std::size_t length) {
@@ -215,6 +241,10 @@ void Application::issue(Request request) {
   if (names_memory && !careful_ && random_.one_in(scenario_.mistake_odds)) {
     if (random_.one_in(3)) {
       request.at.key = Keys::bogus();
+    } else if (request.is_list()) {
+      offsets_[random_.below(offsets_.size())] = random_.pick<std::uint64_t>(
+          {scenario_.region_bytes - request.length / offsets_.size() + 1, UINT64_MAX - 7});
+      request.at.offset = offsets_.front();
     } else {
       request.at.offset = random_.pick<std::uint64_t>(
           {request.at.offset + 1, scenario_.region_bytes - request.length / 2, UINT64_MAX - 7});

@@ -25,6 +25,7 @@ class Application final : public Task {
   void announce();
   void issue_anything();
   [[nodiscard]] protocol::Request draw_transfer(protocol::wire::Opcode opcode);
+  [[nodiscard]] protocol::Request draw_list(protocol::wire::Opcode opcode, std::size_t length);
   [[nodiscard]] protocol::Request draw_strided(protocol::wire::Opcode opcode, std::size_t length);
   [[nodiscard]] protocol::Request draw_atomic();
   [[nodiscard]] protocol::Request draw_call();
@@ -36,6 +37,7 @@ class Application final : public Task {
   Random& random_;
   const Keys& keys_;
   OriginNode& node_;
+  std::vector<std::uint64_t> offsets_;  // Of the list that was drawn last.
   std::size_t issued_ = 0;
   std::uint64_t owner_ = 0;  // Of the handles that it has.
   bool careful_ = false;

@@ -28,7 +28,14 @@ Ledger::Ledger(World& world, const Keys& keys, Machine& machine, std::size_t ori
   pieces_.reserve(2 * world.scenario.requests);
 }
 
-protocol::Request Ledger::issue(protocol::Request request) {
+protocol::Request Ledger::issue(protocol::Request request, bool is_whole) {
+  if (request.is_list()) {
+    if (request.length <= buffers_size_ - lent_bytes_) return issue_list(request, is_whole);
+    request = {.opcode = request.opcode,
+               .tagged = request.tagged,
+               .batch_continues = request.batch_continues,
+               .at = {request.at.key, 0, request.at.owner}};
+  }
   // The last handoff may be tried until the buffers have run out. Transfers are then empty.
   if (protocol::wire::is_call(request.opcode) &&
       request.length + sizeof(CallResult) > buffers_size_ - lent_bytes_) {
@@ -109,8 +116,9 @@ void Ledger::give_up(Errc cause) {
   if (!stuck()) stretches_.back().failure = cause;
 }
 
-OptionalTag Ledger::record_call(bool tagged) {
-  calls_.push_back({tagged, stuck(), stretches_.size() - 1, pieces_.size(), lent_bytes_});
+OptionalTag Ledger::record_call(bool tagged, std::size_t count) {
+  calls_.push_back(
+      {tagged, stuck(), stretches_.size() - 1, pieces_.size(), lent_bytes_, entries() + count});
   return tagged ? OptionalTag(Tag{calls_.size() - 1}) : std::nullopt;
 }
 

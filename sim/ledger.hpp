@@ -5,6 +5,7 @@
 // told that one has touched memory, it looks at the bytes.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -22,7 +23,8 @@ class Ledger {
 
   // ledger.cpp: what the application does.
   /// Gives the request a buffer and a tag. Buffers are never used twice.
-  [[nodiscard]] protocol::Request issue(protocol::Request request);
+  /// A list needs no addresses yet. `is_whole` says whether the origin will keep it so.
+  [[nodiscard]] protocol::Request issue(protocol::Request request, bool is_whole);
   void fence() { epoch_ = pieces_.size(); }
   [[nodiscard]] OptionalTag flush(bool tagged);
   [[nodiscard]] OptionalTag reset(bool tagged);
@@ -72,6 +74,10 @@ class Ledger {
   [[nodiscard]] bool drained() const { return retired_ == calls_.size(); }
   [[nodiscard]] bool stuck() const { return stretches_.back().failure != Errc::ok; }
   [[nodiscard]] std::size_t calls() const { return calls_.size(); }
+  /// The same as the origin counts them, with one for each page of a list.
+  [[nodiscard]] std::size_t entries() const {
+    return calls_.empty() ? 0 : calls_.back().entries_end;
+  }
   /// When one of its operations last touched memory or completed.
   [[nodiscard]] Instant moved_at() const { return moved_at_; }
   /// For each train that is over, how long after it was due.
@@ -85,7 +91,9 @@ class Ledger {
     std::size_t stretch = 0;
     std::size_t pieces_end = 0;
     std::size_t buffers_end = 0;
+    std::size_t entries_end = 0;
     Instant train_due = kNever;
+    std::vector<std::uint64_t> table{};  // What the origin has been lent, if it is a list.
   };
 
   /// Indexed by sequence number.
@@ -95,7 +103,8 @@ class Ledger {
     std::size_t barrier = 0;
     const std::byte* contents = nullptr;  // Of a put.
     std::size_t written_bytes = 0;
-    std::vector<ByteRange> written_ahead;  // Beyond those. Only a mover writes out of order.
+    std::vector<ByteRange>
+        written_ahead;  // Beyond those. Only movers and devices write out of order.
     bool applied = false;
     bool refused = false;  // Softly, as what has come after it shows.
     /// What a fetch found, or the hash of each reading of a get that was in order, plus its offset
@@ -127,7 +136,13 @@ class Ledger {
     std::size_t ended_by = SIZE_MAX;  // Which of its machine's resets.
   };
 
-  OptionalTag record_call(bool tagged);
+  OptionalTag record_call(bool tagged, std::size_t count = 1);
+  void touched_slice(Memory& memory, std::size_t number, Bytes bytes);
+  // ledger_lists.cpp.
+  [[nodiscard]] protocol::Request issue_list(protocol::Request list, bool is_whole);
+  void touched_pages(Memory& memory, std::size_t number, Bytes bytes);
+  void check_pages(std::size_t number);
+
   [[nodiscard]] bool check_allowed(Memory& memory, std::size_t number);
   void seal(std::size_t stretch);
   void check_reset(std::size_t index, std::uint64_t answerer);
@@ -162,6 +177,7 @@ class Ledger {
 
   std::vector<Call> calls_;
   std::vector<Piece> pieces_;
+  std::deque<std::vector<std::uint64_t>> tables_;  // Of the pieces that are lists.
   std::vector<Stretch> stretches_;
   std::size_t epoch_;
   std::size_t retired_ = 0;

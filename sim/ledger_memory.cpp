@@ -42,6 +42,11 @@ void Ledger::touched(Memory& memory, protocol::Sequence sequence, Bytes bytes) {
   const std::size_t number = protocol::raw(sequence);
   world_.trace("origin {} #{} touches {} bytes", origin_, number, bytes.size());
   if (!check_allowed(memory, number)) return;
+  if (pieces_[number].request.is_list()) return touched_pages(memory, number, bytes);
+  touched_slice(memory, number, bytes);
+}
+
+void Ledger::touched_slice(Memory& memory, std::size_t number, Bytes bytes) {
   Piece& piece = pieces_[number];
   Stretch& stretch = stretches_[calls_[piece.call].stretch];
   const protocol::Request& request = piece.request;
@@ -113,7 +118,8 @@ void Ledger::check_put(std::size_t number, std::size_t offset, Bytes bytes, Muta
   std::copy(bytes.begin(), bytes.end(), shadow.begin());
   if (offset <= piece.written_bytes) {
     piece.written_bytes = std::max(piece.written_bytes, offset + bytes.size());
-  } else if (world_.scenario.mover_lanes != 0) {
+  } else if (world_.scenario.mover_lanes != 0 ||
+             (world_.scenario.device_regions != 0 && piece.request.is_list())) {
     piece.written_ahead.push_back({offset, bytes.size()});
     std::ranges::sort(piece.written_ahead, {}, &ByteRange::offset);
   }

@@ -44,9 +44,9 @@ void Ledger::check_rejection(const protocol::Request& rejected, Errc code) {
 
 void Ledger::completed(std::uint64_t retired, std::span<const Completion> completions) {
   world_.progress_at = moved_at_ = world_.now();
-  if (!world_.require(retired <= calls_.size(), Checker::completion, "too many outcomes")) return;
-  for (; retired_ < retired; ++retired_) {
-    const Call& call = calls_[retired_];
+  if (!world_.require(retired <= entries(), Checker::completion, "too many outcomes")) return;
+  for (; retired_ < calls_.size() && calls_[retired_].entries_end <= retired; ++retired_) {
+    Call& call = calls_[retired_];
     if (call.tagged) {
       if (!world_.require(!completions.empty() && completions.front().tag == retired_,
                           Checker::completion, "call {} did not complete in its turn", retired_)) {
@@ -69,6 +69,7 @@ void Ledger::completed(std::uint64_t retired, std::span<const Completion> comple
     // The buffer is the caller's again, and the caller makes use of it.
     std::fill(buffers_.get() + returned_bytes_, buffers_.get() + call.buffers_end, kScribble);
     returned_bytes_ = call.buffers_end;
+    std::ranges::fill(call.table, 0);
   }
   world_.require(completions.empty(), Checker::completion, "a completion belongs to no call");
 }
@@ -99,6 +100,8 @@ void Ledger::check_success(std::size_t index, const Completion* completion) {
                      "fetch #{} returned the wrong value", number);
     } else if (piece.request.opcode == Opcode::call) {
       check_result(number, completion);
+    } else if (piece.request.opcode == Opcode::get && piece.request.is_list()) {
+      check_pages(number);
     } else if (piece.request.opcode == Opcode::get && piece.request.strided) {
       check_slices(number);
     } else if (piece.request.opcode == Opcode::get) {

@@ -10,6 +10,20 @@ namespace stile::sim {
 
 using protocol::wire::Opcode;
 
+namespace {
+
+/// Which of the list's bytes is at that offset of its region, or SIZE_MAX. No two pages overlap.
+std::size_t position_in(const protocol::Request& list, std::uint64_t offset) {
+  const std::size_t page_bytes = list.length / list.entries();
+  for (std::size_t position = 0; const std::uint64_t page : list.remote_offsets()) {
+    if (page <= offset && offset - page < page_bytes) return position + (offset - page);
+    position += page_bytes;
+  }
+  return SIZE_MAX;
+}
+
+}  // namespace
+
 Keys::Keys(const Scenario& scenario) : current_(scenario.regions.size()) {
   for (std::size_t region = 0; region < current_.size(); ++region) replace(region);
 }
@@ -41,7 +55,14 @@ Errc refusal(const Scenario& scenario, const protocol::Request& piece) {
   };
   // None of a put or a get that leaves its region or its grant may be applied.
   const std::uint64_t at = piece.at.offset;
-  if (piece.strided) {
+  if (piece.is_list()) {
+    for (const std::uint64_t offset : piece.remote_offsets()) {
+      if (offset > scenario.region_bytes ||
+          is_outside(offset, offset + piece.length / piece.entries())) {
+        return Errc::out_of_bounds;
+      }
+    }
+  } else if (piece.strided) {
     for (const auto [offset, size] : slices_of(piece.length, piece.remote_stride())) {
       if (is_outside(at + offset, at + offset + size)) return Errc::out_of_bounds;
     }
@@ -132,6 +153,7 @@ std::optional<Memory::Place> Memory::admit(Bytes touched, const protocol::Reques
     const bool in_a_slice = offset % step + touched.size() <= slice;
     offset = in_a_slice ? offset / step * slice + offset % step : SIZE_MAX;
   }
+  if (piece.is_list()) offset = position_in(piece, touched.data() - registration->memory.data());
   if (!world_.require(offset <= piece.length && touched.size() <= piece.length - offset,
                       Checker::integrity, "an operation touched memory that it does not name") ||
       !world_.require(registration->pins > 0, Checker::doubt_ends, "memory was touched {}",
@@ -141,6 +163,14 @@ std::optional<Memory::Place> Memory::admit(Bytes touched, const protocol::Reques
   registration->owes_signal |= atomic;
   return Place{offset,
                MutableBytes(shadow_).subspan(touched.data() - bytes_.data(), touched.size())};
+}
+
+std::size_t Memory::rest_of_page(const std::byte* at, const protocol::Request& list) {
+  const Registration* const registration = find(list.at.key);
+  if (registration == nullptr) return SIZE_MAX;
+  const std::size_t position = position_in(list, at - registration->memory.data());
+  const std::size_t page_bytes = list.length / list.entries();
+  return position == SIZE_MAX ? SIZE_MAX : page_bytes - position % page_bytes;
 }
 
 void Memory::check_against_shadow() {

@@ -38,6 +38,11 @@ class Keys {
 /// Why a target that knew the key would have to refuse this piece, or ok.
 [[nodiscard]] Errc refusal(const Scenario& scenario, const protocol::Request& piece);
 
+/// The others are as those of a release that had no lists.
+[[nodiscard]] inline bool takes_lists(const Scenario& scenario, std::uint64_t process) {
+  return (scenario.list_takers >> process % 8 & 1U) != 0;
+}
+
 class Device;
 
 class Memory final : public protocol::Regions, protocol::AccessCheck {
@@ -69,6 +74,8 @@ class Memory final : public protocol::Regions, protocol::AccessCheck {
   /// Checks that `touched` lies in the piece, under a key that is pinned.
   [[nodiscard]] std::optional<Place> admit(Bytes touched, const protocol::Request& piece,
                                            bool atomic);
+  /// From that byte to the end of the list's page that has it. Very many, if none has.
+  [[nodiscard]] std::size_t rest_of_page(const std::byte* at, const protocol::Request& list);
   void check_against_shadow();
   /// For when no thread is inside a read or a copy, and nothing is landing.
   void check_unpinned();

@@ -322,6 +322,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void end_read(std::size_t count, Instant returned_at) {
+    channel_.takes_lists = takes_lists(world_.scenario, raw(far_end_.process));
     if (count > 0) trace("has read {}", count);
     // The handshake's last message comes just before the welcome.
     if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
@@ -463,7 +464,7 @@ OriginNode::~OriginNode() = default;
 
 // What throws is issued again, and then fails, as it does in the node.
 void OriginNode::issue(const protocol::Request& request) {
-  const protocol::Request issued = ledger.issue(request);
+  const protocol::Request issued = ledger.issue(request, origin_.keeps_whole(request));
   if (!attempt([&] { origin_.issue(issued); })) origin_.issue(issued);
 }
 
@@ -659,7 +660,7 @@ void OriginNode::follow_up() {
   follow_hold();
   if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));
-  const std::uint64_t calls = ledger.calls() - origin_.retired();
+  const std::uint64_t calls = ledger.entries() - origin_.retired();
   world_.require(origin_.failure() ||
                      origin_.unsent_pieces() <= calls + world_.scenario.tuning.cut_ahead_pieces,
                  Checker::isolation, "{} calls are kept as {} unsent pieces", calls,

@@ -313,6 +313,17 @@ Scenario draw_with_credits(Random& random) {
   return scenario;
 }
 
+Scenario draw_with_lists(Random& random) {
+  const Weather other = random.pick({Weather::calm, Weather::calls, Weather::credits});
+  Scenario scenario =
+      Scenario::draw(random.pick({Weather::stormy, Weather::takeover, Weather::devices,
+                                  Weather::slices, Weather::movers, Weather::movers, other}),
+                     random);
+  scenario.list_odds = random.pick({1, 2, 8});
+  scenario.list_takers = random.one_in(4) ? static_cast<unsigned>(random.below(256)) : 255;
+  return scenario;
+}
+
 std::string describe(const Links& links, const std::vector<Train>& trains) {
   const auto mbit = [](std::uint64_t bytes) { return bytes * kScale * 8 / 1'000'000; };
   std::string text = fmt::format(
@@ -349,6 +360,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
   if (weather == Weather::slices) return draw_with_slices(random);
   if (weather == Weather::movers) return draw_with_movers(random);
   if (weather == Weather::credits) return draw_with_credits(random);
+  if (weather == Weather::lists) return draw_with_lists(random);
   Scenario scenario;
   scenario.weather = weather;
   if (weather == Weather::congested || weather == Weather::gridlock)

@@ -58,13 +58,14 @@ enum class Weather : std::uint8_t {
   cut,       ///< Over links, a lane goes silent under a fenced train on twelve connections.
   card,      ///< Over links, lone blocks meet a lane that is slow or lossy, or flaps.
   credits,   ///< Any weather that movers may have, and receivers meter bulk bytes at any excuse.
+  lists,     ///< Any weather that credits may have, with lists of pages, which not all take.
 };
 
 inline constexpr auto kWeatherNames = std::to_array<std::string_view>(
     {"calm",    "slow",     "stormy", "deaf",   "congested", "uneven", "unruly",  "gridlock",
      "port",    "rails",    "pull",   "convoy", "lockstep",  "siege",  "assault", "rationed",
      "eclipse", "takeover", "crawl",  "calls",  "devices",   "slices", "throng",  "crush",
-     "creep",   "movers",   "cut",    "card",   "credits"});
+     "creep",   "movers",   "cut",    "card",   "credits",   "lists"});
 
 enum class Fault : std::uint8_t {
   outage,      ///< Some lanes lose everything, one way or both, for a while.
@@ -125,6 +126,8 @@ struct Scenario {
   /// Unless it is empty, the key of each region but the first is a grant of all other bytes.
   ByteRange ungranted;
   unsigned stride_odds = 0;
+  unsigned list_odds = 0;
+  unsigned list_takers = 0;     ///< A bit for each process, modulo 8.
   unsigned mover_lanes = 0;     ///< A bit for each lane whose connections may have movers.
   unsigned unexposed_odds = 0;  ///< For each buffer: a mover cannot use it.
   Duration mover_retries{};     ///< How long a pull goes on trying, or zero for ever.

@@ -18,7 +18,7 @@ constexpr Duration kSpellAfterACut = 20ms;
 /// For the run that loops while its clock stands still.
 constexpr std::uint64_t kMaxSteps = 20'000'000;
 /// One seed in so many has a takeover or a crawl after its own weather, another has calls,
-/// a third has a device, a fourth has slices, and a fifth has movers.
+/// a third has a device, a fourth has slices, a fifth movers, a sixth credits, and a seventh lists.
 constexpr std::uint64_t kSeedsPerExtraRun = 8;
 
 class Simulation {
@@ -325,8 +325,12 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
       seed % kSeedsPerExtraRun == 3) {
     repeat(Scenario::draw(Weather::credits, random), random, choices.trace, outcome);
   }
-  if (weather == Weather::credits || weather == Weather::calls || weather == Weather::devices ||
-      weather == Weather::slices || weather == Weather::movers)
+  if (!outcome.violation && !choices.weather && choices.nodes == 0 &&
+      seed % kSeedsPerExtraRun == 5) {
+    repeat(Scenario::draw(Weather::lists, random), random, choices.trace, outcome);
+  }
+  if (weather == Weather::lists || weather == Weather::credits || weather == Weather::calls ||
+      weather == Weather::devices || weather == Weather::slices || weather == Weather::movers)
     outcome.weather = weather;
   outcome.reached = rare_branches_reached;
   return outcome;

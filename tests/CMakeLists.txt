@@ -4,7 +4,7 @@
 # The sanitizers have same_host/ for that.
 set(faults_with_movers *Fence.* *Release.* *ReleaseUnder.* *ExactlyOnce.* *LateWrite.* *Reset.* *Pages.*)
 set(node_with_movers Regions.* Grants.* *GrantsUnderFaults.* Cancellation.* Fork.* Lifetime.* LostMemory.*
-  *Restart.* *Sizes.* LargeRequests.* TicketedWrites.* *TicketsUnderFaults.*)
+  *Restart.* *Sizes.* PageLists.* LargeRequests.* TicketedWrites.* *TicketsUnderFaults.*)
 set(transfers_with_movers *ATransfer.*)
 set(inbox_with_movers *AnInbox.*)
 set(devices_with_movers *AnyDriverNode.* *AnyDriverTransfers.*)

@@ -49,6 +49,8 @@ inline constexpr std::uint64_t kMovers = 1U << 1U;
 inline constexpr std::uint64_t kCredits = 1U << 3U;
 /// A feature: the origin's frames name its priority.
 inline constexpr std::uint64_t kNamesPriority = 1U << 4U;
+/// A feature: the target takes a list of pages as one operation.
+inline constexpr std::uint64_t kPageLists = 1U << 5U;
 
 struct Offer {
   std::uint64_t features = kPutsOffResets;  ///< A bit for each that this end has.

@@ -19,10 +19,9 @@ using protocol::wire::Opcode;
 // Inline puts are copied under a lock at each end, which is quickest for a few and keeps the lanes
 // waiting for each other if there are many. So those of a long batch go as bulk.
 bool is_page(const Request& request, std::size_t batch_size) {
-  constexpr std::size_t kLeastPages = 16;
-  constexpr std::size_t kLeastPageBytes = 64;
-  return request.opcode == Opcode::put && batch_size >= kLeastPages &&
-         request.length >= kLeastPageBytes && request.length <= protocol::wire::kMaxInlineBytes;
+  return request.opcode == Opcode::put && batch_size >= node::PageLists::kLeastEntries &&
+         request.length >= protocol::wire::kLeastPageBytes &&
+         request.length <= protocol::wire::kMaxInlineBytes;
 }
 
 Request tagged(Request request, OptionalTag tag) {
@@ -60,6 +59,19 @@ Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
                           [&](std::size_t) { return tagged(request, tag); });
 }
 
+/// For the entries of one batch.
+template <typename Make>
+Status submit_entries(node::Outbound& outbound, bool is_tagged, std::size_t count, const Make& make,
+                      node::RequestCopies::Copy* copy = nullptr) {
+  if (!node::PageLists::would_have_any(count, make))
+    return outbound.submit(Kind::request, is_tagged, count, make, {copy});
+  if (Status room = outbound.submissions().check_room(count); !room) return room;
+  node::PageLists lists(count, make);
+  const std::span<const Request> requests = lists.requests();
+  return outbound.submit(Kind::request, is_tagged, requests.size(),
+                         [&](std::size_t at) { return requests[at]; }, {copy, &lists});
+}
+
 template <typename Transfer>
 Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
                     std::span<const Transfer> batch, OptionalTag tag) {
@@ -67,7 +79,7 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
   if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
     Request request = request_for(batch[at]);
     request.device = devices[at];
     request.batch_continues = at + 1 < batch.size();
@@ -98,7 +110,7 @@ Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opco
   }
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
     const StridedCopy& copy = batch[at];
     Request request{
         .opcode = opcode, .at = copy.remote, .length = copy.size_bytes, .local = copy.local};
@@ -144,7 +156,7 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
     request.page = is_page(request, batch.size());
     return request;
   };
-  return outbound->submit(Kind::request, tag.has_value(), batch.size() + 1, make, &copy);
+  return submit_entries(*outbound, tag.has_value(), batch.size() + 1, make, &copy);
 }
 
 Status refuse_release() {

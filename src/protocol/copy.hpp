@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "protocol/ids.hpp"
+#include "protocol/layout.hpp"
 #include "values/bytes.hpp"
-#include "values/place.hpp"
 
 namespace stile::protocol {
 
@@ -20,9 +20,9 @@ struct Copy {
 };
 
 /// A get has a copy for each slice. Memory must not run out when only some are listed.
-inline void make_room_for(const Place& place, std::vector<Copy>& copies) {
-  if (!place.stride) return;
-  const std::size_t most = copies.size() + place.size() / place.stride.slice_bytes + 1;
+inline void make_room_for(const Layout& layout, std::vector<Copy>& copies) {
+  if (layout.slice_bytes() >= layout.size()) return;
+  const std::size_t most = copies.size() + layout.size() / layout.slice_bytes() + 1;
   if (most > copies.capacity()) copies.reserve(2 * most);
 }
 

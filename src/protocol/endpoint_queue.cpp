@@ -61,6 +61,27 @@ void EndpointQueue::push(const Request& request) {
   if (stuck_ != Errc::ok) settle_all();
 }
 
+void EndpointQueue::push_apart(const Request& list) {
+  const Layout here = list.local_layout();
+  operations_.reserve(operations_.size() + here.places());
+  if (!uncut_.empty() || here.slice_bytes() > piece_bytes_)
+    uncut_.reserve(uncut_.size() + here.places());
+  if (list.opcode == Opcode::get) open_gets_.reserve(open_gets_.size() + here.places());
+  Request page{.opcode = list.opcode,
+               .page = list.page && here.slice_bytes() <= wire::kMaxInlineBytes,
+               .tag = list.tag,
+               .at = list.at,
+               .length = here.slice_bytes()};
+  for (std::size_t at = 0; at < here.places(); ++at) {
+    const bool is_last = at + 1 == here.places();
+    page.tagged = is_last && list.tagged;
+    page.batch_continues = !is_last || list.batch_continues;
+    page.at.offset = list.remote_offsets()[at];
+    page.local = here.place(at).start;
+    push(page);
+  }
+}
+
 std::uint64_t EndpointQueue::pieces(const Operation& operation) const {
   return 1 + (std::max<std::size_t>(operation.payload_bytes(), 1) - 1) / piece_bytes_;
 }
@@ -264,10 +285,10 @@ void EndpointQueue::fail(Errc first, Errc rest) {
 
 Errc EndpointQueue::pass_over(const Request* request) {
   STILE_CHECK(stuck_ != Errc::ok && empty());
-  ++retired_;
+  retired_ += request == nullptr ? 1 : request->entries();
   if (request == nullptr) return stuck_;
-  ++counters_.operations;
-  ++counters_.errors;
+  counters_.operations += request->entries();
+  counters_.errors += request->entries();
   // It may be the rest of a batch whose start was queued, and has the first error.
   const bool yields = request_refused_ && request_error_ != Errc::device_failed;
   const Errc outcome = request_error_ == Errc::ok || yields ? stuck_ : request_outcome();
@@ -333,9 +354,9 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
   if (operation.tagged) {
     completions.push_back({operation.tag, request_value(operation), request_outcome()});
   }
-  ++retired_;
-  ++counters_.operations;
-  counters_.errors += ok ? 0 : 1;
+  retired_ += operation.entries();
+  counters_.operations += operation.entries();
+  counters_.errors += ok ? 0 : operation.entries();
   if (!operation.batch_continues) {
     request_error_ = Errc::ok;
     request_begun_ = false;

@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "protocol/ids.hpp"
@@ -36,7 +37,10 @@ struct Request {
   bool page = false;             ///< A put that is to be bulk even if it is short. Not empty.
   /// Zero, or one more than the ordinal of the device that `local` is on. Not empty.
   std::uint8_t device = 0;
-  bool strided = false;  ///< It is one piece, and its two operands hold its strides.
+  bool strided : 1 = false;  ///< It is one piece, and its two operands hold its strides.
+  /// Zero, or the pages of a list. That is one piece and has no device, and its two operands point
+  /// to its offsets and its addresses. It counts as so many requests.
+  std::uint8_t listed_pages : 7 = 0;
   std::uint64_t tag = 0;
   RemoteAddress at;
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
@@ -53,8 +57,27 @@ struct Request {
   [[nodiscard]] Stride remote_stride() const {
     return std::bit_cast<Stride>(strided ? operand : 0);
   }
+  /// Not for a list.
   [[nodiscard]] Place local_place() const {
     return {local, length, std::bit_cast<Stride>(strided ? expected : 0)};
+  }
+
+  /// Makes a list of the request for its first page. Both arrays must last until it has retired.
+  void set_pages(std::span<const std::uint64_t> offsets, const std::uint64_t* addresses) {
+    listed_pages = offsets.size() & 0x7fU;
+    page = opcode == wire::Opcode::put;
+    length *= offsets.size();
+    operand = std::bit_cast<std::uint64_t>(offsets.data());
+    expected = std::bit_cast<std::uint64_t>(addresses);
+  }
+  [[nodiscard]] bool is_list() const { return listed_pages > 0; }
+  [[nodiscard]] std::size_t entries() const { return is_list() ? listed_pages : 1; }
+  [[nodiscard]] std::span<const std::uint64_t> remote_offsets() const {
+    return {std::bit_cast<const std::uint64_t*>(operand), listed_pages};
+  }
+  [[nodiscard]] Layout local_layout() const {
+    if (!is_list()) return local_place();
+    return {local, length, length / listed_pages, std::bit_cast<const std::byte*>(expected)};
   }
 };
 
@@ -87,6 +110,8 @@ class EndpointQueue {
   // Issue. After fail(), whatever is issued fails, until reset().
   /// If memory runs out, nothing has changed.
   void push(const Request& request);
+  /// A list, as a request for each page.
+  void push_apart(const Request& list);
   /// False if there was nothing to put it behind.
   bool fence();
   [[nodiscard]] bool is_fenced() const { return epoch_.start == tail_; }
@@ -180,7 +205,7 @@ class EndpointQueue {
   [[nodiscard]] bool is_resetting() const { return resetting_; }
   [[nodiscard]] bool waiting() const { return floor_ < tail() || resetting_; }
   [[nodiscard]] bool empty() const { return operations_.head() == raw(tail_) && markers_.empty(); }
-  /// Requests, flushes and resets that have completed, ever.
+  /// Requests, flushes and resets that have completed, ever. A list counts for each page.
   [[nodiscard]] std::uint64_t retired() const { return retired_; }
 
   void trim();

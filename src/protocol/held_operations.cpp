@@ -28,7 +28,8 @@ bool deserves_a_slot(std::size_t bytes) {
 std::size_t cost_bytes(const wire::Arrival& arrival) {
   const std::size_t bytes = payload_bytes(arrival);
   // The seventh is for the rest of a slot, or for the gaps that the heap leaves between blocks.
-  return sizeof(Held) + kNodeBytes + std::min(bytes + bytes / 7, wire::kMaxPieceBytes);
+  return sizeof(Held) + kNodeBytes + std::min(bytes + bytes / 7, wire::kMaxPieceBytes) +
+         arrival.offset_bytes().size();
 }
 
 std::size_t heap_cost_bytes(const wire::Arrival& arrival) {
@@ -80,6 +81,11 @@ void HeldOperations::hold(Held held) {
   STILE_CHECK(!contains(sequence));
   Line& line = line_of(held.arrival);
   try {
+    if (const Bytes offsets = held.arrival.offset_bytes(); !offsets.empty() && !held.offsets) {
+      held.offsets = std::make_unique_for_overwrite<std::byte[]>(offsets.size());
+      held.arrival.offsets = held.offsets.get();
+      std::copy(offsets.begin(), offsets.end(), held.offsets.get());
+    }
     // Most come in order, and then there is no search.
     line.emplace_hint(line.end(), sequence, std::move(held));
   } catch (...) {

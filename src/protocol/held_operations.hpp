@@ -33,7 +33,8 @@ class HeldOperations {
 
   struct Held {
     wire::Arrival arrival;
-    Payload payload;  ///< Of a put or a call. `arrival.data` points to it.
+    Payload payload;                         ///< Of a put or a call. `arrival.data` points to it.
+    std::unique_ptr<std::byte[]> offsets{};  ///< A list's, once it has been held.
   };
 
   HeldOperations(StagingBudget& budget, std::size_t limit_bytes)

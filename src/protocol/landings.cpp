@@ -9,8 +9,9 @@ namespace {
 using State = Landing::State;
 
 template <typename T>
-void make_room_in(std::vector<T>& items) {
-  if (items.size() == items.capacity()) items.reserve(std::max<std::size_t>(16, 2 * items.size()));
+void make_room_in(std::vector<T>& items, std::size_t more = 1) {
+  const std::size_t count = items.size() + more;
+  if (count > items.capacity()) items.reserve(std::max<std::size_t>(16, 2 * count));
 }
 
 bool is_for_the_driver(const Landing& landing) {
@@ -19,17 +20,27 @@ bool is_for_the_driver(const Landing& landing) {
 
 }  // namespace
 
-void Landing::make_room() {
-  make_room_in(pieces);
+void Landing::make_room(const wire::Arrival& arrival) {
+  make_room_in(pieces, arrival.places());
+  make_room_in(entries);
   make_room_in(pins);
 }
 
 MutableBytes Landing::add(const wire::Arrival& arrival, std::byte* at, PinnedRegions& resolver) {
-  make_room();
+  make_room(arrival);
   const std::size_t size = arrival.descriptor.length;
-  pieces.push_back({arrival.sequence, arrival.place_at(at)});
+  const Layout layout = arrival.layout_at(at);
+  for (std::size_t place = 0; place < layout.places(); ++place)
+    pieces.push_back({arrival.sequence, layout.place(place)});
+  entries.push_back({arrival.sequence, size});
   if (pins.empty() || !resolver.has_pinned(*pins.back())) pins.push_back(resolver.hand_over());
   return buffer->bytes.subspan(std::exchange(used_bytes, used_bytes + size), size);
+}
+
+void Landing::remove_last() noexcept {
+  while (!pieces.empty() && pieces.back().sequence == entries.back().sequence) pieces.pop_back();
+  used_bytes -= entries.back().size_bytes;
+  entries.pop_back();
 }
 
 Landings::Opened Landings::open(Device& device, Landing::Way way, TargetChannel* bearer) {

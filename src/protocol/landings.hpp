@@ -22,9 +22,15 @@ struct TargetChannel;
 /// the first five fields, from any thread, and may clear `pins` once the copy has ended.
 struct Landing {
   enum class Way : std::uint8_t { to_device, to_host };
+  /// A list has one for each page.
   struct Piece {
     Sequence sequence{};
     Place place;  ///< On the device.
+  };
+  /// An operation.
+  struct Entry {
+    Sequence sequence{};
+    std::size_t size_bytes = 0;
   };
   enum class State : std::uint8_t {
     filling,    ///< A read is aimed at its buffer.
@@ -37,10 +43,11 @@ struct Landing {
   [[nodiscard]] bool has_room_for(std::size_t bytes) const {
     return bytes <= buffer->bytes.size() - used_bytes;
   }
-  /// The next add() will not allocate.
-  void make_room();
+  /// To add() it will then not allocate.
+  void make_room(const wire::Arrival& arrival);
   /// For the operation that `resolver` has just resolved to `at`. Returns its part of the buffer.
   MutableBytes add(const wire::Arrival& arrival, std::byte* at, PinnedRegions& resolver);
+  void remove_last() noexcept;
 
   Device* device = nullptr;
   Way way{};
@@ -51,6 +58,7 @@ struct Landing {
   State state = State::ready;
   bool disowned = false;  ///< Its end applies nothing.
   Errc outcome = Errc::ok;
+  std::vector<Entry> entries;
   std::size_t used_bytes = 0;
   TargetChannel* bearer = nullptr;  ///< The one connection that brought it, if there is one still.
   std::vector<RegionPin> pins;

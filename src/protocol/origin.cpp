@@ -34,7 +34,7 @@ void Origin::issue(const Request& request) {
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
   make_room_for_completion(request.tagged);
   const Sequence first = queue_.tail();
-  queue_.push(request);
+  request.is_list() && !keeps_whole(request) ? queue_.push_apart(request) : queue_.push(request);
   if (!failure_) note_owner(Incarnation{request.at.owner}, first);
   if (!failure_ && wire::is_call(request.opcode)) note_call(first);
   completions_owed_ += request.tagged ? 1 : 0;

@@ -102,6 +102,8 @@ class Origin {
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
   void issue(const Request& request);
+  /// Otherwise issue() would make an operation of each of its pages.
+  [[nodiscard]] bool keeps_whole(const Request& list) const;
   void fence() {
     if (queue_.fence() && !failure_) fence_timer_.note(queue_.tail());
   }
@@ -535,7 +537,8 @@ class Origin {
   Era era_ = Era::none;
   bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
   bool has_work_ = false;          // Since the last reset.
-  bool successor_answered_ = false;
+  bool successor_answered_ : 1 = false;
+  bool last_met_takes_lists_ : 1 = false;
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;

@@ -29,7 +29,8 @@
 namespace stile::protocol {
 
 /// Each mechanism keeps its state in a class of its own, most of them in channel/. Drivers own
-/// `proved`, `own_wait`, `route`, `lender`, `priority` and `driver`. The rest is the protocol's.
+/// `proved`, `own_wait`, `route`, `lender`, `priority`, `takes_lists` and `driver`. The rest is the
+/// protocol's.
 struct OriginChannel {
   enum class State : std::uint8_t {
     dialling,  ///< The driver is to connect. The hello is not yet written.
@@ -66,6 +67,7 @@ struct OriginChannel {
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool wakeup_queued = false;
+  bool takes_lists = false;  ///< Both ends have agreed to them.
   ReplyMeter replies;
   Flights flights;
   StreamProgress progress;

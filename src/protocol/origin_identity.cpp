@@ -8,6 +8,14 @@
 
 namespace stile::protocol {
 
+// Its number is given now, and means the same bytes on every lane. So it is a list only if the one
+// process that it can ever be sent to has shown that it takes those.
+bool Origin::keeps_whole(const Request& list) const {
+  const Incarnation owner{list.at.owner};
+  return last_met_takes_lists_ && list.length <= tuning_.piece_bytes &&
+         (owner != Incarnation::unknown ? owner : incarnation_) == last_met_;
+}
+
 // Whoever answered a bare reset has no claim on work that names another.
 void Origin::note_owner(Incarnation owner, Sequence first) {
   const bool is_first = !std::exchange(has_work_, true);

@@ -18,7 +18,9 @@ void Origin::choose_bench(Instant now) {
 
 // Some that have left, and whose turn has come. An early one would only be parked.
 Range Origin::puts_to_copy(std::size_t most_bytes) const {
-  constexpr std::size_t kMostPuts = 256;
+  constexpr std::size_t kMostPuts =
+      (wire::kMaxBodyBytes - sizeof(wire::Bundle)) /
+      (sizeof(wire::Descriptor) + wire::kMaxListedPages * sizeof(std::uint64_t));
   const Sequence last = std::min({unsent_, rejected_, queue_.floor() + kMostPuts});
   const auto will_do = [&](Sequence at) {
     return queue_[at].is_bulk() && queue_[at].barrier <= queue_.floor() &&

@@ -11,11 +11,17 @@ namespace {
 
 /// A read costs more than a copy of a short slice.
 bool is_worth_a_reference(const Operation& operation) {
-  const auto is_long = [](Stride stride) {
-    return !stride || stride.slice_bytes >= wire::kMaxInlineBytes;
-  };
+  const Stride there = operation.remote_stride();
   return operation.payload_bytes() >= wire::kMaxInlineBytes &&
-         is_long(operation.local_place().stride) && is_long(operation.remote_stride());
+         operation.local_layout().slice_bytes() >= wire::kMaxInlineBytes &&
+         (!there || there.slice_bytes >= wire::kMaxInlineBytes);
+}
+
+bool will_pull(Lender& lender, const Layout& destination) {
+  for (std::size_t at = 0; at < destination.places(); ++at) {
+    if (!lender.will_pull(destination.place(at))) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -32,13 +38,13 @@ bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
   const Operation& operation = queue_[sequence];
   if (!is_worth_a_reference(operation)) return false;
   ByteQueue& frames = channel.output.frames();
+  const Layout here = operation.local_layout();
   if (operation.is_bulk()) {
-    const std::optional<Reference> source = channel.lender->lend(operation.local_place());
-    if (!source) return false;
+    Sources sources;
+    if (!sources.lend(*channel.lender, here)) return false;
     references(channel).lent.add(sequence, operation.length);
-    frames.append_value(*source);
-  } else if (operation.opcode != wire::Opcode::get ||
-             !channel.lender->will_pull(operation.local_place())) {
+    frames.append(sources.bytes());
+  } else if (operation.opcode != wire::Opcode::get || !will_pull(*channel.lender, here)) {
     return false;
   }
   frames.overwrite(descriptor_at + offsetof(wire::Descriptor, atomic), wire::kByReference);
@@ -56,17 +62,23 @@ bool Origin::compose_mover_message(OriginChannel& channel) {
 }
 
 bool Origin::handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body) {
-  const auto source = wire::exactly<Reference>(body);
-  if (!source || !channel.lender->is_open() || reply.code != Errc::ok) return false;
+  const std::size_t places = body.size() / sizeof(Reference);
+  if (places == 0 || body.size() % sizeof(Reference) != 0 || !channel.lender->is_open() ||
+      reply.code != Errc::ok)
+    return false;
   BorrowedReplies& replies = references(channel).replies;
   replies.note_loan();
   const Operation* const get = queue_.awaiting(reply.sequence);
   if (get == nullptr) return true;
-  if (get->opcode != wire::Opcode::get || !source->suits(get->length) ||
+  if (get->opcode != wire::Opcode::get || places != get->entries() ||
       replies.size() >= wire::kWindowOperations) {
     return false;
   }
-  replies.push({reply.sequence, *source});
+  Bytes rest = body;
+  for (Reference source; wire::take(rest, source);) {
+    if (!source.suits(get->length / places)) return false;
+  }
+  replies.push(reply.sequence, body);
   return true;
 }
 
@@ -89,13 +101,13 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
 
   Pull* pull = nullptr;
   for (; replies.next() != nullptr; replies.pop()) {
-    const auto& [sequence, source] = *replies.next();
+    const Sequence sequence = replies.next()->get;
     Operation* const get = queue_.awaiting(sequence);
     STILE_RARE_IF(get != nullptr && get->landing, "origin: a loan finds its duplicate landing");
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
     if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
-    pull->add(source, get->local_place());
+    pull->add(replies.next_sources(), get->local_layout());
     get->landing = true;
   }
   return pull;

@@ -188,6 +188,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
     return true;
   }
   last_met_ = incarnation_ = welcome->incarnation;
+  last_met_takes_lists_ = channel.takes_lists;
   channel.welcomed = true;
   check_owner();
   lease_.handle_clock(welcome->clock, now);
@@ -302,7 +303,7 @@ bool Origin::handle_reply(OriginChannel& channel, Bytes body) {
   if (get->opcode != wire::Opcode::get) return false;
   if (reply.code != Errc::ok) return handle_rejection(reply.sequence, reply.code);
   if (body.size() != get->length) return false;
-  const Place into = get->local_place();
+  const Layout into = get->local_layout();
   make_room_for(into, channel.copies);
   into.for_each_slice(0, [&](MutableBytes slice, std::size_t position) {
     channel.copies.push_back({reply.sequence, body.subspan(position, slice.size()), slice.data()});

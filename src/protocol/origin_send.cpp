@@ -15,6 +15,30 @@ using wire::Opcode;
 constexpr std::size_t kFullTableBytes =
     wire::kMaxBodyBytes - sizeof(wire::Descriptor) - kMaxCallBytes;
 
+static_assert(wire::kMaxListedPages * (sizeof(std::uint64_t) + sizeof(Reference)) <= kMaxCallBytes);
+
+/// All but its barrier. Its opcode is the one on the wire.
+wire::Descriptor describe_for_wire(const Operation& operation, bool opens_bundle) {
+  wire::Descriptor descriptor{.opcode = operation.page ? Opcode::put_page : operation.opcode,
+                              .atomic = operation.atomic,
+                              .length = static_cast<std::uint32_t>(operation.length),
+                              .key = operation.at.key,
+                              .offset = operation.at.offset};
+  const bool get = operation.opcode == Opcode::get;
+  // A get's first piece in a bundle speaks for those behind it.
+  const bool has_parts = get ? opens_bundle || operation.expected == 0 || operation.length == 0
+                             : operation.opcode == Opcode::put;
+  if (operation.is_list()) {
+    descriptor.opcode = get ? Opcode::get_list : Opcode::put_list;
+    descriptor.offset = operation.length / operation.entries();
+  } else if (operation.remote_stride()) {
+    descriptor.opcode = get ? Opcode::get_strided : Opcode::put_strided;
+  } else if (has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0)) {
+    descriptor.opcode = get ? Opcode::get_part : Opcode::put_part;
+  }
+  return descriptor;
+}
+
 /// It is the small operation right behind a bulk put that is on its way, as a block's add is.
 bool announces_a_block(const EndpointQueue& queue, Sequence sequence) {
   if (sequence <= queue.floor()) return false;
@@ -193,29 +217,18 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   // What is below the floor is applied, so the barrier loses nothing by this.
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool get = operation.opcode == Opcode::get;
-  // A get's first piece in a bundle speaks for those behind it.
-  const bool has_parts = get ? opens_bundle || operation.expected == 0 || operation.length == 0
-                             : operation.opcode == Opcode::put;
-  const bool part =
-      has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0);
-  const Opcode as_part = get ? Opcode::get_part : Opcode::put_part;
-  Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
-  const Stride stride = operation.remote_stride();
-  if (stride) whole = get ? Opcode::get_strided : Opcode::put_strided;
+  wire::Descriptor descriptor = describe_for_wire(operation, opens_bundle);
+  descriptor.barrier_distance = static_cast<std::uint16_t>(sequence - barrier);
   ByteQueue& frames = channel.output.frames();
   const std::size_t descriptor_at = frames.size();
-  frames.append_value(
-      wire::Descriptor{.opcode = part ? as_part : whole,
-                       .atomic = operation.atomic,
-                       .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
-                       .length = static_cast<std::uint32_t>(operation.length),
-                       .key = operation.at.key,
-                       .offset = operation.at.offset});
-  if (part) frames.append_value(std::array{operation.operand, operation.expected});
-  if (stride) frames.append_value(stride);
+  frames.append_value(descriptor);
+  if (descriptor.opcode == Opcode::get_part || descriptor.opcode == Opcode::put_part)
+    frames.append_value(std::array{operation.operand, operation.expected});
+  if (const Stride stride = operation.remote_stride()) frames.append_value(stride);
+  if (operation.is_list()) frames.append(std::as_bytes(operation.remote_offsets()));
   if (channel.lender != nullptr && append_reference(channel, sequence, descriptor_at)) return;
   if (operation.is_bulk()) {
-    operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
+    operation.local_layout().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
       channel.output.add_payload(sequence, slice);
     });
     // A short page costs more to pin than to copy.

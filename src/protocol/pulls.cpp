@@ -1,6 +1,7 @@
 #include "protocol/pulls.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "protocol/markers.hpp"
 #include "protocol/tuning.hpp"
@@ -16,15 +17,29 @@ bool continues(const Read& read, const Reference& from, const Place& to) {
 
 }  // namespace
 
-// A card has few reads in flight, so the longer they are, the faster it goes.
-void Pull::add(const Reference& from, const Place& to) {
-  if (!reads.empty() && continues(reads.back(), from, to)) {
-    STILE_RARE("pulls: neighbours are merged");
-    reads.back().to.size_bytes += to.size();
-  } else {
-    reads.push_back({from, to});
+bool Sources::lend(Lender& lender, const Layout& source) {
+  for (std::size_t at = 0; at < source.places(); ++at) {
+    const std::optional<Reference> lent = lender.lend(source.place(at));
+    if (!lent) return false;
+    std::memcpy(&bytes_.at(size_bytes_), &*lent, sizeof *lent);
+    size_bytes_ += sizeof *lent;
   }
-  size_bytes += to.size();
+  return true;
+}
+
+// A card has few reads in flight, so the longer they are, the faster it goes.
+void Pull::add(Bytes sources, const Layout& destination) {
+  std::size_t at = 0;
+  for (Reference from; wire::take(sources, from); ++at) {
+    const Place to = destination.place(at);
+    if (!reads.empty() && continues(reads.back(), from, to)) {
+      STILE_RARE("pulls: neighbours are merged");
+      reads.back().to.size_bytes += to.size();
+    } else {
+      reads.push_back({from, to});
+    }
+  }
+  size_bytes += destination.size();
   ++operations.end;
 }
 

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <list>
 #include <optional>
@@ -46,6 +47,18 @@ class Lender {
   ~Lender() = default;
 };
 
+/// The References for one operation, as they are sent: one for each of its places.
+class Sources {
+ public:
+  /// False unless all of it can be lent.
+  [[nodiscard]] bool lend(Lender& lender, const Layout& source);
+  [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).first(size_bytes_); }
+
+ private:
+  std::array<std::byte, wire::kMaxListedPages * sizeof(Reference)> bytes_;
+  std::size_t size_bytes_ = 0;
+};
+
 /// Consecutive operations, however many pages they are. From poll_pull() to end_pull() its driver
 /// may read the first four fields, from any thread.
 struct Pull {
@@ -57,8 +70,8 @@ struct Pull {
   std::size_t size_bytes = 0;
   std::vector<RegionPin> pins;
 
-  /// For the operation at `operations.end`.
-  void add(const Reference& from, const Place& to);
+  /// For the operation at `operations.end`. `sources` has a Reference for each place.
+  void add(Bytes sources, const Layout& destination);
 };
 
 /// The pulls of one channel that are under way, and whether they are getting anywhere.

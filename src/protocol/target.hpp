@@ -220,6 +220,8 @@ class Target {
   [[nodiscard]] bool confirm(Sequence confirmed);
   [[nodiscard]] bool take_small(TargetChannel& channel, const Arrival& arrival);
   [[nodiscard]] bool take_payload(TargetChannel& channel, const Arrival& put);
+  [[nodiscard]] std::size_t copy_slices(const Arrival& put, std::byte* at, std::size_t position,
+                                        Bytes from);
   void received(TargetChannel& channel, std::size_t count, bool written);
   void await_payload(TargetChannel& channel, Instant now);
   void time_trickle(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now);
@@ -268,7 +270,7 @@ class Target {
   void set_copying(TargetChannel& channel, bool copying);
   [[nodiscard]] bool answer(TargetChannel& channel, const Arrival& get);
   void answer_fetched(TargetChannel& channel);
-  void begin_reply(TargetChannel& channel, Sequence get, const Place& from, Errc error);
+  void begin_reply(TargetChannel& channel, Sequence get, const Layout& from, Errc error);
   void refuse_get(TargetChannel& channel, Sequence get, Errc error);
   void withdraw_faulted_replies(TargetChannel& channel);
 

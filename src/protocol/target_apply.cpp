@@ -72,7 +72,7 @@ Target::Destination Target::destination(TargetChannel& channel, const Arrival& p
   const auto [at, error, device] = channel.pins.resolve(put);
   if (device != nullptr) return {.kind = Kind::device, .resolved = {at, error, device}};
   if (error == Errc::ok)
-    return {Kind::region, put.place_at(at).slice_at(channel.received_bytes), {at}};
+    return {Kind::region, put.layout_at(at).slice_at(channel.received_bytes), {at}};
   STILE_RARE_IF(channel.received_bytes > 0, "target: key revoked in mid-put");
   reject(channel, put.sequence, error);
   return {Kind::discard};
@@ -107,7 +107,7 @@ bool Target::apply_in_place(TargetChannel& channel, const Arrival& arrival, std:
   if (arrival.descriptor.opcode == Opcode::fetch) results_.reserve(results_.size() + 1);
   if (arrival.descriptor.opcode == Opcode::put) {
     bool whole = true;
-    arrival.place_at(at).for_each_slice(
+    arrival.layout_at(at).for_each_slice(
         arrival.landed_bytes, [&](MutableBytes slice, std::size_t position) {
           const Bytes from(arrival.data + position, slice.size());
           whole = whole && copy_in_time(arrival.sequence, from, slice.data()) == from.size();

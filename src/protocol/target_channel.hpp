@@ -57,9 +57,34 @@ struct TargetChannel {
     mover,      ///< The next references are due, and have no room until earlier ones are pulled.
   };
 
+  /// They outlast their bundle, so they have the offsets of lists with them.
+  class WaitingGets {
+   public:
+    [[nodiscard]] bool empty() const { return gets_.empty(); }
+    /// Valid until the next change.
+    [[nodiscard]] wire::Arrival front() const {
+      wire::Arrival get = gets_.front();
+      if (get.is_list()) get.offsets = offsets_.bytes().data();
+      return get;
+    }
+    void push(const wire::Arrival& get) {
+      gets_.reserve(gets_.size() + 1);
+      if (get.is_list()) offsets_.append(get.offset_bytes());
+      gets_.push(get);
+    }
+    void pop() {
+      if (gets_.front().is_list()) offsets_.consume(gets_.front().offset_bytes().size());
+      gets_.pop();
+    }
+
+   private:
+    Ring<wire::Arrival> gets_;
+    ByteQueue offsets_;
+  };
+
   /// From their turn until their replies are in `output`.
   struct Gets {
-    Ring<wire::Arrival> unanswered;
+    WaitingGets unanswered;
     std::size_t reply_bytes = 0;  ///< The most that those will take.
     std::vector<Copy> copies;
     Sequence oldest_copy = Sequence::none;

@@ -67,7 +67,7 @@ std::span<Copy> Target::begin_copy(TargetChannel& channel) {
   std::ignore = channel.output.room(asked_bytes);
   const std::size_t asked_before = asked_bytes;
   for (; !unanswered.empty(); unanswered.pop()) {
-    const Arrival& get = unanswered.front();
+    const Arrival get = unanswered.front();
     if (!copies.empty() && !channel.pins.has_room_for(get.descriptor.key)) break;
     if (is_stale(get)) {
       STILE_RARE("target: confirmed get dropped");
@@ -96,8 +96,8 @@ bool Target::answer(TargetChannel& channel, const Arrival& get) {
     from.error = gets.copies.empty() ? fetch(channel, get, from) : Errc::try_again;
     if (from.error != Errc::device_failed) return from.error == Errc::ok;
   }
-  const std::size_t size = from.error == Errc::ok ? get.descriptor.length : 0;
-  begin_reply(channel, get.sequence, {from.at, size, get.stride}, from.error);
+  const Layout source = from.error == Errc::ok ? get.layout_at(from.at) : Place();
+  begin_reply(channel, get.sequence, source, from.error);
   gets.oldest_copy = std::min(gets.oldest_copy, get.sequence);
   gets.reply_bytes -= reply_bytes(get.descriptor.length);
   return true;
@@ -109,17 +109,18 @@ void Target::answer_fetched(TargetChannel& channel) {
     if (landing->outcome == Errc::try_again) return close(channel);
     const bool ok = landing->outcome == Errc::ok;
     MutableBytes rest = landing->buffer->bytes;
-    for (const auto& [get, place] : landing->pieces) {
-      begin_reply(channel, get, {rest.data(), ok ? place.size() : 0}, landing->outcome);
-      rest = rest.subspan(place.size());
-      channel.gets->reply_bytes -= reply_bytes(place.size());
+    for (const Landing::Entry& get : landing->entries) {
+      begin_reply(channel, get.sequence, Place{rest.data(), ok ? get.size_bytes : 0},
+                  landing->outcome);
+      rest = rest.subspan(get.size_bytes);
+      channel.gets->reply_bytes -= reply_bytes(get.size_bytes);
     }
     landing->state = Landing::State::replying;
     if (!ok) landings_->drop(*landing);
   }
 }
 
-void Target::begin_reply(TargetChannel& channel, Sequence get, const Place& from, Errc error) {
+void Target::begin_reply(TargetChannel& channel, Sequence get, const Layout& from, Errc error) {
   make_room_for(from, channel.gets->copies);
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get, .code = error}, from.size());

@@ -27,7 +27,7 @@ bool Target::admit(TargetChannel& channel, const Arrival& put, Resolved to, bool
     reject(channel, put.sequence, landing.error());
     return true;
   }
-  (*landing)->make_room();
+  (*landing)->make_room(put);
   landings_->admit({put.sequence, put.sequence + 1});
   std::copy_n(put.data, size, (*landing)->add(put, to.at, channel.pins).data());
   return true;
@@ -60,7 +60,7 @@ std::size_t Target::plan_landing(TargetChannel& channel, Resolved to) {
     if (next.device != to.device) break;
     channel.slices.push_back(landing.add(put, next.at, channel.pins));
   }
-  return landing.pieces.size();
+  return landing.entries.size();
 }
 
 // Admits the puts that a read has brought in full. The start of another goes back to the input, so
@@ -68,9 +68,9 @@ std::size_t Target::plan_landing(TargetChannel& channel, Resolved to) {
 void Target::end_filling(TargetChannel& channel, Landing& landing, std::size_t count) {
   const std::size_t early_bytes = channel.input.size();
   std::size_t whole = 0;
-  for (; whole < landing.pieces.size() && count >= channel.slices[whole].size(); ++whole)
+  for (; whole < landing.entries.size() && count >= channel.slices[whole].size(); ++whole)
     count -= channel.slices[whole].size();
-  if (whole == landing.pieces.size()) {
+  if (whole == landing.entries.size()) {
     channel.input.commit(count);
   } else {
     STILE_RARE_IF(count > 0, "target: half a put leaves its buffer");
@@ -80,8 +80,7 @@ void Target::end_filling(TargetChannel& channel, Landing& landing, std::size_t c
 
   channel.input.consume(early_bytes);
   channel.next += static_cast<std::uint32_t>(whole);
-  for (; landing.pieces.size() > whole; landing.pieces.pop_back())
-    landing.used_bytes -= landing.pieces.back().place.size();
+  while (landing.entries.size() > whole) landing.remove_last();
   const Range puts{landing.pieces.front().sequence, landing.pieces.front().sequence + whole};
   landings_->admit(puts);
   held_.discard(puts);  // Duplicates may have been staged in full during the read.
@@ -146,10 +145,10 @@ void Target::settle(const Landing& landing) {
     landings_->disown();
     return abandon();
   }
-  for (const auto& [sequence, place] : landing.pieces) {
+  for (const auto& [sequence, size_bytes] : landing.entries) {
     if (landing.outcome == Errc::ok) {
-      mark_applied({.sequence = sequence,
-                    .descriptor = {.length = static_cast<std::uint32_t>(place.size())}});
+      mark_applied(
+          {.sequence = sequence, .descriptor = {.length = static_cast<std::uint32_t>(size_bytes)}});
     } else if (soft_) {
       refuse_softly(sequence, landing.outcome);
     } else if (sequence < rejected_) {

@@ -21,11 +21,29 @@ Errc admit_slices(AccessCheck& gate, const wire::Arrival& arrival, std::byte* st
   Errc verdict = Errc::ok;
   if (gate.admits_all({offset, arrival.stride.extent_of(arrival.descriptor.length)}))
     return verdict;
-  arrival.place_at(start).for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
+  arrival.layout_at(start).for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
     const ByteRange range{offset + (slice.data() - start), slice.size()};
     if (verdict == Errc::ok) verdict = gate.admit(range, range);
   });
   return verdict;
+}
+
+// None of a list is written unless all of it may be.
+PinnedRegions::Resolved resolve_list(const RegionView& region, const wire::Arrival& list) {
+  const std::uint64_t page_bytes = list.descriptor.length / list.pages;
+  if (page_bytes > region.memory.size()) return {.error = Errc::out_of_bounds};
+  const std::uint64_t last_offset = region.memory.size() - page_bytes;
+  for (std::size_t at = 0; at < list.pages; ++at) {
+    if (Layout::offset_in(list.offsets, at) - region.first_offset > last_offset)
+      return {.error = Errc::out_of_bounds};
+  }
+  for (std::size_t at = 0; region.gate != nullptr && at < list.pages; ++at) {
+    const ByteRange page{Layout::offset_in(list.offsets, at), page_bytes};
+    if (const Errc verdict = region.gate->admit(page, page); verdict != Errc::ok)
+      return {.error = verdict};
+  }
+  return {.at = region.memory.data() + (list.descriptor.offset - region.first_offset),
+          .device = region.device};
 }
 
 }  // namespace
@@ -41,6 +59,7 @@ PinnedRegions::Resolved PinnedRegions::resolve(const wire::Arrival& arrival) {
   const bool blind =
       operation.opcode == Opcode::atomic && allows(region.rights, Rights::blind_atomic);
   if (!blind && !allows(region.rights, needed)) return {.error = Errc::access_denied};
+  if (arrival.is_list()) return resolve_list(region, arrival);
   // Gaps take it further, as later pieces would. No operation has both.
   const std::uint64_t gap_bytes = arrival.stride.extent_of(operation.length) - operation.length;
   const std::uint64_t later_bytes = needed == Rights::atomic ? 0 : arrival.operand + gap_bytes;

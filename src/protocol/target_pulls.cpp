@@ -57,9 +57,9 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
   lease_.read(host_.clock);
   Pull* pull = nullptr;
   bool took_any = false;
-  for (const WaitingPuts::Put* next = nullptr; (next = references.waiting.next()) != nullptr;
+  for (const Arrival* next = nullptr; (next = references.waiting.next()) != nullptr;
        references.waiting.pop(), took_any = true) {
-    const Arrival& put = next->arrival;
+    const Arrival& put = *next;
     if (!is_wanted(put)) {
       STILE_RARE("target: a waiting reference was overtaken");
       drop_reference(channel, put);
@@ -86,7 +86,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
     if (to.device != pull->device) break;
     if (pull->pins.empty() || !channel.pins.has_pinned(*pull->pins.back()))
       pull->pins.push_back(host_.sockets.lender(channel)->keep(channel.pins.hand_over()));
-    pull->add(next->source, put.place_at(to.at));
+    pull->add(put.source_bytes(), put.layout_at(to.at));
   }
   if (!took_any) return nullptr;
   if (channel.wait == Wait::mover) wake(channel);
@@ -159,9 +159,9 @@ void Target::hurry_duplicate_of(const Arrival& put) {
 void Target::wake_those_that_can_pull(const TargetChannel& running) {
   for (const auto& other : channels_) {
     if (other.get() == &running || !other->is_open() || !other->references) continue;
-    const WaitingPuts::Put* const next = other->references->waiting.next();
+    const Arrival* const next = other->references->waiting.next();
     if (next == nullptr || !other->references->pulls.empty()) continue;
-    const Arrival& put = next->arrival;
+    const Arrival& put = *next;
     if (is_wanted(put) && !is_due(put)) continue;
     if (is_wanted(put) && duplicate_is_at_work(put)) {
       hurry_duplicate_of(put);
@@ -178,12 +178,13 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
   if (from.error != Errc::ok) return false;
   RegionPin pin(host_.regions.pin(get.descriptor.key), Unpin{&host_.regions});
   Lender& lender = *host_.sockets.lender(channel);
-  const auto source = pin ? lender.lend(get.place_at(from.at)) : std::nullopt;
-  if (!source) return false;
+  Sources sources;
+  if (!pin || !sources.lend(lender, get.layout_at(from.at))) return false;
   channel.references->loans.add(get.sequence, lender.keep(std::move(pin)));
   wire::append_frame(channel.output, wire::FrameType::reply,
-                     wire::Reply{.sequence = get.sequence, .by_reference = 1}, sizeof *source);
-  channel.output.append_value(*source);
+                     wire::Reply{.sequence = get.sequence, .by_reference = 1},
+                     sources.bytes().size());
+  channel.output.append(sources.bytes());
   if (is_wanted(get)) mark_applied(get);
   return true;
 }

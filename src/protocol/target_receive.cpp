@@ -51,7 +51,7 @@ void Target::plan_read(TargetChannel& channel) {
       };
       if (const std::size_t placed = channel.received_bytes + first.bytes.size();
           placed < rest.front().descriptor.length) {
-        rest.front().place_at(first.resolved.at).for_each_slice(placed, aim_at);
+        rest.front().layout_at(first.resolved.at).for_each_slice(placed, aim_at);
       }
       for (; count < std::min(rest.size(), kMaxPayloadSlices) &&
              channel.slices.size() < kEnoughStridedSlices;
@@ -60,7 +60,7 @@ void Target::plan_read(TargetChannel& channel) {
         if (!may_join_read(put) || !channel.pins.has_room_for(put.descriptor.key)) break;
         const Resolved to = channel.pins.resolve(put);
         if (to.error != Errc::ok) break;
-        put.place_at(to.at).for_each_slice(0, aim_at);
+        put.layout_at(to.at).for_each_slice(0, aim_at);
       }
       // What comes next is more pages, which would be copied from there under the session's lock.
       if (channel.slices.size() > count || count == kMaxPayloadSlices)
@@ -309,8 +309,8 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   std::size_t count = std::min(channel.input.size(), to.bytes.empty() ? missing : to.bytes.size());
   if (to.kind == Destination::Kind::region) {
     mark_begun({put.sequence, put.sequence + 1});
-    const Bytes from = channel.input.bytes().first(count);
-    count = copy_in_time(put.sequence, from, to.bytes.data());
+    const Bytes from = channel.input.bytes().first(std::min(channel.input.size(), missing));
+    count = copy_slices(put, to.resolved.at, channel.received_bytes, from);
     if (count < from.size()) reject_unless_expired(channel, put.sequence);
   } else if (!to.bytes.empty()) {
     std::copy_n(channel.input.bytes().data(), count, to.bytes.data());
@@ -318,6 +318,21 @@ bool Target::take_payload(TargetChannel& channel, const Arrival& put) {
   channel.input.consume(count);
   received(channel, count, to.kind == Destination::Kind::region);
   return true;
+}
+
+// To the put's bytes from `position` on. Gives how many were copied, as copy_in_time() does.
+std::size_t Target::copy_slices(const Arrival& put, std::byte* at, std::size_t position,
+                                Bytes from) {
+  const Layout layout = put.layout_at(at);
+  std::size_t done = 0;
+  for (bool whole = true; whole && done < from.size();) {
+    const MutableBytes to = layout.slice_at(position + done);
+    const Bytes part = from.subspan(done, std::min(to.size(), from.size() - done));
+    const std::size_t count = copy_in_time(put.sequence, part, to.data());
+    whole = count == part.size();
+    done += count;
+  }
+  return done;
 }
 
 // More of the current payload has arrived, and was `written` to its region or not.

@@ -13,14 +13,25 @@ WaitingPuts::~WaitingPuts() {
 
 bool WaitingPuts::push(std::span<const wire::Arrival> puts, bool is_due) {
   constexpr std::size_t kNodeBytes = 48;
-  const std::size_t cost_bytes = sizeof(Run) + kNodeBytes + puts.size() * sizeof(Put);
+  std::size_t operand_bytes = 0;
+  for (const wire::Arrival& put : puts)
+    operand_bytes += put.offset_bytes().size() + put.source_bytes().size();
+  const std::size_t cost_bytes = sizeof(Run) + kNodeBytes + puts.size_bytes() + operand_bytes;
   const bool charged = account_.charge(cost_bytes);
   if (!charged && (!is_due || has_free_run_)) return false;
   STILE_RARE_IF(!charged, "target: references wait free of charge");
   try {
-    Run run{.charged_bytes = charged ? cost_bytes : 0};
-    run.puts.reserve(puts.size());
-    for (const wire::Arrival& put : puts) run.puts.push_back({put, put.source()});
+    Run run{.puts = {puts.begin(), puts.end()},
+            .operands = std::vector<std::byte>(operand_bytes),
+            .charged_bytes = charged ? cost_bytes : 0};
+    std::byte* room = run.operands.data();
+    const auto keep = [&](Bytes bytes) {
+      return std::exchange(room, std::copy(bytes.begin(), bytes.end(), room));
+    };
+    for (wire::Arrival& put : run.puts) {
+      if (put.is_list()) put.offsets = keep(put.offset_bytes());
+      put.data = keep(put.source_bytes());
+    }
     runs_.emplace(puts.front().barrier, std::move(run));
   } catch (...) {
     account_.refund(charged ? cost_bytes : 0);
@@ -31,7 +42,7 @@ bool WaitingPuts::push(std::span<const wire::Arrival> puts, bool is_due) {
   return true;
 }
 
-const WaitingPuts::Put* WaitingPuts::next() const {
+const wire::Arrival* WaitingPuts::next() const {
   if (runs_.empty()) return nullptr;
   const Run& run = runs_.begin()->second;
   return &run.puts[run.taken];
@@ -39,7 +50,7 @@ const WaitingPuts::Put* WaitingPuts::next() const {
 
 void WaitingPuts::pop() noexcept {
   Run& run = runs_.begin()->second;
-  payload_bytes_ -= run.puts[run.taken].arrival.descriptor.length;
+  payload_bytes_ -= run.puts[run.taken].descriptor.length;
   if (++run.taken < run.puts.size()) return;
   has_free_run_ &= run.charged_bytes > 0;
   account_.refund(run.charged_bytes);

@@ -19,11 +19,6 @@ namespace stile::protocol {
 /// They leave in the order of their barriers, since a retransmission may come behind what needs it.
 class WaitingPuts {
  public:
-  struct Put {
-    wire::Arrival arrival;
-    Reference source;
-  };
-
   explicit WaitingPuts(HeldOperations& account) : account_(account) {}
   WaitingPuts(const WaitingPuts&) = delete;
   WaitingPuts& operator=(const WaitingPuts&) = delete;
@@ -33,14 +28,15 @@ class WaitingPuts {
   /// come must go on without any, so one run that `is_due` may wait free of charge.
   [[nodiscard]] bool push(std::span<const wire::Arrival> puts, bool is_due);
   /// The first of those with the lowest barrier, or null.
-  [[nodiscard]] const Put* next() const;
+  [[nodiscard]] const wire::Arrival* next() const;
   void pop() noexcept;
   /// That they refer to.
   [[nodiscard]] std::uint64_t payload_bytes() const { return payload_bytes_; }
 
  private:
   struct Run {
-    std::vector<Put> puts;
+    std::vector<wire::Arrival> puts;
+    std::vector<std::byte> operands;  ///< Their offsets and sources, which they point into.
     std::size_t taken = 0;
     std::size_t charged_bytes = 0;
   };

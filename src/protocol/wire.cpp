@@ -25,6 +25,23 @@ bool decode_call(Bytes& body, Arrival& call) {
   return true;
 }
 
+bool decode_list(Bytes& body, Arrival& list) {
+  Descriptor& descriptor = list.descriptor;
+  const std::uint64_t page_bytes = descriptor.offset;
+  const std::uint64_t pages = page_bytes == 0 ? 0 : descriptor.length / page_bytes;
+  if (!may_be_listed(pages, page_bytes) || pages * page_bytes != descriptor.length ||
+      body.size() < pages * sizeof(std::uint64_t)) {
+    return false;
+  }
+  list.bulk = descriptor.opcode == Opcode::put_list;
+  descriptor.opcode = list.bulk ? Opcode::put : Opcode::get;
+  list.pages = static_cast<std::uint16_t>(pages);
+  list.offsets = body.data();
+  descriptor.offset = Layout::offset_in(list.offsets, 0);
+  body = body.subspan(list.offset_bytes().size());
+  return true;
+}
+
 bool decode_arrival(Bytes& body, Arrival& arrival) {
   Descriptor& descriptor = arrival.descriptor;
   if (!take(body, descriptor) || descriptor.length > kMaxPieceBytes ||
@@ -36,6 +53,8 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
   arrival.bulk = arrival.by_reference = false;
   arrival.landed_bytes = 0;
   arrival.stride = {};
+  arrival.pages = 0;
+  arrival.offsets = nullptr;
 
   switch (descriptor.opcode) {
     case Opcode::get:
@@ -48,6 +67,9 @@ bool decode_arrival(Bytes& body, Arrival& arrival) {
       arrival.bulk = descriptor.opcode == Opcode::put_strided;
       descriptor.opcode = arrival.bulk ? Opcode::put : Opcode::get;
       return take(body, arrival.stride) && arrival.stride.suits(descriptor.length);
+    case Opcode::put_list:
+    case Opcode::get_list:
+      return decode_list(body, arrival);
     case Opcode::put_page:
       descriptor.opcode = Opcode::put;
       arrival.bulk = true;
@@ -79,9 +101,12 @@ bool decode_reference(Bytes& body, Arrival& arrival) {
   arrival.by_reference = true;
   if (arrival.descriptor.opcode == Opcode::get) return arrival.descriptor.length > 0;
   arrival.data = body.data();
-  Reference source;
-  return std::exchange(arrival.bulk, false) && take(body, source) &&
-         source.suits(arrival.descriptor.length);
+  for (std::size_t left = arrival.places(); left > 0; --left) {
+    Reference source;
+    if (!take(body, source) || !source.suits(arrival.descriptor.length / arrival.places()))
+      return false;
+  }
+  return std::exchange(arrival.bulk, false);
 }
 
 void continue_get(const Arrival& earlier, Arrival& piece) {

@@ -11,6 +11,7 @@
 
 #include "protocol/byte_queue.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/layout.hpp"
 #include "stile/endpoint.hpp"
 #include "values/reference.hpp"
 #include "values/time.hpp"
@@ -26,6 +27,11 @@ inline constexpr std::size_t kMaxPieceBytes = 64 << 10;
 /// *bulk*, and goes from the caller's buffer to the socket to the region.
 inline constexpr std::size_t kMaxInlineBytes = 2 << 10;
 inline constexpr std::size_t kMaxBodyBytes = kMaxPieceBytes + 64;
+/// A list's bookkeeping is a small part of its cost by then, and all its pages are checked again
+/// for each read that it spans.
+inline constexpr std::size_t kMaxListedPages = 32;
+/// Shorter puts are better inline.
+inline constexpr std::size_t kLeastPageBytes = 64;
 inline constexpr std::size_t kMaxMoverBytes = 1 << 10;
 inline constexpr unsigned kFullLoad = 15;
 inline constexpr std::size_t kMaxAckRanges = 256;
@@ -155,10 +161,20 @@ enum class Opcode : std::uint8_t {
   put_strided,
   /// Likewise, and it is decoded as a get. Its reply has no gaps.
   get_strided,
+  /// Once both ends have agreed to lists. Its offset is the size of its pages, and it is followed
+  /// by each one's offset, in 64 bits. It is bulk, and is decoded as a put.
+  put_list,
+  /// Likewise, and it is decoded as a get. Its reply has the pages back to back.
+  get_list,
 };
 
+[[nodiscard]] constexpr bool may_be_listed(std::uint64_t pages, std::uint64_t page_bytes) {
+  return pages >= 2 && pages <= kMaxListedPages && page_bytes >= kLeastPageBytes &&
+         page_bytes <= kMaxPieceBytes && pages * page_bytes <= kMaxPieceBytes;
+}
+
 /// In Descriptor::atomic, once both ends have agreed to movers. A bulk put's operands are then
-/// followed by a Reference, and it has no payload. A get's reply may be one.
+/// followed by a Reference, and it has no payload. A get's reply may be one. A list has one a page.
 inline constexpr AtomicOp kByReference{0x80};
 
 /// Followed by the operands of an atomic or a part, and then by an inline put's bytes.
@@ -258,7 +274,7 @@ struct Outcome {
 struct Reply {
   Sequence sequence{};
   Errc code{};
-  std::uint8_t by_reference = 0;  ///< A Reference follows in their place.
+  std::uint8_t by_reference = 0;  ///< A Reference follows in their place, or one a page.
   std::uint8_t unused[6]{};
 };
 
@@ -362,22 +378,31 @@ struct Arrival {
   std::uint64_t expected = 0;
   const std::byte* data = nullptr;  ///< An inline put's or a call's bytes, inside the frame.
   bool bulk = false;                ///< Its payload follows the table.
-  bool by_reference = false;        ///< A put's `data` is then its Reference.
+  bool by_reference = false;        ///< A put's `data` is then its References.
+  std::uint16_t pages = 0;          ///< Zero, unless it is a list. Its offset is then the first's.
   /// Of a staged put: those at its start that went straight to the region, before it expired.
   std::uint32_t landed_bytes = 0;
   Stride stride{};
+  /// A list's, inside the frame. Whoever keeps it beyond its bundle needs a copy of them.
+  const std::byte* offsets = nullptr;
 
   [[nodiscard]] bool is_bulk() const { return bulk; }
   [[nodiscard]] bool is_put_by_reference() const {
     return by_reference && descriptor.opcode == Opcode::put;
   }
-  [[nodiscard]] Reference source() const {
+  [[nodiscard]] bool is_list() const { return pages > 0; }
+  [[nodiscard]] std::size_t places() const { return is_list() ? pages : 1; }
+  [[nodiscard]] Bytes offset_bytes() const { return {offsets, pages * sizeof(std::uint64_t)}; }
+  /// Of a put by reference.
+  [[nodiscard]] Bytes source_bytes() const { return {data, places() * sizeof(Reference)}; }
+  [[nodiscard]] Reference source(std::size_t place = 0) const {
     Reference source;
-    std::memcpy(&source, data, sizeof source);
+    std::memcpy(&source, data + place * sizeof source, sizeof source);
     return source;
   }
-  [[nodiscard]] Place place_at(std::byte* start) const {
-    return {start, descriptor.length, stride};
+  [[nodiscard]] Layout layout_at(std::byte* start) const {
+    if (is_list()) return {start, descriptor.length, descriptor.length / pages, offsets};
+    return Place{start, descriptor.length, stride};
   }
 };
 

@@ -115,11 +115,30 @@ TEST_F(BundleDecoder, RefusesUnknownOperationsOddWidthsAndOversizedPieces) {
   };
   EXPECT_TRUE(accepts(add_with(&wire::Descriptor::length, 4U)));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::length, 2U)));
-  EXPECT_FALSE(accepts(
-      add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::get_strided) + 1})));
+  EXPECT_FALSE(
+      accepts(add_with(&wire::Descriptor::opcode, wire::Opcode{raw(wire::Opcode::get_list) + 1})));
   EXPECT_FALSE(accepts(add_with(&wire::Descriptor::atomic, AtomicOp{raw(AtomicOp::bit_xor) + 1})));
   EXPECT_TRUE(accepts(forge::get(0, wire::kMaxPieceBytes)));
   EXPECT_FALSE(accepts(forge::get(0, wire::kMaxPieceBytes + 1)));
+}
+
+TEST_F(BundleDecoder, TakesAListOfTwoToThirtyTwoWholePagesWithAnOffsetEach) {
+  const auto list = [](std::uint32_t length, std::uint64_t page_bytes, std::size_t offsets) {
+    forge::Operation get = forge::get(page_bytes, length);
+    get.descriptor.opcode = wire::Opcode::get_list;
+    get.operands = filled(offsets * sizeof(std::uint64_t), 1);
+    return get;
+  };
+  EXPECT_TRUE(accepts(list(128, 64, 2)));
+  EXPECT_TRUE(accepts(list(64 << 10, 2 << 10, 32)));
+  EXPECT_FALSE(accepts(list(128, 64, 1)));
+  EXPECT_FALSE(accepts(list(128, 64, 3)));
+  EXPECT_FALSE(accepts(list(129, 64, 2)));
+  EXPECT_FALSE(accepts(list(126, 63, 2)));
+  EXPECT_FALSE(accepts(list(64, 64, 1)));
+  EXPECT_FALSE(accepts(list(33 * 64, 64, 33)));
+  EXPECT_FALSE(accepts(list(128, 0, 2)));
+  EXPECT_FALSE(accepts(list(0, std::uint64_t{1} << 63U, 2)));
 }
 
 TEST_F(BundleDecoder, RefusesNumbersThatWouldWrap) {

@@ -19,16 +19,20 @@ inline void append_forged_bytes(protocol::ByteQueue& out, std::size_t count) {
 
 /// An atomic's operand is 1, compare_swap expects 0, and a put_part announces
 /// `later_bytes`. A put that claims to be longer than any can be gets no payload. Nor does
-/// one that has kByReference, if there is a `source` for it.
+/// one that has kByReference, if there is a `source` for it. A list has all of `offsets`, however
+/// many pages it claims.
 inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle& bundle,
                           std::span<const protocol::wire::Descriptor> operations, bool flush = true,
                           std::uint64_t later_bytes = 0, Stride stride = {},
-                          const Reference* source = nullptr) {
+                          const Reference* source = nullptr,
+                          std::span<const std::uint64_t> offsets = {}) {
   namespace wire = protocol::wire;
   protocol::ByteQueue table;
   std::size_t bulk_bytes = 0;
   for (const wire::Descriptor& operation : operations) {
     table.append_value(operation);
+    const bool is_list =
+        operation.opcode == wire::Opcode::put_list || operation.opcode == wire::Opcode::get_list;
     const std::size_t bulk_before = bulk_bytes;
     if (operation.opcode == wire::Opcode::put_part) table.append_value(later_bytes);
     if (operation.opcode == wire::Opcode::get_part) {
@@ -47,6 +51,10 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
     } else if (operation.opcode == wire::Opcode::put_strided) {
       table.append_value(stride);
       if (operation.length <= wire::kMaxPieceBytes) bulk_bytes += operation.length;
+    } else if (is_list) {
+      table.append(std::as_bytes(offsets));
+      if (operation.opcode == wire::Opcode::put_list && operation.length <= wire::kMaxPieceBytes)
+        bulk_bytes += operation.length;
     } else if (wire::is_call(operation.opcode)) {
       append_forged_bytes(table, std::min<std::size_t>(operation.length, 2 * kMaxCallBytes));
     } else if (operation.opcode != wire::Opcode::get) {
@@ -54,7 +62,7 @@ inline void append_bundle(protocol::ByteQueue& out, const protocol::wire::Bundle
       if (operation.atomic == AtomicOp::compare_swap) table.append_value(std::uint64_t{0});
     }
     if (source != nullptr && operation.atomic == wire::kByReference && bulk_bytes > bulk_before) {
-      table.append_value(*source);
+      for (auto left = is_list ? offsets.size() : 1; left > 0; --left) table.append_value(*source);
       bulk_bytes = bulk_before;
     }
   }

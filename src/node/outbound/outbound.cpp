@@ -248,7 +248,8 @@ bool Outbound::ingest(Instant now) {
   bool more = !resumed && submissions_.take(commands_, &issued_at);
   if (more) wake();
   const std::uint64_t first = taken_ever_;
-  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_) ++taken_ever_;
+  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_)
+    taken_ever_ += commands_[taken_].request.entries();
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
     commands_.clear();

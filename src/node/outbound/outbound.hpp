@@ -117,7 +117,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   template <typename Make>
   [[nodiscard]] Status submit(Command::Kind kind, bool tagged, std::size_t count, const Make& make,
-                              RequestCopies::Copy* copy = nullptr) {
+                              Luggage luggage = {}) {
     if (!tagged && submissions_.is_soft() && kind == Command::Kind::request) {
       return fail(Errc::invalid_argument,
                   "with soft refusals an operation needs a tag, or its refusal would go unseen");
@@ -125,7 +125,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     if (tagged && completions_->is_full()) return fail(Errc::try_again);
     std::optional<Completions::Place> place;
     if (tagged) place.emplace(*completions_);
-    const Result<bool> first = submissions_.push(kind, count, make, copy);
+    const Result<bool> first = submissions_.push(kind, count, make, luggage);
     if (!first) return tl::unexpected(first.error());
     if (place) place->keep();
     if (*first && !(is_a_block(count, make) && start_lanes())) wake();

@@ -118,6 +118,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
   {
     const auto origin = access();
     const bool was_up = channel_.is_up();
+    if (!was_up) channel_.takes_lists = (link_->features() & lanes::kPageLists) != 0;
     const Instant silent_since = origin->silent_since();
     const Instant proved_at = origin->proved_at();
     if (active && count == 0) origin->handle_activity(channel_, now);

@@ -76,7 +76,11 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   if (failure.code == Errc::device_failed && is_ours && !failure.hung_put && stager_)
     return stager_->failure();
   std::string message = fmt::format("peer {}", lanes_.name().to_string());
-  if (const auto& request = failure.rejected) {
+  if (const auto& request = failure.rejected; request && request->is_list()) {
+    message += fmt::format(" rejected {} of {} pages of {} bytes, the first of them at offset {}",
+                           noun(request->opcode), request->entries(),
+                           request->length / request->entries(), request->at.offset);
+  } else if (request) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
                            request->length, request->at.offset);
   }

@@ -6,6 +6,7 @@
 // Commands are numbered as they are accepted, and retire in that order. Of those that have
 // not retired, at most `depth` are requests outside `oversized_`, the one batch that may be
 // larger than the queue. So memory is bounded by the depth and by one array of the caller's.
+// A list of pages is one command, which takes a number for each page.
 // Once its work is late, it is bounded by the node's QueueBudget too.
 #pragma once
 
@@ -20,6 +21,7 @@
 
 #include "node/calls/request_copies.hpp"
 #include "node/mutex.hpp"
+#include "node/outbound/page_lists.hpp"
 #include "node/peers/queue_budget.hpp"
 #include "protocol/endpoint_queue.hpp"
 #include "stile/error.hpp"
@@ -35,24 +37,41 @@ struct Command {
   bool fence_first = false;
 };
 
+/// What the commands of one call point into. If they are accepted, it is kept until they retire.
+struct Luggage {
+  RequestCopies::Copy* copy = nullptr;
+  PageLists* lists = nullptr;
+
+  [[nodiscard]] std::size_t numbers_for(std::size_t commands) const {
+    return lists != nullptr ? lists->entries() : commands;
+  }
+};
+
 class SubmissionQueue {
  public:
   SubmissionQueue(std::size_t depth, QueueBudget& budget) : depth_(depth), budget_(budget) {}
 
   /// Accepts `make(0)` to `make(count - 1)`, all or none. True if the queue's
-  /// reader has to be told. If they are accepted, it keeps the `copy` until they have retired.
+  /// reader has to be told.
   template <typename Make>
   [[nodiscard]] Result<bool> push(Command::Kind kind, std::size_t count, const Make& make,
-                                  RequestCopies::Copy* copy = nullptr) {
-    if (count > kPageCommands) return push_pages(count, make, copy);
+                                  Luggage luggage = {}) {
+    if (count > kPageCommands) return push_pages(count, make, luggage);
     const std::lock_guard lock(mutex_);
-    if (const Status room = admit(kind, count, copy); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kind, count, luggage); !room) return tl::unexpected(room.error());
     // If memory is to run out, it must do so before anything has changed.
     if (commands_.size() >= kPageCommands) turn_page();
     const std::size_t first = commands_.size();
     if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
     for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
-    return accept(commands_[first], count, copy);
+    return accept(commands_[first], count, luggage);
+  }
+
+  /// Whether so many requests would be accepted now, before the caller pays for making them.
+  [[nodiscard]] Status check_room(std::size_t count) {
+    if (count <= kPageCommands) return {};
+    const std::lock_guard lock(mutex_);
+    return admit(Command::Kind::request, count, {});
   }
 
   /// Before the endpoint is given out.
@@ -153,12 +172,12 @@ class SubmissionQueue {
   // A long batch takes milliseconds to write out, for which an I/O thread must not be kept
   // waiting. So that is done without the lock, and the pages are then linked in at one go.
   template <typename Make>
-  [[nodiscard]] Result<bool> push_pages(std::size_t count, const Make& make,
-                                        RequestCopies::Copy* copy) {
+  [[nodiscard]] Result<bool> push_pages(std::size_t count, const Make& make, Luggage luggage) {
     constexpr auto kKind = Command::Kind::request;
     std::unique_lock lock(mutex_);
     // Asked twice, so that a caller who is told to try again has not paid for the pages.
-    if (const Status room = admit(kKind, count, copy); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kKind, count, luggage); !room)
+      return tl::unexpected(room.error());
     lock.unlock();
     std::list<std::vector<Command>> pages;
     for (std::size_t at = 0; at < count; ++at) {
@@ -167,21 +186,23 @@ class SubmissionQueue {
     }
 
     const std::lock_guard again(mutex_);
-    if (const Status room = admit(kKind, count, copy); !room) return tl::unexpected(room.error());
+    if (const Status room = admit(kKind, count, luggage); !room)
+      return tl::unexpected(room.error());
     if (!commands_.empty()) turn_page();
     Command& first = pages.front().front();
     full_pages_.splice(full_pages_.end(), pages);
-    return accept(first, count, copy);
+    return accept(first, count, luggage);
   }
 
-  [[nodiscard]] Status admit(Command::Kind kind, std::size_t count,
-                             const RequestCopies::Copy* copy) {
+  [[nodiscard]] Status admit(Command::Kind kind, std::size_t commands, Luggage luggage) {
+    const std::size_t count = luggage.numbers_for(commands);
     if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
     if (soft_ && kind == Command::Kind::request && fenced_.load(std::memory_order_relaxed)) {
       return fail(Errc::invalid_argument,
                   "fence() was called on an endpoint with soft refusals; reset() to go on");
     }
-    if (copy != nullptr && !has_room_for_a_copy()) return fail(Errc::try_again);
+    if (luggage.lists != nullptr && !copies_) copies_ = std::make_unique<RequestCopies>();
+    if (luggage.copy != nullptr && !has_room_for_a_copy()) return fail(Errc::try_again);
     if (has_room(kind, count) && shares_lacking(count) == 0) return {};
     // The I/O threads' figure is looked at only when the stale one says no.
     retired_seen_ = retired_.load(std::memory_order_relaxed);
@@ -231,14 +252,17 @@ class SubmissionQueue {
   }
 
   /// Once the commands are in their pages. True if the reader has to be told.
-  [[nodiscard]] bool accept(Command& first, std::size_t count, RequestCopies::Copy* copy) {
+  [[nodiscard]] bool accept(Command& first, std::size_t commands, Luggage luggage) {
+    const std::size_t count = luggage.numbers_for(commands);
     if (first.kind == Command::Kind::reset) {
       error_.reset();
       ++resets_;
     }
     if (count > depth_) oversized_ = {accepted_, accepted_ + count};
     accepted_ += count;
-    if (copy != nullptr) copies_->keep(*copy, accepted_);
+    if (luggage.copy != nullptr) copies_->keep(*luggage.copy, accepted_);
+    if (luggage.lists != nullptr)
+      copies_->keep(luggage.lists->table(), accepted_, retired_.load(std::memory_order_acquire));
     const Command& oldest = full_pages_.empty() ? commands_.front() : full_pages_.front().front();
     // A reset has two seconds of its own.
     if (&first == &oldest || first.kind == Command::Kind::reset)

@@ -40,15 +40,27 @@ class BorrowedReplies {
  public:
   struct Reply {
     Sequence get{};
-    Reference source;
+    std::size_t source_bytes = 0;
   };
 
   /// In the order of arrival, or null.
   [[nodiscard]] const Reply* next() const { return waiting_.empty() ? nullptr : &waiting_.front(); }
+  /// That one's References, as they were sent.
+  [[nodiscard]] Bytes next_sources() const { return sources_.bytes().first(next()->source_bytes); }
   [[nodiscard]] std::size_t size() const { return waiting_.size(); }
-  void push(const Reply& reply) { waiting_.push(reply); }
-  void pop() { waiting_.pop(); }
-  void trim() { waiting_.trim(); }
+  void push(Sequence get, Bytes sources) {
+    waiting_.reserve(waiting_.size() + 1);
+    sources_.append(sources);
+    waiting_.push({get, sources.size()});
+  }
+  void pop() {
+    sources_.consume(next()->source_bytes);
+    waiting_.pop();
+  }
+  void trim() {
+    waiting_.trim();
+    sources_.trim();
+  }
 
   /// Even one that is dropped keeps a region of the target's pinned until it is confirmed.
   void note_loan() { unconfirmed_ = true; }
@@ -56,6 +68,7 @@ class BorrowedReplies {
 
  private:
   Ring<Reply> waiting_;
+  ByteQueue sources_;
   bool unconfirmed_ = false;
 };
 
