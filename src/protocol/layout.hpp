@@ -16,14 +16,14 @@ class Layout {
  public:
   Layout(const Place& place) : place_(place) {}  // NOLINT(google-explicit-constructor)
   /// `offsets` has 64 bits for each page, need not be aligned, and outlives it. Only their
-  /// differences count: the first page is at `first`.
-  Layout(std::byte* first, std::size_t size_bytes, std::size_t page_bytes, const std::byte* offsets)
-      : place_{first, size_bytes}, page_bytes_(page_bytes), offsets_(offsets) {}
+  /// differences count: `all` has the start of the first page, and the size of the whole.
+  Layout(const Place& all, std::size_t page_bytes, const std::byte* offsets)
+      : place_(all), page_bytes_(page_bytes), offsets_(offsets) {}
 
   [[nodiscard]] std::size_t size() const { return place_.size(); }
   [[nodiscard]] std::size_t places() const { return is_list() ? size() / page_bytes_ : 1; }
   [[nodiscard]] Place place(std::size_t index) const {
-    return is_list() ? Place{start_of(index), page_bytes_} : place_;
+    return is_list() ? Place{start_of(index), page_bytes_, {}, place_.device} : place_;
   }
   /// Of each but perhaps the last.
   [[nodiscard]] std::size_t slice_bytes() const {

@@ -2,20 +2,13 @@
 // remedy: the channel is closed, and the buffers that its mover had stay in use until it has gone.
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::protocol {
 namespace {
-
-/// A read costs more than a copy of a short slice.
-bool is_worth_a_reference(const Operation& operation) {
-  const Stride there = operation.remote_stride();
-  return operation.payload_bytes() >= wire::kMaxInlineBytes &&
-         operation.local_layout().slice_bytes() >= wire::kMaxInlineBytes &&
-         (!there || there.slice_bytes >= wire::kMaxInlineBytes);
-}
 
 bool will_pull(Lender& lender, const Layout& destination) {
   for (std::size_t at = 0; at < destination.places(); ++at) {
@@ -31,20 +24,42 @@ OriginReferences& Origin::references(OriginChannel& channel) {
   return *channel.references;
 }
 
+// A mover is preferred even for a put that has been staged, since it spares both CPUs a copy.
+bool Origin::find_source_on_device(OriginChannel& channel, Sequence sequence) {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(sequence);
+  if (piece == nullptr || !queue_[sequence].is_bulk()) return true;
+  const auto source = channel.lender != nullptr ? channel.lender->lend(piece->place) : std::nullopt;
+  if (source) {
+    references(channel).next_source = source;
+  } else {
+    queue_.need_bytes(sequence);
+  }
+  return source || piece->staged != nullptr;
+}
+
+Layout Origin::destination_of(Sequence get) const {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(get);
+  return piece != nullptr ? piece->place : queue_[get].local_layout();
+}
+
 // For an operation whose descriptor is at `descriptor_at`, and whose operands have been appended.
 // True if it has no payload for the stream.
 bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
                               std::size_t descriptor_at) {
   const Operation& operation = queue_[sequence];
-  if (!is_worth_a_reference(operation)) return false;
+  if (!operation.is_worth_a_reference()) return false;
   ByteQueue& frames = channel.output.frames();
-  const Layout here = operation.local_layout();
   if (operation.is_bulk()) {
     Sources sources;
-    if (!sources.lend(*channel.lender, here)) return false;
+    if (channel.references && channel.references->next_source) {
+      sources.add(*std::exchange(channel.references->next_source, std::nullopt));
+    } else if (!sources.lend(*channel.lender, operation.local_layout())) {
+      return false;
+    }
     references(channel).lent.add(sequence, operation.length);
     frames.append(sources.bytes());
-  } else if (operation.opcode != wire::Opcode::get || !will_pull(*channel.lender, here)) {
+  } else if (operation.opcode != wire::Opcode::get ||
+             !will_pull(*channel.lender, destination_of(sequence))) {
     return false;
   }
   frames.overwrite(descriptor_at + offsetof(wire::Descriptor, atomic), wire::kByReference);
@@ -107,7 +122,9 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
     if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
-    pull->add(replies.next_sources(), get->local_layout());
+    const Layout into = destination_of(sequence);
+    if (!pull->reads.empty() && into.place(0).device != pull->reads.back().to.device) break;
+    pull->add(replies.next_sources(), into);
     get->landing = true;
   }
   return pull;
@@ -124,7 +141,10 @@ void Origin::end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now) 
   channel.suspicion.clear();
   channel.references->pulls.end(pull, now);
   for (Sequence at = gets.begin; at < gets.end; ++at) {
-    if (Operation* const get = queue_.awaiting(at)) get->awaits_result = false;
+    Operation* const get = queue_.awaiting(at);
+    if (get == nullptr) continue;
+    get->awaits_result = false;
+    if (EndpointQueue::DevicePiece* const piece = queue_.device_piece(at)) piece->was_pulled = true;
   }
   if (gets.end > queue_.floor()) queue_.acknowledge(gets);  // Or else the endpoint has failed.
   take_frames(channel, now);

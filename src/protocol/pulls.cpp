@@ -12,17 +12,21 @@ namespace {
 bool continues(const Read& read, const Reference& from, const Place& to) {
   return !read.from.stride && !read.to.stride && !from.stride && !to.stride &&
          from.key == read.from.key && from.address == read.from.address + read.to.size() &&
-         to.start == read.to.start + read.to.size();
+         to.device == read.to.device && to.start == read.to.start + read.to.size();
 }
 
 }  // namespace
+
+void Sources::add(const Reference& source) {
+  std::memcpy(&bytes_.at(size_bytes_), &source, sizeof source);
+  size_bytes_ += sizeof source;
+}
 
 bool Sources::lend(Lender& lender, const Layout& source) {
   for (std::size_t at = 0; at < source.places(); ++at) {
     const std::optional<Reference> lent = lender.lend(source.place(at));
     if (!lent) return false;
-    std::memcpy(&bytes_.at(size_bytes_), &*lent, sizeof *lent);
-    size_bytes_ += sizeof *lent;
+    add(*lent);
   }
   return true;
 }

@@ -50,6 +50,7 @@ class Lender {
 /// The References for one operation, as they are sent: one for each of its places.
 class Sources {
  public:
+  void add(const Reference& source);
   /// False unless all of it can be lent.
   [[nodiscard]] bool lend(Lender& lender, const Layout& source);
   [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).first(size_bytes_); }

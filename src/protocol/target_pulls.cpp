@@ -86,7 +86,7 @@ Pull* Target::poll_pull(TargetChannel& channel, std::size_t most_bytes, Instant 
     if (to.device != pull->device) break;
     if (pull->pins.empty() || !channel.pins.has_pinned(*pull->pins.back()))
       pull->pins.push_back(host_.sockets.lender(channel)->keep(channel.pins.hand_over()));
-    pull->add(put.source_bytes(), put.layout_at(to.at));
+    pull->add(put.source_bytes(), to.layout_of(put));
   }
   if (!took_any) return nullptr;
   if (channel.wait == Wait::mover) wake(channel);
@@ -184,7 +184,7 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
   RegionPin pin(host_.regions.pin(get.descriptor.key), Unpin{&host_.regions});
   Lender& lender = *host_.sockets.lender(channel);
   Sources sources;
-  if (!pin || !sources.lend(lender, get.layout_at(from.at))) return false;
+  if (!pin || !sources.lend(lender, from.layout_of(get))) return false;
   channel.references->loans.add(get.sequence, lender.keep(std::move(pin)));
   wire::append_frame(channel.output, wire::FrameType::reply,
                      wire::Reply{.sequence = get.sequence, .by_reference = 1},

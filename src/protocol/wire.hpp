@@ -400,9 +400,9 @@ struct Arrival {
     std::memcpy(&source, data + place * sizeof source, sizeof source);
     return source;
   }
-  [[nodiscard]] Layout layout_at(std::byte* start) const {
-    if (is_list()) return {start, descriptor.length, descriptor.length / pages, offsets};
-    return Place{start, descriptor.length, stride};
+  [[nodiscard]] Layout layout_at(std::byte* start, std::uint8_t device = 0) const {
+    const Place place{start, descriptor.length, stride, device};
+    return is_list() ? Layout(place, descriptor.length / pages, offsets) : place;
   }
 };
 
