@@ -99,15 +99,15 @@ PathSet::Mask Origin::takers_beyond_window(Sequence next) const {
 
 // The lanes that may begin a bundle with this operation.
 PathSet::Mask Origin::takers_of(Sequence next) const {
+  const Striper striper = this->striper();
   const PathSet::Mask able = able_to_take(next);
-  const PathSet::Mask free = able & paths_.carriers_that([](const Path& each) {
-    return !each.current->output.is_blocked();
-  });
+  const PathSet::Mask free =
+      paths_.those_that(able, [](const Path& each) { return !each.current->output.is_blocked(); });
   PathSet::Mask takers = able;
   if (const PathSet::Mask beyond = takers_beyond_window(next); beyond.any()) {
     takers = beyond;
-  } else if (!striper().are_even()) {
-    takers = striper().allotted(bytes_to_allot(next), able);
+  } else if (!striper.are_even()) {
+    takers = striper.allotted(bytes_to_allot(next), able);
   }
 
   const auto in_turn = [&](const PathSet::Mask& all) {
@@ -122,24 +122,23 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
       if (each.current == nullptr || !(takers & free)[paths_.place(*each.current)]) continue;
       least_bytes = std::min(least_bytes, each.current->flights.bytes());
     }
-    return in_turn(takers & paths_.carriers_that([&](const Path& each) {
+    return in_turn(paths_.those_that(takers, [&](const Path& each) {
       return each.current->flights.bytes() < least_bytes + tuning_.bundle_bytes &&
-             (next < unsent_ ? !striper().is_full(each) : striper().headroom(each) > 0);
+             (next < unsent_ ? !striper.is_full(each) : striper.headroom(each) > 0);
     }));
   }
   if (queue_[next].is_bulk()) {
     // New work waits only for an acknowledgement that has been asked for.
     const bool may_wait = next < unsent_ || unflushed_bytes_ == 0;
     const bool may_delay = !oldest_is_pressing_ || next > queue_.floor();
-    takers &= ~paths_.carriers_that([&](const Path& each) {
+    takers &= ~paths_.those_that(takers, [&](const Path& each) {
       return (may_delay && each.pacer.is_delayed()) ||
-             (each.pacer.is_crowded() && each.is_sending()) ||
-             (may_wait && striper().is_full(each));
+             (each.pacer.is_crowded() && each.is_sending()) || (may_wait && striper.is_full(each));
     });
   }
   if (streams_.carry() && queue_[next].barrier > queue_.floor() && stripe_.bytes > 0 &&
       (takers & free).any()) {
-    return takers & striper().next_in_turn(takers & free);
+    return takers & striper.next_in_turn(takers & free);
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
   // leave the target to copy them on one thread.
@@ -171,21 +170,22 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   const bool untried = lane.fallback && lane[way_].proven() == Rate(0);
   if (way_ == Direction::out && (untried || lane.pacer.is_crowded())) return tuning_.piece_bytes;
   if (takers_beyond_window(next).any()) return tuning_.piece_bytes;
+  const Striper striper = this->striper();
   if (!stripe_.range.empty()) {
     const std::size_t shares = std::max<std::size_t>(stripe_.bytes / least_share(), 1);
-    share = std::max(striper().share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
+    share = std::max(striper.share(lane, stripe_.bytes), (stripe_.bytes + shares - 1) / shares);
   }
-  if (next >= unsent_) share = std::min(share, striper().headroom(lane));
+  if (next >= unsent_) share = std::min(share, striper.headroom(lane));
   // Of a lane's part of the window, some is on its way while some is being acknowledged.
   if (lane[way_].is_measured() || way_ == Direction::in)
     share = std::min(share, window_bytes() / (3 * able_to_take(next).count()));
-  if (striper().are_even()) return share;
+  if (striper.are_even()) return share;
   // Replies free the window a little at a time. To ask for as little would cost more than to be off
   // by so much.
   const std::size_t least_bytes =
       way_ == Direction::in ? lane[way_].rate().bytes_in(tuning_.retransmit_after) : 0;
-  return std::min(share, std::max(least_bytes, striper().allotment(lane, bytes_to_allot(next),
-                                                                   able_to_take(next))));
+  return std::min(share, std::max(least_bytes, striper.allotment(lane, bytes_to_allot(next),
+                                                                 able_to_take(next))));
 }
 
 }  // namespace stile::protocol

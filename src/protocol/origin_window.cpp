@@ -17,19 +17,22 @@ std::size_t Origin::window_bytes() const {
   // And lanes that share blocks need one in hand, or a lost packet on one would stop them all.
   // But a retransmission waits behind all that they hold, so slow links hold less.
   // Where one lane is slow, those that are only presumed fast may well be behind the same queue.
+  const Striper striper = this->striper();
+  const std::size_t per_lane = streams_.per_lane();
   const bool queues =
-      paths_.carriers_that([&](const Path& each) { return each[way_].queues(); }).any();
-  Rate capacity = striper().capacity();
+      paths_.those_that(striper.carriers(), [&](const Path& each) { return each[way_].queues(); })
+          .any();
+  Rate capacity = striper.capacity();
   if (queues && pace_ > Rate(0)) capacity = std::min(capacity, pace_);
-  const std::size_t least_bytes = std::min(tuning_.opening_bytes * (2 * streams_.per_lane() - 1),
+  const std::size_t least_bytes = std::min(tuning_.opening_bytes * (2 * per_lane - 1),
                                            capacity.bytes_in(kLongestQueueTime + loop));
   // Until the pace is known, the round trip must not be what limits it.
   const std::size_t bytes =
-      pace_ > Rate(0) ? pace_.bytes_in(kQueueTime + loop)
-                      : within(std::min(kFastestLane, striper().proven() * 2).bytes_in(rtt),
-                               room_.opening_bytes);
+      pace_ > Rate(0)
+          ? pace_.bytes_in(kQueueTime + loop)
+          : within(std::min(kFastestLane, striper.proven() * 2).bytes_in(rtt), room_.opening_bytes);
   const std::size_t most_bytes =
-      tuning_.window_bytes * std::min<std::size_t>(streams_.per_lane() + rtt / 500us, 4);
+      tuning_.window_bytes * std::min<std::size_t>(per_lane + rtt / 500us, 4);
   return std::min(
       std::max(within(std::max(bytes, least_bytes), room_.window_bytes), tuning_.bundle_bytes),
       most_bytes);
@@ -38,6 +41,7 @@ std::size_t Origin::window_bytes() const {
 // The window may shrink while all that is in flight is bytes that the target has not been asked
 // to acknowledge.
 bool Origin::owes_flush() const {
+  if (unflushed_bytes_ == 0) return false;
   return 2 * std::size_t{unflushed_bytes_} >= std::min(tuning_.window_bytes, window_bytes());
 }
 
@@ -68,10 +72,10 @@ void Origin::pace_lanes(Instant now) {
 }
 
 bool Origin::is_paced() const {
+  if (flight_bytes() > 0) return false;
   const bool held = is_held() || awaits_bulk_credit();
   return paths_.carriers_that([&](const Path& path) { return held || path.pacer.is_delayed(); })
-             .any() &&
-         flight_bytes() == 0;
+      .any();
 }
 
 // Extra streams are for as long as blocks queue up. Once the caller is the limit, they would only

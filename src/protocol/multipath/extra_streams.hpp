@@ -42,7 +42,9 @@ class ExtraStreams {
   }
   /// How many streams carry for each lane that does, rounded down, and at least 1.
   [[nodiscard]] std::size_t per_lane() const {
-    return carry() ? paths_.carriers() / std::max<std::size_t>(paths_.carrying_lanes(), 1) : 1;
+    const PathSet::Mask all = paths_.carrying();
+    const std::size_t extra = (all >> paths_.lanes().size()).count();
+    return extra > 0 ? all.count() / (all.count() - extra) : 1;
   }
 
  private:

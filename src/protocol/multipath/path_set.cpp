@@ -100,6 +100,19 @@ void PathSet::probe_all(Instant now) {
 }
 
 // One that is still being dialled will do. Probation does not wait long for it.
+PathSet::Mask PathSet::carrying() const {
+  std::uint64_t found = 0;
+  for (std::size_t at = 0; at < lane_count_; ++at)
+    found |= std::uint64_t{carries(paths_[at])} << at;
+  if (!extra_streams_carry_ || (only_lane_ && (*this)[*only_lane_].works())) return found;
+  const std::uint64_t lanes = found;
+  for (std::size_t at = lane_count_; at < paths_.size(); ++at) {
+    const Path& stream = paths_[at];
+    if (!stream.gone && stream.works()) found |= (lanes >> raw(stream.current->lane) & 1U) << at;
+  }
+  return found;
+}
+
 bool PathSet::has_a_stand_in() const {
   return std::ranges::any_of(lanes(), [](const Path& lane) {
     if (lane.benched || lane.fallback || lane.current == nullptr) return false;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <bitset>
 #include <cstdint>
 #include <memory>
@@ -124,15 +125,21 @@ class PathSet {
   }
   template <typename Test>
   [[nodiscard]] Mask carriers_that(const Test& test) const {
-    Mask found;
-    for (std::size_t at = 0; at < paths_.size(); ++at) {
-      if (carries(paths_[at]) && test(paths_[at])) found[at] = true;
+    return those_that(carrying(), test);
+  }
+  /// As carries() would say of each, in one pass. With many streams such passes are most of what
+  /// is done under the endpoint's lock, so a caller that needs several keeps this.
+  [[nodiscard]] Mask carrying() const;
+  template <typename Test>
+  [[nodiscard]] Mask those_that(const Mask& among, const Test& test) const {
+    std::uint64_t found = 0;
+    for (std::uint64_t rest = among.to_ullong(); rest != 0; rest &= rest - 1) {
+      const int at = std::countr_zero(rest);
+      if (test(paths_[at])) found |= std::uint64_t{1} << at;
     }
     return found;
   }
-  [[nodiscard]] std::size_t carriers() const {
-    return carriers_that([](const Path&) { return true; }).count();
-  }
+  [[nodiscard]] std::size_t carriers() const { return carrying().count(); }
   [[nodiscard]] std::size_t carrying_lanes() const {
     return std::ranges::count_if(lanes(), [&](const Path& lane) { return carries(lane); });
   }

@@ -45,14 +45,13 @@ class Pouring {
 // A path that is presumed fast needs many reports to come down to a trickle. Until then it would
 // take the whole window, and leave idle those that have been measured and are just as good.
 Striper::Striper(const PathSet& paths, const Tuning& tuning, Direction way)
-    : paths_(paths), tuning_(tuning), way_(way) {
+    : paths_(paths), tuning_(tuning), way_(way), carriers_(paths.carrying()) {
   if (way == Direction::in) return;
   Rate best(0);
-  for (const Path& path : paths.all()) {
-    if (!paths.carries(path)) continue;
+  for_each_carrier([&](const Path& path) {
     best = std::max(best, path[way].proven());
     puts_queue_ |= path[way].queues();
-  }
+  });
   if (puts_queue_ && best > Rate(0) && best.time_for(tuning.piece_bytes) > kTrickleTime)
     ceiling_ = best * 2;
 }
@@ -107,33 +106,38 @@ struct Striper::Outlooks {
   std::size_t count = 0;
 };
 
-Striper::Outlook Striper::outlook(const Path& path) const {
+// Enough to tell whether it is like another.
+Striper::Outlook Striper::bare_outlook(const Path& path) const {
   Outlook its{.place = paths_.place(*path.current),
               .rate = rate(path),
               .detour = detour(path),
               .rest = pacing_delay(path)};
-  const std::size_t owed_bytes = path.current->owed_bytes(way_);
-  if (path[way_].is_measured()) its.queue = its.rate.time_for(owed_bytes);
-  its.ahead_bytes = owed_bytes + its.rate.bytes_in(its.detour + its.rest);
+  if (path[way_].is_measured()) its.queue = its.rate.time_for(path.current->owed_bytes(way_));
+  return its;
+}
+
+Striper::Outlook Striper::outlook(const Path& path) const {
+  Outlook its = bare_outlook(path);
+  its.ahead_bytes = path.current->owed_bytes(way_) + its.rate.bytes_in(its.detour + its.rest);
   its.finish = its.rate.time_for(its.ahead_bytes + tuning_.piece_bytes);
   return its;
 }
 
 bool Striper::are_even() const {
   std::optional<Outlook> first;
-  return std::ranges::all_of(paths_.all(), [&](const Path& path) {
-    if (!paths_.carries(path)) return true;
-    const Outlook its = outlook(path);
+  bool even = true;
+  for_each_carrier([&](const Path& path) {
+    if (!even) return;
+    const Outlook its = bare_outlook(path);
     if (!first) first = its;
-    return first->is_like(its, tuning_.retransmit_after);
+    even = first->is_like(its, tuning_.retransmit_after);
   });
+  return even;
 }
 
 Rate Striper::capacity() const {
   Rate sum(0);
-  for (const Path& path : paths_.all()) {
-    if (paths_.carries(path)) sum = sum + rate(path);
-  }
+  for_each_carrier([&](const Path& path) { sum = sum + rate(path); });
   return sum;
 }
 
@@ -212,7 +216,7 @@ PathSet::Mask Striper::starved() const {
 }
 
 std::size_t Striper::share(const Path& taker, std::size_t block_bytes) const {
-  if (are_even()) return (block_bytes + paths_.carriers() - 1) / paths_.carriers();
+  if (are_even()) return (block_bytes + carriers_.count() - 1) / carriers_.count();
   Pouring pouring;
   for (const Path& path : paths_.all()) {
     if (paths_.carries(path)) pouring.add(rate(path), rate(path).bytes_in(detour(path)));

@@ -2,6 +2,8 @@
 // completion first). It has no state of its own.
 #pragma once
 
+#include <tuple>
+
 #include "protocol/multipath/path_set.hpp"
 
 namespace stile::protocol {
@@ -11,6 +13,8 @@ class Striper {
   Striper(const PathSet& paths, const Tuning& tuning, Direction way);
 
   [[nodiscard]] Direction way() const { return way_; }
+  /// As they were when it was made.
+  [[nodiscard]] const PathSet::Mask& carriers() const { return carriers_; }
   /// The carriers are all alike, and any will do as well as another.
   [[nodiscard]] bool are_even() const;
   /// Of all the carriers together.
@@ -46,7 +50,13 @@ class Striper {
   [[nodiscard]] Duration pacing_delay(const Path& path) const {
     return way_ == Direction::out ? path.pacer.delay_left() : 0ns;
   }
+  template <typename Visit>
+  void for_each_carrier(const Visit& visit) const {
+    std::ignore =
+        paths_.those_that(carriers_, [&](const Path& path) { return visit(path), false; });
+  }
   [[nodiscard]] bool is_untried(const Path& path) const;
+  [[nodiscard]] Outlook bare_outlook(const Path& path) const;
   [[nodiscard]] Outlook outlook(const Path& path) const;
   [[nodiscard]] std::size_t allotment(const Outlook& taker, std::size_t bytes,
                                       const Outlooks& able) const;
@@ -54,6 +64,7 @@ class Striper {
   const PathSet& paths_;
   const Tuning& tuning_;
   Direction way_;
+  PathSet::Mask carriers_;
   bool puts_queue_ = false;      // On some carrier.
   Rate ceiling_ = kFastestLane;  // The most that any is presumed to do.
 };
