@@ -29,6 +29,21 @@ struct EndedPull {
   bool ok = false;  ///< If not, any part of it may have been written.
 };
 
+/// A mover that copies by way of a private buffer can fill one before a pull's turn has come.
+class EarlyReader {
+ public:
+  /// Their destinations lie back to back from `buffer` on. It goes by Owner::wait_for_peer(), so
+  /// the buffer must be the stack's. M3 holds of what it has read, if it gives true.
+  [[nodiscard]] virtual bool read_early(std::span<const Read> reads, std::byte* buffer) = 0;
+  /// As Mover::start(), for a pull whose bytes it has read so. They stay valid until that has
+  /// ended.
+  virtual void start_with(Bytes bytes, PullId id, std::span<const Read> reads,
+                          Duration expires) = 0;
+
+ protected:
+  ~EarlyReader() = default;
+};
+
 class Mover {
  public:
   enum class Stage : std::uint8_t {
@@ -40,6 +55,8 @@ class Mover {
   };
 
   virtual ~Mover() = default;
+
+  [[nodiscard]] virtual EarlyReader* early_reader() { return nullptr; }
 
   [[nodiscard]] virtual Stage stage() const = 0;
 

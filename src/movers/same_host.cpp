@@ -78,8 +78,15 @@ bool land(Duration expires, Bytes from, std::byte* to) {
 /// What one system call reads.
 class SameHostMover::Batch {
  public:
-  Batch(SameHostMover& mover, Duration expires, std::byte* scratch)
-      : mover_(mover), expires_(expires), scratch_(scratch) {}
+  /// With only one step, the buffer has room for all that is added, and not for one batch.
+  enum class Steps : std::uint8_t { both, fetch, land };
+
+  Batch(SameHostMover& mover, Duration expires, std::byte* scratch, Steps steps = Steps::both)
+      : mover_(mover), expires_(expires), steps_(steps), scratch_(scratch) {}
+
+  [[nodiscard]] bool run(std::span<const Read> reads) {
+    return std::ranges::all_of(reads, [&](const Read& each) { return add(each); }) && flush();
+  }
 
   /// False if this, or anything before it, has failed.
   [[nodiscard]] bool add(const Read& read) {
@@ -101,7 +108,8 @@ class SameHostMover::Batch {
 
   /// With nothing added, it only looks at the guard.
   [[nodiscard]] bool flush() {
-    const bool ok = fetch() && land_all();
+    const bool ok = (steps_ == Steps::land || fetch()) && (steps_ == Steps::fetch || land_all());
+    if (steps_ != Steps::both) scratch_ += size_bytes_;
     sources_.count = destinations_.count = size_bytes_ = 0;
     return ok;
   }
@@ -156,7 +164,8 @@ class SameHostMover::Batch {
 
   SameHostMover& mover_;
   const Duration expires_;
-  std::byte* const scratch_;
+  const Steps steps_;
+  std::byte* scratch_;
   Slices sources_{};
   Slices destinations_{};
   std::size_t size_bytes_ = 0;
@@ -242,13 +251,26 @@ void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expir
   jobs_.push_back({id, reads, expires});
 }
 
+bool SameHostMover::read_early(std::span<const Read> reads, std::byte* buffer) {
+  return stage() == Stage::open && Batch(*this, {}, buffer, Batch::Steps::fetch).run(reads);
+}
+
+void SameHostMover::start_with(Bytes bytes, PullId id, std::span<const Read> reads,
+                               Duration expires) {
+  jobs_.push_back({id, reads, expires, bytes});
+}
+
+bool SameHostMover::run(const Job& job) {
+  if (job.early.empty()) return Batch(*this, job.expires, owner_.scratch().data()).run(job.reads);
+  auto* const bytes = const_cast<std::byte*>(job.early.data());  // A landing only reads them.
+  return Batch(*this, job.expires, bytes, Batch::Steps::land).run(job.reads);
+}
+
 std::size_t SameHostMover::poll(std::span<EndedPull> ended) {
   std::size_t count = 0;
   for (; count < ended.size() && !jobs_.empty(); jobs_.erase(jobs_.begin())) {
     const Job& job = jobs_.front();
-    Batch batch(*this, job.expires, owner_.scratch().data());
-    const auto add = [&](const Read& each) { return batch.add(each); };
-    ended[count++] = {job.id, guard_ != 0 && std::ranges::all_of(job.reads, add) && batch.flush()};
+    ended[count++] = {job.id, guard_ != 0 && run(job)};
   }
   return count;
 }

@@ -16,7 +16,7 @@
 namespace stile::movers {
 
 /// If either end cannot read the other, the dialler stays `joining`, and so keeps to bytes.
-class SameHostMover final : public Mover {
+class SameHostMover final : public Mover, private EarlyReader {
  public:
   /// The dialler's has its first message at once.
   SameHostMover(Role role, const Binding& binding, Owner& owner);
@@ -24,6 +24,7 @@ class SameHostMover final : public Mover {
   SameHostMover& operator=(const SameHostMover&) = delete;
   ~SameHostMover() override;
 
+  [[nodiscard]] EarlyReader* early_reader() override { return this; }
   [[nodiscard]] Stage stage() const override;
   [[nodiscard]] Bytes take_message() override;
   [[nodiscard]] Status handle_message(Bytes message) override;
@@ -43,9 +44,13 @@ class SameHostMover final : public Mover {
     PullId id{};
     std::span<const Read> reads;
     Duration expires{};
+    Bytes early{};  ///< All its bytes, if they have been read already.
   };
   class Batch;
 
+  [[nodiscard]] bool read_early(std::span<const Read> reads, std::byte* buffer) override;
+  void start_with(Bytes bytes, PullId id, std::span<const Read> reads, Duration expires) override;
+  [[nodiscard]] bool run(const Job& job);
   void offer();
   void drop_socket();
   [[nodiscard]] bool meet(const Guard& peers);

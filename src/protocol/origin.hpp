@@ -430,6 +430,7 @@ class Origin {
     std::size_t left_bytes = 0;
     PathSet::Mask takers{};
     bool lend = false;
+    bool by_reference = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
   };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }

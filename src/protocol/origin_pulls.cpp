@@ -58,6 +58,7 @@ bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
     }
     references(channel).lent.add(sequence, operation.length);
     frames.append(sources.bytes());
+    stripe_.by_reference = true;
   } else if (operation.opcode != wire::Opcode::get ||
              !will_pull(*channel.lender, destination_of(sequence))) {
     return false;
@@ -139,6 +140,10 @@ void Origin::end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now) 
   channel.replies.note_read(pull.size_bytes);
   channel.delivery.note_reply(now);
   channel.suspicion.clear();
+  // As for replies in the stream: a pull that was quick shows that its lane is not what is slow.
+  const Duration took = now - std::min(now, channel.references->pulls.moved_at());
+  const bool was_quick = took <= (kFastestLane / 4).time_for(pull.size_bytes);
+  detector_.handle_replies_read(channel, was_quick ? pull.size_bytes : 0, took);
   channel.references->pulls.end(pull, now);
   for (Sequence at = gets.begin; at < gets.end; ++at) {
     Operation* const get = queue_.awaiting(at);

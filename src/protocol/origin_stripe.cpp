@@ -142,7 +142,8 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
   }
   // A share may be so quickly written that the first lane to wake would take them all, and
   // leave the target to copy them on one thread.
-  const bool spread = stripe_.range.contains(next) && stripe_.lend && !streams_.carry();
+  const bool spread =
+      stripe_.range.contains(next) && (stripe_.lend || stripe_.by_reference) && !streams_.carry();
   if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return in_turn(takers);
 }

@@ -48,6 +48,12 @@ const wire::Arrival* WaitingPuts::next() const {
   return &run.puts[run.taken];
 }
 
+std::span<const wire::Arrival> WaitingPuts::next_run() const {
+  if (runs_.empty()) return {};
+  const Run& run = runs_.begin()->second;
+  return std::span(run.puts).subspan(run.taken);
+}
+
 void WaitingPuts::pop() noexcept {
   Run& run = runs_.begin()->second;
   payload_bytes_ -= run.puts[run.taken].descriptor.length;

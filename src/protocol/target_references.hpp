@@ -29,6 +29,8 @@ class WaitingPuts {
   [[nodiscard]] bool push(std::span<const wire::Arrival> puts, bool is_due);
   /// The first of those with the lowest barrier, or null.
   [[nodiscard]] const wire::Arrival* next() const;
+  /// That one, and those that follow it in its bundle with the same barrier.
+  [[nodiscard]] std::span<const wire::Arrival> next_run() const;
   void pop() noexcept;
   /// That they refer to.
   [[nodiscard]] std::uint64_t payload_bytes() const { return payload_bytes_; }

@@ -24,7 +24,8 @@ bool InboundConnection::pull(Turn& turn) {
   }
   const std::size_t pulled_bytes = mover_->work();
   if (pulled_bytes >= kLongCopyBytes) turn.bulk_bytes += pulled_bytes;
-  if (mover_->has_ended_pulls()) {
+  const bool has_pulled = mover_->has_ended_pulls();
+  if (has_pulled) {
     const auto target = access();
     mover_->end_pulls(target, *channel_);
     target.health().note_received(lane_, pulled_bytes, clock_now());
@@ -34,6 +35,13 @@ bool InboundConnection::pull(Turn& turn) {
     woken_ |= has_waiting();
   }
   owes_ |= mover_->has_message();
+  const auto next =
+      channel_->references ? channel_->references->waiting.next_run() : ReadAhead::Run();
+  // Its answers go first. And a core that is wanted loses nothing by waiting, and keeps its cache.
+  if (mover_->would_read_ahead(next) && !has_pulled && !blocked_ && !IoThread::survey().starved) {
+    woken_ |= owes_;
+    if (!owes_) turn.bulk_bytes += mover_->read_ahead(next);
+  }
   return mover_->is_sound();
 }
 

@@ -91,6 +91,12 @@ std::size_t MoverDriver::work() {
   return collect_pulls();
 }
 
+bool MoverDriver::would_read_ahead(ReadAhead::Run puts) {
+  if (!has_opened_ || is_over_ || started_ > 0 || !listed_.empty()) return false;
+  ahead_.keep_only_for(puts);
+  return ahead_.would_read(puts) && mover_->early_reader() != nullptr;
+}
+
 Movers::Route MoverDriver::route() const {
   const SocketAddress peer = link_.peer_name();
   return {peer.ip, peer.port, link_.stream().path().lane};
@@ -141,7 +147,8 @@ std::size_t MoverDriver::room_bytes() {
   if (!has_opened_) return 0;
   listed_.reserve(listed_.size() + 1);
   ended_.reserve(started_ + listed_.size() + 1);
-  const std::size_t window_bytes = mover_->window_bytes();
+  std::size_t window_bytes = mover_->window_bytes();
+  if (ahead_.size_bytes() > 0) window_bytes = std::min(window_bytes, ahead_.size_bytes());
   return window_bytes - std::min(window_bytes, listed_bytes_);
 }
 
@@ -157,7 +164,12 @@ void MoverDriver::start_pulls() {
     const protocol::Pull& pull = *listed_.front();
     if (!can_touch(pull.reads.front().to))
       return give_up("its mover cannot write to a GPU; bytes go by the lane from now on");
-    mover_->start(std::bit_cast<movers::PullId>(&pull), pull.reads, pull.expires);
+    const auto id = std::bit_cast<movers::PullId>(&pull);
+    if (const Bytes early = ahead_.take(pull); !early.empty()) {
+      mover_->early_reader()->start_with(early, id, pull.reads, pull.expires);
+    } else {
+      mover_->start(id, pull.reads, pull.expires);
+    }
     ++started_;
     listed_bytes_ -= pull.size_bytes;
     listed_.erase(listed_.begin());

@@ -13,6 +13,7 @@
 #include "lanes/link.hpp"
 #include "lanes/scratch.hpp"
 #include "node/context.hpp"
+#include "node/movers/read_ahead.hpp"
 #include "node/regions/mover_pins.hpp"
 #include "protocol/pulls.hpp"
 
@@ -50,6 +51,10 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   /// Without the lock: joins, starts the pulls that are listed, and collects those that have ended.
   /// Gives how many bytes they brought. False from is_sound() after this ends the connection.
   std::size_t work();
+  /// After that, at a target, for the puts that are next. It may forget what it had of others.
+  [[nodiscard]] bool would_read_ahead(ReadAhead::Run puts);
+  /// If it would, and they cannot be pulled yet. Gives how many bytes it has read.
+  std::size_t read_ahead(ReadAhead::Run puts) { return ahead_.read(*mover_->early_reader(), puts); }
   [[nodiscard]] bool is_sound() const { return !is_over_; }
   /// Ahead of each run. True if the last never came back from the peer's memory, and has been left
   /// behind there (runner.hpp). That ends the connection.
@@ -67,7 +72,10 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   [[nodiscard]] Stage close() noexcept;
   /// For a dialler whose connection has ended while work waited.
   void back_off(Instant now) const noexcept;
-  void trim() { scratch_.trim(); }
+  void trim() {
+    scratch_.trim();
+    ahead_.trim();
+  }
 
   [[nodiscard]] std::optional<Reference> lend(const Place& source) override;
   [[nodiscard]] bool will_pull(const Place& destination) override;
@@ -124,6 +132,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   std::size_t started_ = 0;
   std::vector<Ended> ended_;
   lanes::Scratch scratch_;
+  ReadAhead ahead_;
 };
 
 }  // namespace stile::node
