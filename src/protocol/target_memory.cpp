@@ -37,13 +37,14 @@ PinnedRegions::Resolved resolve_list(const RegionView& region, const wire::Arriv
     if (Layout::offset_in(list.offsets, at) - region.first_offset > last_offset)
       return {.error = Errc::out_of_bounds};
   }
+  std::byte* const first = region.memory.data() + (list.descriptor.offset - region.first_offset);
+  if (region.gate != nullptr) region.gate->expect(list.layout_at(first));
   for (std::size_t at = 0; region.gate != nullptr && at < list.pages; ++at) {
     const ByteRange page{Layout::offset_in(list.offsets, at), page_bytes};
     if (const Errc verdict = region.gate->admit(page, page); verdict != Errc::ok)
       return {.error = verdict};
   }
-  return {.at = region.memory.data() + (list.descriptor.offset - region.first_offset),
-          .device = region.device};
+  return {.at = first, .device = region.device};
 }
 
 }  // namespace

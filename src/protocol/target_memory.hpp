@@ -21,6 +21,8 @@ class AccessCheck {
   /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
   /// the region. Gives ok, or a rejection.
   [[nodiscard]] virtual Errc admit(ByteRange request, ByteRange piece) = 0;
+  /// admit() is about to be asked of each of these pages, and may begin to fetch what it will need.
+  virtual void expect(const Layout& /*pages*/) {}
   /// True if admit() would allow any part of it, and so need not be asked of each slice.
   [[nodiscard]] virtual bool admits_all(ByteRange /*extent*/) { return false; }
 

@@ -192,6 +192,15 @@ bool Ledger::admit(Copy& copy, AddressRange range) {
                               [&](auto place) { return admit_place(copy, place); });
 }
 
+void Ledger::prefetch(Copy& copy, std::span<const std::uintptr_t> starts) {
+  const std::lock_guard lock(copy.mutex_);
+  if (copy.is_stopped_ || !copy.is_open_ || !young_) return;
+  // Where that is the wrong stretch, only time is lost.
+  const std::uintptr_t shift = copy.stretch_.shift;
+  for (const std::uintptr_t start : starts) young_->ranges.prefetch_granule(start + shift);
+  for (const std::uintptr_t start : starts) young_->ranges.prefetch_entries(start + shift);
+}
+
 bool Ledger::admit_place(Copy& copy, AddressRange range) {
   // These bytes may be of a write that has begun since the copy did.
   const bool is_stale = has_stale_stamp(copy);

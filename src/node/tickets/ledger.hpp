@@ -116,6 +116,9 @@ class Ledger final : public CallHandler {
   /// During an exclusive write, nothing is admitted.
   [[nodiscard]] bool begin_own(Copy& copy, Instant now);
   [[nodiscard]] bool admit(Copy& copy, AddressRange range);
+  /// For ranges that begin there, and are about to be admitted. Each would miss the cache twice,
+  /// and this way the misses overlap.
+  void prefetch(Copy& copy, std::span<const std::uintptr_t> starts);
   void end(Copy& copy);
 
   [[nodiscard]] std::size_t remembered_ranges() const;

@@ -2,6 +2,8 @@
 // the ticket's number xored in, so one ticket serves any number of regions.
 #pragma once
 
+#include <array>
+
 #include "node/regions/region_table.hpp"
 #include "node/threads/task.hpp"
 #include "node/tickets/ledger.hpp"
@@ -35,6 +37,13 @@ class TicketedView final : public GatedView {
     }
     const bool admitted = region().ledger()->admit(copy_, {begin, begin + piece.size_bytes});
     return admitted ? Errc::ok : Errc::access_denied;
+  }
+
+  void expect(const protocol::Layout& pages) override {
+    std::array<std::uintptr_t, protocol::wire::kMaxListedPages> starts{};
+    for (std::size_t at = 0; at < pages.places(); ++at)
+      starts.at(at) = reinterpret_cast<std::uintptr_t>(pages.place(at).start);
+    region().ledger()->prefetch(copy_, std::span(starts).first(pages.places()));
   }
 
   void leave() override {

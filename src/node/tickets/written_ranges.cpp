@@ -39,6 +39,17 @@ WrittenRanges::Granule* WrittenRanges::find(std::uintptr_t address) const {
   return leaf != nullptr ? &leaf->granules[address % kLeafBytes / kGranuleBytes] : nullptr;
 }
 
+void WrittenRanges::prefetch_granule(std::uintptr_t address) const {
+  __builtin_prefetch(find(address), 1);
+}
+
+void WrittenRanges::prefetch_entries(std::uintptr_t address) {
+  Granule* const granule = find(address);
+  if (granule == nullptr) return;
+  const std::lock_guard lock(granule->mutex);
+  __builtin_prefetch(granule->entries().data(), 1);
+}
+
 WrittenRanges::Granule& WrittenRanges::find_or_add(std::uintptr_t address, std::size_t& size) {
   if (Granule* const found = find(address)) return *found;
   const std::lock_guard lock(mutex_);

@@ -71,6 +71,10 @@ class WrittenRanges {
     return false;
   }
 
+  /// The second needs what the first brings.
+  void prefetch_granule(std::uintptr_t address) const;
+  void prefetch_entries(std::uintptr_t address);
+
  private:
   static constexpr std::uintptr_t kGranuleBytes = 8 << 10;
   static constexpr std::uintptr_t kLeafBytes = 1 << 20;
