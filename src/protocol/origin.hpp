@@ -102,6 +102,8 @@ class Origin {
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
   void issue(const Request& request);
+  /// Otherwise issue() would make an operation of each of its pages.
+  [[nodiscard]] bool keeps_whole(const Request& list) const;
   void fence() {
     if (queue_.fence() && !failure_) fence_timer_.note(queue_.tail());
   }
@@ -428,6 +430,7 @@ class Origin {
     std::size_t left_bytes = 0;
     PathSet::Mask takers{};
     bool lend = false;
+    bool by_reference = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
   };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
@@ -472,7 +475,7 @@ class Origin {
     return queue_[sequence].device == 0 || find_source_on_device(channel, sequence);
   }
   [[nodiscard]] bool find_source_on_device(OriginChannel& channel, Sequence sequence);
-  [[nodiscard]] Place destination_of(Sequence get) const;
+  [[nodiscard]] Layout destination_of(Sequence get) const;
   [[nodiscard]] bool append_reference(OriginChannel& channel, Sequence sequence,
                                       std::size_t descriptor_at);
   [[nodiscard]] bool compose_mover_message(OriginChannel& channel);
@@ -543,7 +546,8 @@ class Origin {
   Era era_ = Era::none;
   bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
   bool has_work_ = false;          // Since the last reset.
-  bool successor_answered_ = false;
+  bool successor_answered_ : 1 = false;
+  bool last_met_takes_lists_ : 1 = false;
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;
