@@ -74,8 +74,9 @@ Result<Sample> parse_sample(std::string_view status) {
     sample.notifications = json.at("notifications");
     sample.started_at_ns = json.at("started_at_ns");
     const auto read = [&](const char* key, auto& numbers, const auto& fields) {
+      // An older node lacks some.
       for (const auto& [field, member] : fields)
-        numbers.*member = json.at(key).at(std::string(field));
+        numbers.*member = json.at(key).value(std::string(field), numbers.*member);
     };
     read("counters", sample.counters, kCounterFields);
     read("transfers", sample.transfers, kTransferFields);

@@ -1,6 +1,8 @@
 // How a slow lane looks to an operator, from a snapshot that is made by hand.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "control/messages.hpp"
 #include "operations/metric_families.hpp"
 #include "top_frame.hpp"
@@ -55,6 +57,12 @@ class Pushback : public testing::Test {
   Address address_ = Address::parse("10.0.0.7:7000").value();
   Snapshot snapshot_;
 };
+
+TEST_F(Pushback, TopReadsANodeThatLacksANewerCounter) {
+  auto status = nlohmann::json::parse(control::encode_status(address_, snapshot_).text());
+  ASSERT_EQ(status["counters"].erase("referenced_bytes"), 1U);
+  EXPECT_TRUE(tools::parse_sample(status.dump()));
+}
 
 TEST_F(Pushback, TopCountsASlowLaneAndPutsItsPeerFirst) {
   const auto frame = top(120);
