@@ -99,14 +99,7 @@ bool CopyThread::open() {
     }
   }
   if (!pins_) return true;
-  int uses_host_addresses = 0;
-  if (!opens(driver_.device_attribute(&uses_host_addresses, cuda::kUsesHostAddresses, device_)))
-    return false;
-  // Single copies translate them. A batch would fault, and break the application's context too.
-  if (uses_host_addresses == 0) {
-    driver_.copy_batch_12 = nullptr;
-    driver_.copy_batch_13 = nullptr;
-  }
+  if (!opens(driver_.keep_to_what_works_on(device_))) return false;
   const MutableBytes pool = queue_->pool().bytes();
   pinned_ = succeeds(driver_.pin(pool.data(), pool.size(), 0), "pinning buffers");
   return pinned_;

@@ -52,6 +52,7 @@ inline constexpr int kOrderedForOwner = 100;
 inline constexpr int kDmaBufHandle = 1;
 inline constexpr int kUnifiedMemory = 4;
 inline constexpr unsigned kEnablePeerAccess = 1;
+inline constexpr unsigned kForEveryContext = 1;
 
 /// One end of a StridedCopy, of which we use only the address and the stride.
 struct StridedEnd {

@@ -61,6 +61,12 @@ Result<Driver> Driver::load(const char* library) {
   need("cuCtxGetCurrent", driver.get_context);
   need("cuCtxSetCurrent", driver.set_context);
   need("cuCtxGetDevice", driver.context_device);
+  need("cuMemAlloc_v2", driver.allocate);
+  need("cuMemFree_v2", driver.free);
+  need("cuIpcGetMemHandle", driver.export_memory);
+  if (!find(handle, "cuIpcOpenMemHandle_v2", driver.import_memory))
+    need("cuIpcOpenMemHandle", driver.import_memory);
+  need("cuIpcCloseMemHandle", driver.close_import);
   need("cuMemHostRegister_v2", driver.pin);
   need("cuMemHostUnregister", driver.unpin);
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
@@ -113,6 +119,18 @@ void Driver::look_for_gpus() {
     if (::access(sign, F_OK) == 0) is_expected = true;
   }
   std::ignore = of_process();
+}
+
+// Where pinned memory has other addresses on the device, single copies translate them. A batch
+// would fault, and break the application's context too.
+cuda::Code Driver::keep_to_what_works_on(int device) {
+  int uses_host_addresses = 0;
+  const cuda::Code code = device_attribute(&uses_host_addresses, cuda::kUsesHostAddresses, device);
+  if (uses_host_addresses == 0) {
+    copy_batch_12 = nullptr;
+    copy_batch_13 = nullptr;
+  }
+  return code;
 }
 
 const char* Driver::name_of(cuda::Code code) const {

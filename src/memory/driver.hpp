@@ -27,6 +27,9 @@ struct Driver : cuda::Calls {
   /// Whether this machine has one, for which the application may load the driver later.
   static void look_for_gpus();
 
+  /// For a copy of it that serves one device.
+  [[nodiscard]] cuda::Code keep_to_what_works_on(int device);
+
   /// Such as "CUDA_ERROR_ILLEGAL_ADDRESS". The text is static.
   [[nodiscard]] const char* name_of(cuda::Code code) const;
 

@@ -25,14 +25,19 @@ DevicePages without_gaps(DevicePages pages) {
 }  // namespace
 
 void PageBatch::add(const Copy& copy) {
-  expires_ = std::min(expires_, copy.expires);
-  auto host = reinterpret_cast<cuda::Address>(copy.buffer.bytes().data());
-  for (auto next = copy.pages.begin(); next != copy.pages.end();) {
+  const auto buffer = reinterpret_cast<cuda::Address>(copy.buffer.bytes().data());
+  add(copy.pages, buffer, copy.direction, copy.expires);
+}
+
+void PageBatch::add(std::span<const DevicePages> pages, cuda::Address buffer, Direction direction,
+                    Duration expires) {
+  expires_ = std::min(expires_, expires);
+  for (auto next = pages.begin(); next != pages.end();) {
     DevicePages run = without_gaps(*next++);
     if (run.page_bytes == 0 || run.count == 0) continue;
-    while (next != copy.pages.end() && extend(run, without_gaps(*next))) ++next;
-    add(run, host, copy.direction);
-    host += run.count * run.page_bytes;
+    while (next != pages.end() && extend(run, without_gaps(*next))) ++next;
+    add(run, buffer, direction);
+    buffer += run.count * run.page_bytes;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 
 #include "memory/copy.hpp"
 #include "memory/driver.hpp"
@@ -19,6 +20,9 @@ class PageBatch {
   PageBatch(const Driver& driver, cuda::Stream stream) : driver_(driver), stream_(stream) {}
 
   void add(const Copy& copy);
+  /// The same, with a buffer that may be a device's. Direction::to_host is to that buffer.
+  void add(std::span<const DevicePages> pages, cuda::Address buffer, Direction direction,
+           Duration expires);
   /// Issues what is left, and returns the first error. Pages before that may have been issued.
   [[nodiscard]] cuda::Code finish();
 

@@ -27,19 +27,6 @@ std::atomic<unsigned> open_sockets{0};
 constexpr unsigned kMostSocketsForADialler = 8;
 constexpr unsigned kMostSocketsForAListener = 48;
 
-// A pid that came by the wire could be any process's. So each end has an abstract socket, whose
-// name only this connection's two ends can have, and the other asks the kernel who owns it.
-sockaddr_un socket_name(const Binding& binding, Role owner) {
-  constexpr std::string_view kPrefix = "stile-mover-";
-  std::array<std::uint8_t, 16> digest{};
-  const auto role = static_cast<std::uint8_t>(owner);
-  crypto_generichash(digest.data(), digest.size(), &role, 1, binding.data(), binding.size());
-  sockaddr_un name{.sun_family = AF_UNIX};
-  char* const digits = std::ranges::copy(kPrefix, name.sun_path + 1).out;
-  sodium_bin2hex(digits, 2 * digest.size() + 1, digest.data(), digest.size());
-  return name;
-}
-
 os::File make_socket() {
   return os::File::closed_on_fork(
       [] { return ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
@@ -74,6 +61,19 @@ bool land(Duration expires, Bytes from, std::byte* to) {
 }
 
 }  // namespace
+
+// A pid that came by the wire could be any process's. So each end has an abstract socket, whose
+// name only this connection's two ends can have, and the other asks the kernel who owns it.
+sockaddr_un socket_name(const Binding& binding, Role owner) {
+  constexpr std::string_view kPrefix = "stile-mover-";
+  std::array<std::uint8_t, 16> digest{};
+  const auto role = static_cast<std::uint8_t>(owner);
+  crypto_generichash(digest.data(), digest.size(), &role, 1, binding.data(), binding.size());
+  sockaddr_un name{.sun_family = AF_UNIX};
+  char* const digits = std::ranges::copy(kPrefix, name.sun_path + 1).out;
+  sodium_bin2hex(digits, 2 * digest.size() + 1, digest.data(), digest.size());
+  return name;
+}
 
 /// What one system call reads.
 class SameHostMover::Batch {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/un.h>
 
 #include <atomic>
 #include <cstdint>
@@ -14,6 +15,9 @@
 #include "os/file.hpp"
 
 namespace stile::movers {
+
+/// An abstract socket's, which only that connection's two ends can work out.
+[[nodiscard]] sockaddr_un socket_name(const Binding& binding, Role owner);
 
 /// If either end cannot read the other, the dialler stays `joining`, and so keeps to bytes.
 class SameHostMover final : public Mover {
@@ -32,6 +36,9 @@ class SameHostMover final : public Mover {
   void start(PullId id, std::span<const Read> reads, Duration expires) override;
   [[nodiscard]] std::size_t poll(std::span<EndedPull> ended) override;
   void close() noexcept override;
+
+  /// Once it is open.
+  [[nodiscard]] pid_t peer() const { return peer_; }
 
  private:
   /// All zeros says that its sender has no more use for the receiver's socket.

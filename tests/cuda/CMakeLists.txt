@@ -3,7 +3,8 @@
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
 
 # A stand-in for the CUDA driver (stand_in.hpp). Alone, it is one from before cuMemcpyBatchAsync.
-add_library(stand_in_cuda SHARED context_calls.cpp controls.cpp machine.cpp memory_calls.cpp stream_calls.cpp)
+add_library(stand_in_cuda SHARED context_calls.cpp controls.cpp ipc_calls.cpp machine.cpp memory_calls.cpp
+  stream_calls.cpp)
 target_link_libraries(stand_in_cuda PRIVATE Threads::Threads)
 
 # 12/libcuda.so.1 and 13/libcuda.so.1 add that call, as those versions have it.

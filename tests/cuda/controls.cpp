@@ -22,6 +22,22 @@ void translate_host_addresses(int device) {
   Call().machine.devices.at(device).uses_host_addresses = false;
 }
 
+void begin_afresh() {
+  Machine::replace();
+}
+
+void refuse_to_import(int device) {
+  Call().machine.devices.at(device).imports = false;
+}
+
+std::uint64_t map_over(int device, std::byte* contents, std::size_t size_bytes) {
+  const Call call;
+  Device& owner = call.machine.devices.at(device);
+  const Address start = call.machine.allocate(owner, " ", size_bytes);
+  call.machine.mappings[start] = {&owner, start, size_bytes, start, size_bytes, {}, contents};
+  return start;
+}
+
 void refuse_to_pin(int device) {
   Call().machine.devices.at(device).pins = false;
 }
@@ -74,13 +90,8 @@ extern "C" std::size_t stand_in_ranges_issued(int device) {
   return usage(device).ranges_issued;
 }
 
-// An allocation of device 0 whose contents are those bytes, so that a test can watch them land.
 extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
-  const Call call;
-  Device& device = call.machine.devices.at(0);
-  const Address start = call.machine.allocate(device, " ", size);
-  call.machine.mappings[start] = {&device, start, size, start, size, {}, contents};
-  return start;
+  return map_over(0, contents, size);
 }
 
 // From now on a copy into that allocation first notes, for each piece that it writes, the steady

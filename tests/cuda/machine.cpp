@@ -14,13 +14,28 @@ std::byte* Mapping::bytes_at(Address address) {
   return is_host() ? std::bit_cast<std::byte*>(address) : &contents[address - start];
 }
 
+namespace {
+
+Machine* start_machine() {
+  auto* const made = new Machine;
+  std::thread([made] { made->work(); }).detach();
+  return made;
+}
+
+Machine*& the_machine() {
+  static Machine* machine = start_machine();
+  return machine;
+}
+
+}  // namespace
+
 Machine& Machine::get() {
-  static Machine* const machine = [] {
-    auto* const made = new Machine;
-    std::thread([made] { made->work(); }).detach();
-    return made;
-  }();
-  return *machine;
+  return *the_machine();
+}
+
+void Machine::replace() {
+  the_machine() = start_machine();
+  ThisThread::get() = {};
 }
 
 Mapping* Machine::mapping_at(Address address) {

@@ -37,6 +37,7 @@ struct Device {
   Health health = Health::sound;
   bool pins = true;
   bool uses_host_addresses = true;
+  bool imports = true;
   Usage usage;
   unsigned flags = 0;
   struct Stream* legacy_stream = nullptr;
@@ -78,6 +79,7 @@ struct Mapping {
   std::size_t stamped_bytes = 0;
   bool is_from_mem_map = false;
   bool syncs_memops = false;
+  int shared_file = -1;  // Which has the contents, if it has been exported or imported.
 
   [[nodiscard]] bool is_host() const { return contents.empty() && lent == nullptr; }
   [[nodiscard]] std::byte* bytes_at(Address address);
@@ -86,6 +88,8 @@ struct Mapping {
 struct Machine {
   /// It is never destroyed: a thread may be stuck in a call when the process ends.
   static Machine& get();
+  /// What get() gives from now on has no device, and a thread of its own.
+  static void replace();
 
   [[nodiscard]] Mapping* mapping_at(Address address);
   [[nodiscard]] Address allocate(Device& device, std::string_view layout, std::size_t piece_bytes);
@@ -145,6 +149,9 @@ class Call {
   std::unique_lock<std::mutex> lock_{machine.mutex};
 };
 using Needs = Call::Needs;
+
+/// For an allocation that is being freed.
+void stop_sharing(Mapping& mapping);
 
 /// Both cuMemcpyAsync and cuMemcpyBatchAsync.
 [[nodiscard]] int issue_copies(const Address* to, const Address* from, const std::size_t* sizes,

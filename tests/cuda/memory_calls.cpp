@@ -38,10 +38,31 @@ void stamp(Address start, std::size_t size, Clock::time_point given_at) {
             std::chrono::nanoseconds(given_at.time_since_epoch()).count());
 }
 
+int issue_copy_between_devices(Machine& machine, Stream& stream, Address to, Address from,
+                               std::size_t size, Clock::time_point given_at) {
+  if (machine.mapping_at(to)->device != stream.device)
+    machine.misuses.emplace_back("a copy on another device's stream");
+  machine.enqueue(stream, [=] {
+    std::vector<std::byte> bytes(size);
+    stamp(to, size, given_at);
+    return for_each_part(from, size,
+                         [&](std::byte* part, std::size_t at, std::size_t count) {
+                           std::memcpy(&bytes[at], part, count);
+                         }) &&
+           for_each_part(to, size, [&](std::byte* part, std::size_t at, std::size_t count) {
+             std::memcpy(part, &bytes[at], count);
+           });
+  });
+  stream.device->usage.bytes_between_devices += size;
+  return kOk;
+}
+
 int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::size_t size,
                Clock::time_point given_at) {
   if (!is_mapped(to, size) || !is_mapped(from, size)) return kInvalidValue;
   const bool to_host = machine.mapping_at(to)->is_host();
+  if (!to_host && !machine.mapping_at(from)->is_host())
+    return issue_copy_between_devices(machine, stream, to, from, size, given_at);
   const Address host = to_host ? to : from;
   const Address device = to_host ? from : to;
   if (machine.mapping_at(from)->is_host() == to_host) return kInvalidValue;
@@ -100,6 +121,7 @@ int cuMemAlloc_v2(Address* address, std::size_t size) {
 int cuMemFree_v2(Address address) {
   const Call call(Needs::no_capture);
   if (call.error) return call.error;
+  if (Mapping* const mapping = call.machine.mapping_at(address)) stop_sharing(*mapping);
   return call.machine.mappings.erase(address) == 1 ? kOk : kInvalidValue;
 }
 

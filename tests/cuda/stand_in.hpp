@@ -19,6 +19,9 @@ namespace stile::test::stand_in {
 /// Its ordinal. cuInit() makes one if there is none. A test that breaks one leaves it broken.
 [[nodiscard]] int add_device();
 
+/// For a forked child, which then is as a process that has just started.
+void begin_afresh();
+
 enum class Health : std::uint8_t {
   sound,
   stalled,          ///< It takes work, and does none.
@@ -28,6 +31,8 @@ enum class Health : std::uint8_t {
 };
 void set_health(int device, Health health);
 void refuse_to_pin(int device);
+/// As when it has no path to the exporter's device.
+void refuse_to_import(int device);
 /// As under WSL: pinned memory has other addresses on the device, so a batch of copies fails it.
 void translate_host_addresses(int device);
 
@@ -38,13 +43,18 @@ void translate_host_addresses(int device);
 /// Two allocations of that size each, of which the second begins where the first ends.
 [[nodiscard]] std::uint64_t allocate_neighbours(int device, std::size_t size_bytes);
 
+/// An allocation whose contents are those bytes, so that a test can watch them land.
+[[nodiscard]] std::uint64_t map_over(int device, std::byte* contents, std::size_t size_bytes);
+
 /// Where a card would find that byte of a device's. Any other address is given back.
 [[nodiscard]] std::byte* as_a_card_sees(std::byte* address);
 
 struct Usage {
   std::size_t copy_calls = 0;
   std::size_t ranges_issued = 0;  ///< A strided copy is one.
-  std::size_t bytes_issued = 0;
+  std::size_t bytes_issued = 0;   ///< To or from the host.
+  std::size_t bytes_between_devices = 0;
+  std::size_t shared_bytes = 0;  ///< Exported or imported.
   std::size_t pointer_queries = 0;
   std::size_t event_queries = 0;
   std::size_t blocked_threads = 0;

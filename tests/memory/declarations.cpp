@@ -36,6 +36,7 @@ static_assert(same(kUsesHostAddresses,
                    CU_DEVICE_ATTRIBUTE_CAN_USE_HOST_POINTER_FOR_REGISTERED_MEM));
 static_assert(same(kUnifiedMemory, CU_MEMORYTYPE_UNIFIED));
 static_assert(same(kEnablePeerAccess, CU_IPC_MEM_LAZY_ENABLE_PEER_ACCESS));
+static_assert(same(kForEveryContext, CU_MEMHOSTREGISTER_PORTABLE));
 static_assert(sizeof(IpcHandle) == sizeof(CUipcMemHandle));
 static_assert(sizeof(StridedCopy) == sizeof(CUDA_MEMCPY2D));
 static_assert(offsetof(StridedEnd, memory_type) == offsetof(CUDA_MEMCPY2D, srcMemoryType));

@@ -5,6 +5,7 @@
 #include <new>
 #include <string_view>
 
+#include "movers/cuda/ipc.hpp"
 #include "movers/same_host.hpp"
 
 namespace stile::node {
@@ -13,7 +14,16 @@ void Movers::start(const Config& config) {
   const char* const variable = ::secure_getenv("STILE_MOVERS");
   const std::string_view choice = variable != nullptr ? variable : "";
   if (!config.movers || choice == "0") return;
-  add(std::make_unique<movers::SameHost>(/*trusts_filters=*/choice == "1"));
+  const bool trusts_filters = choice == "1";
+  // It keeps payload between the GPUs of one host off the host's memory and the lanes. It is off
+  // because it has run only on a stand-in driver. Turn it on, in every process of the host, once
+  // `./dev gpu` has passed there and found it faster (journal/cuda-ipc.md).
+  const char* const ipc = ::secure_getenv("STILE_CUDA_IPC");
+  if (ipc != nullptr && std::string_view(ipc) == "1") {
+    add(std::make_unique<movers::cuda::Ipc>(trusts_filters));
+  } else {
+    add(std::make_unique<movers::SameHost>(trusts_filters));
+  }
 }
 
 const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {

@@ -1,0 +1,39 @@
+// The same-host mover, for GPUs' memory too (docs/internals/movers.md#cuda-ipc).
+//
+// No memory of the application's is ever shared. The lender copies what it is asked for into a
+// buffer of its own on that GPU, which the receiver has imported and copies from. So any allocator
+// will do, memory may be freed while a peer is paused, and a dead peer leaves only that buffer,
+// until the connection has closed.
+#pragma once
+
+#include <memory>
+
+#include "movers/same_host.hpp"
+
+namespace stile::movers::cuda {
+
+class Ipc final : public Kind {
+ public:
+  /// As for SameHost.
+  explicit Ipc(bool trusts_filters) : on_host_(trusts_filters) {}
+  Ipc(const Ipc&) = delete;
+  Ipc& operator=(const Ipc&) = delete;
+  /// Waits a little for its movers' threads, which wait for their peers.
+  ~Ipc() override;
+
+  [[nodiscard]] Number number() const override { return Number::cuda_ipc; }
+  [[nodiscard]] bool reaches(unsigned lane, bool may_share_host) const override {
+    return on_host_.reaches(lane, may_share_host);
+  }
+  [[nodiscard]] bool reaches_devices() const override { return true; }
+  [[nodiscard]] bool suits(const Place& place) const override {
+    return place.device != 0 || on_host_.suits(place);
+  }
+  [[nodiscard]] std::unique_ptr<Mover> make(const Setting& setting) const override;
+
+ private:
+  SameHost on_host_;
+  const std::shared_ptr<void> token_ = std::make_shared<int>();  // Each mover and thread has one.
+};
+
+}  // namespace stile::movers::cuda

@@ -1,0 +1,80 @@
+#include "movers/cuda/packer.hpp"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+
+#include <bit>
+#include <new>
+#include <system_error>
+#include <utility>
+
+#include "movers/cuda/device_work.hpp"
+#include "movers/cuda/messages.hpp"
+#include "os/thread.hpp"
+
+namespace stile::movers::cuda {
+namespace {
+
+class Packer {
+ public:
+  Packer(os::File socket, std::shared_ptr<CopyGate> gate)
+      : socket_(std::move(socket)), gate_(std::move(gate)) {
+    places_.reserve(kMostSources);
+  }
+
+  void serve() {
+    ::pthread_setname_np(::pthread_self(), "stile-packer");
+    ::prctl(PR_SET_TIMERSLACK, 1000UL);
+    DeviceWork work(*gate_, CopyGate::Side::lending, host_);
+    while (const std::size_t size = receive(socket_, request_)) {
+      const Answer answer = parse(size) && gate_->is_open() ? pack(work) : Answer();
+      std::ignore = send(socket_, &answer, sizeof answer);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool parse(std::size_t size) {
+    constexpr std::size_t kHeadBytes = offsetof(Request, sources);
+    if (size <= kHeadBytes || request_.device == 0 || request_.device > UINT8_MAX) return false;
+    places_.clear();
+    std::size_t room_bytes = kStepBytes;
+    for (const auto& [address, size_bytes, stride] :
+         std::span(request_.sources).first((size - kHeadBytes) / sizeof(Source))) {
+      if (size_bytes > room_bytes || !Reference{address, 0, stride}.suits(size_bytes)) return false;
+      room_bytes -= size_bytes;
+      places_.push_back({std::bit_cast<std::byte*>(address), size_bytes, stride});
+    }
+    return true;
+  }
+
+  [[nodiscard]] Answer pack(DeviceWork& work) const try {
+    if (work.has_failed() || !work.use(static_cast<int>(request_.device) - 1)) return {};
+    const DeviceWork::Buffer* const shared =
+        request_.can_import != 0 ? work.exported_buffer() : nullptr;
+    const DeviceWork::Address buffer = shared != nullptr ? shared->address : work.host_buffer();
+    if (!work.copy(places_, buffer, memory::Direction::to_host, Duration::max())) return {};
+    if (shared != nullptr) return {.where = Answer::Where::device, .handle = shared->handle};
+    return {.where = Answer::Where::host, .host_address = buffer};
+  } catch (const std::bad_alloc&) {
+    return {};
+  }
+
+  const os::File socket_;
+  const std::shared_ptr<CopyGate> gate_;
+  memory::PinnedPool host_{1, kStepBytes, {}};
+  Request request_;
+  std::vector<Place> places_;
+};
+
+}  // namespace
+
+void start_packer(os::File socket, std::shared_ptr<CopyGate> gate,
+                  std::shared_ptr<void> token) try {
+  auto packer = std::make_shared<Packer>(std::move(socket), std::move(gate));
+  os::start_thread([token = std::move(token), packer = std::move(packer)] {
+    packer->serve();
+  }).detach();
+} catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the peer's pulls will fail.
+}
+
+}  // namespace stile::movers::cuda
