@@ -45,7 +45,7 @@ class Owner {
 class Kind {
  public:
   /// On the wire, ahead of each of its movers' messages. Zero declines.
-  enum class Number : std::uint8_t { none, same_host };
+  enum class Number : std::uint8_t { none, same_host, verbs, cuda_ipc };
 
   struct Setting {
     Role role{};

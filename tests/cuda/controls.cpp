@@ -22,10 +22,6 @@ void translate_host_addresses(int device) {
   Call().machine.devices.at(device).uses_host_addresses = false;
 }
 
-void begin_afresh() {
-  Machine::replace();
-}
-
 void refuse_to_import(int device) {
   Call().machine.devices.at(device).imports = false;
 }

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <thread>
+#include <utility>
 
 namespace stile::test::stand_in {
 
@@ -16,25 +17,30 @@ std::byte* Mapping::bytes_at(Address address) {
 
 namespace {
 
-Machine* start_machine() {
-  auto* const made = new Machine;
-  std::thread([made] { made->work(); }).detach();
-  return made;
-}
-
-Machine*& the_machine() {
-  static Machine* machine = start_machine();
-  return machine;
-}
+std::mutex starting;
+Machine* the_machine = nullptr;
 
 }  // namespace
 
 Machine& Machine::get() {
-  return *the_machine();
+  const std::lock_guard lock(starting);
+  if (the_machine == nullptr) {
+    the_machine = new Machine;
+    the_machine->worker = std::thread(&Machine::work, the_machine);
+  }
+  return *the_machine;
 }
 
-void Machine::replace() {
-  the_machine() = start_machine();
+void shut_down() {
+  const std::lock_guard lock(starting);
+  const std::unique_ptr<Machine> machine(std::exchange(the_machine, nullptr));
+  if (!machine) return;
+  {
+    const std::lock_guard its_lock(machine->mutex);
+    machine->is_stopping = true;
+  }
+  machine->changed.notify_all();
+  machine->worker.join();
   ThisThread::get() = {};
 }
 
@@ -68,6 +74,7 @@ void Machine::enqueue(Stream& stream, std::function<bool()> run, Address host) {
 void Machine::work() {
   for (;;) {
     std::unique_lock lock(mutex);
+    if (is_stopping) return;
     std::vector<Stream*> busy;
     for (Stream& stream : streams) {
       const Health health = stream.device->health;

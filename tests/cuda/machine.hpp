@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "stand_in.hpp"
 
@@ -86,16 +87,16 @@ struct Mapping {
 };
 
 struct Machine {
-  /// It is never destroyed: a thread may be stuck in a call when the process ends.
+  /// Only shut_down() destroys it: a thread may be stuck in a call when the process ends.
   static Machine& get();
-  /// What get() gives from now on has no device, and a thread of its own.
-  static void replace();
 
   [[nodiscard]] Mapping* mapping_at(Address address);
   [[nodiscard]] Address allocate(Device& device, std::string_view layout, std::size_t piece_bytes);
   void enqueue(Stream& stream, std::function<bool()> run, Address host = 0);
-  [[noreturn]] void work();
+  void work();
 
+  std::thread worker;
+  bool is_stopping = false;
   std::mutex mutex;
   std::condition_variable changed;
   std::minstd_rand random;

@@ -19,8 +19,8 @@ namespace stile::test::stand_in {
 /// Its ordinal. cuInit() makes one if there is none. A test that breaks one leaves it broken.
 [[nodiscard]] int add_device();
 
-/// For a forked child, which then is as a process that has just started.
-void begin_afresh();
+/// Once no thread uses it. It is then as if it had never been used, so the process may fork.
+void shut_down();
 
 enum class Health : std::uint8_t {
   sound,

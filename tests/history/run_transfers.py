@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 from checker.verdict import FAILED, PASSED, SKIPPED
 from driver.network import Network, Unavailable
+from driver.one_host import OneHost
 from nixl_check.check import NIXL
 from transfer_check import device, forgeries, rules
 from transfer_check.faults import Cluster
@@ -38,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     through_nixl = {"action": "store_const", "const": NIXL, "default": PLAIN, "dest": "check"}
     parser.add_argument("--nixl", **through_nixl, help="with clients that use stile.nixl")
     parser.add_argument("--cuda", type=Path, help="a stand-in driver, to have all the memory")
+    parser.add_argument("--one-host", action="store_true", help="so that the nodes use movers")
     return parser.parse_args()
 
 
@@ -46,7 +48,7 @@ def record(options: argparse.Namespace) -> None:
     scratch.mkdir(parents=True, exist_ok=True)
     for file in [file for pattern in KEPT for file in options.directory.glob(pattern)]:
         file.unlink()
-    network = Network(scratch)
+    network = (OneHost if options.one_host else Network)(scratch)
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
     os.environ["PYTHONPATH"] = f"{options.modules.resolve()}:{Path(__file__).resolve().parent}"
     if options.cuda:

@@ -23,17 +23,21 @@ class LendingProcess {
   /// What its memory holds until it is scribbled on. It is never zero.
   static std::byte byte_at(std::size_t offset) { return std::byte(1 + offset * 31 % 251); }
 
-  explicit LendingProcess(const std::function<std::unique_ptr<Mover>()>& make)
-      : sockets_(make_sockets()), child_([&] { serve(*make()); }), pid_(ask({}).pid) {}
+  using Make = std::function<std::unique_ptr<Mover>(MutableBytes memory)>;
 
-  /// Carries messages until neither has any.
+  explicit LendingProcess(const Make& make)
+      : sockets_(make_sockets()), child_([&] { serve(make); }), pid_(ask({}).pid) {}
+
+  /// Carries messages until both are open, and neither has any.
   void join(Mover& mover) {
-    for (Bytes said = mover.take_message(); !said.empty(); said = mover.take_message()) {
+    test::await("the movers join", [&] {
+      const bool was_open = mover.stage() == Mover::Stage::open;
       Packet packet{.order = Order::hear};
-      packet.set_message(said);
+      packet.set_message(mover.take_message());
       const Packet answer = ask(packet);
       EXPECT_TRUE(answer.message().empty() || mover.handle_message(answer.message()));
-    }
+      return was_open && packet.message().empty() && answer.message().empty();
+    });
   }
   [[nodiscard]] Reference lend(std::size_t offset, std::size_t size_bytes, Stride stride = {}) {
     return ask({.order = Order::lend, .size_bytes = size_bytes, .reference = {offset, 0, stride}})
@@ -83,14 +87,17 @@ class LendingProcess {
     return receive(0);
   }
 
-  [[noreturn]] void serve(Mover& mover) const {
+  [[noreturn]] void serve(const Make& make) const {
     std::vector<std::byte> memory(kBytes);
     for (std::size_t at = 0; at < kBytes; ++at) memory[at] = byte_at(at);
+    const std::unique_ptr<Mover> made = make(memory);
+    Mover& mover = *made;
     for (;;) {
       Packet packet = receive(1);
       packet.pid = ::getpid();
       if (packet.order == Order::hear) {
-        packet.set_message(mover.handle_message(packet.message()) ? mover.take_message() : Bytes());
+        const bool is_sound = packet.message().empty() || mover.handle_message(packet.message());
+        packet.set_message(is_sound ? mover.take_message() : Bytes());
       } else if (packet.order == Order::lend) {
         const Place source{&memory.at(packet.reference.address), packet.size_bytes,
                            packet.reference.stride};
