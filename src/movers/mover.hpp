@@ -59,6 +59,10 @@ class Mover {
   /// Gives how many pulls have ended, in any order. A mover that copies by itself does so here.
   [[nodiscard]] virtual std::size_t poll(std::span<EndedPull> ended) = 0;
 
+  /// For a mover whose lender makes the copies, from any thread: it is still at a source, though
+  /// one end has closed, so that source must not be freed. It then closes, and wakes its owner.
+  [[nodiscard]] virtual bool is_reading_in_vain() const { return false; }
+
   /// It goes on to `closed` with no other call. poll() need not tell of the pulls that this ends.
   virtual void close() noexcept = 0;
 };

@@ -371,8 +371,10 @@ Sequence Origin::in_use() const {
   Sequence oldest = Sequence::none;
   for (const auto& each : paths_.channels()) {
     oldest = std::min(oldest, each->in_use.oldest());
-    if (each->references && !each->references->is_stuck)
-      oldest = std::min(oldest, each->references->in_use());
+    if (!each->references || each->references->is_stuck) continue;
+    oldest = std::min(oldest, each->references->in_use());
+    if (each->references->lent.has_any_from(queue_.head()) && each->lender->is_reading_in_vain())
+      oldest = queue_.head();
   }
   return oldest;
 }

@@ -147,7 +147,8 @@ void Origin::handle_stuck(OriginChannel& channel) {
   if (!channel.references) return;
   OriginReferences& references = *channel.references;
   const bool has_work = references.lent.has_any_from(queue_.floor()) || !references.pulls.empty();
-  if (!has_work && references.in_use() == Sequence::none) return;
+  if (!has_work && references.in_use() == Sequence::none && !channel.lender->is_reading_in_vain())
+    return;
   queue_.blame_device_from(references.in_use());
   if ((queue_.spoil_resets() || has_work) && !failure_)
     fail({.code = Errc::device_failed}, Errc::device_failed);

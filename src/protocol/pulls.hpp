@@ -33,6 +33,10 @@ class Lender {
   /// A peer that sends a reference before then is refused.
   [[nodiscard]] virtual bool is_open() const = 0;
 
+  /// In a call for any channel, once it has lent: a source may still be read, though a duplicate
+  /// has settled its operation. The channel is then about to close.
+  [[nodiscard]] virtual bool is_reading_in_vain() const { return false; }
+
   /// For the peer's mover, or empty. begin_write() asks, and copies it. At most kMaxMoverBytes.
   [[nodiscard]] virtual Bytes take_message() = 0;
   /// False if it is malformed.

@@ -196,7 +196,10 @@ bool Target::answer_by_loan(TargetChannel& channel, const Arrival& get) {
 // The origin of a closed channel may still be reading, whatever it has confirmed in a later era.
 void Target::release_loans() {
   for (const auto& each : channels_) {
-    if (each->references && each->is_open()) each->references->loans.release_below(confirmed_);
+    if (!each->references || !each->is_open()) continue;
+    const Lender* const lender = host_.sockets.lender(*each);
+    if (lender == nullptr || !lender->is_reading_in_vain())
+      each->references->loans.release_below(confirmed_);
   }
 }
 

@@ -44,6 +44,7 @@ class OnADevice final : public Mover {
     mover_->start(id, ours, expires);
   }
   std::size_t poll(std::span<EndedPull> ended) override { return mover_->poll(ended); }
+  [[nodiscard]] bool is_reading_in_vain() const override { return mover_->is_reading_in_vain(); }
   void close() noexcept override { mover_->close(); }
 
  private:
@@ -163,6 +164,30 @@ TEST(CudaIpc, WritesNothingOnceThePullHasExpired) {
   Pair pair;
   EXPECT_FALSE(pair.pull(pair.whole_block(), os::boot_time()));
   EXPECT_TRUE(pair.is_blank());
+}
+
+TEST(CudaIpc, ALenderSaysThatItIsStillCopyingForAPeerThatHasClosed) {
+  Buffer source(kPageBytes);
+  Buffer destination(kPageBytes);
+  const Ends<Path::device_to_host> ends;
+  const auto lender = ends.listener(source);
+  const auto mover = ends.dialler(destination);
+  for (auto [from, to] : {std::pair(&*mover, &*lender), {&*lender, &*mover}, {&*mover, &*lender}})
+    ASSERT_TRUE(to->handle_message(from->take_message()));
+  const std::array reads{
+      Read{lender->lend({source.data(), kPageBytes}).value(), {destination.data(), kPageBytes}}};
+  stand_in::set_health(0, Health::stalled);
+  mover->start(PullId{7}, reads, Duration::max());
+  std::array<EndedPull, 1> ended;
+  EXPECT_EQ(mover->poll(ended), 0);
+  stand_in::await(0, &stand_in::Usage::bytes_issued, 1);
+  EXPECT_FALSE(lender->is_reading_in_vain());
+  mover->close();
+  EXPECT_TRUE(lender->is_reading_in_vain());
+
+  stand_in::set_health(0, Health::sound);
+  test::await("the lender closes", [&] { return lender->stage() != Stage::open; });
+  EXPECT_FALSE(lender->is_reading_in_vain());
 }
 
 TEST(CudaIpc, IsStuckWhileAHungDeviceHasItsCopy) {

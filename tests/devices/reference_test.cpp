@@ -25,7 +25,7 @@ class ByReference : public Cards, public Scene {
   }
   ~ByReference() override {
     set_health(Health::sound);
-    targets_card.close_to(Card::Stage::closed);
+    origins_card.close_to(Card::Stage::closed);
   }
 
   /// Repeats it until the driver has no part in it, which takes every lane's mover.
@@ -97,6 +97,19 @@ TEST_F(ByReference, APutWhoseReadStandsStillIsStagedAndSentAsBytes) {
   origins_card.lend(false);
   EXPECT_EQ(next(), Errc::ok);
   EXPECT_TRUE(holds(to, 1));
+}
+
+TEST_F(ByReference, ItDoesNotCompleteWhileItsOwnMoverIsStillCopyingIt) {
+  warm_up();
+  hold_a_put(peer);
+  origins_card.close_to(Card::Stage::closing);
+  origins_card.read_in_vain(true);
+  origins_card.lend(false);
+  await("its duplicate is applied", [&] { return holds(to, 1); });
+  EXPECT_FALSE(origin.completions().wait(200ms));
+  origins_card.read_in_vain(false);
+  origins_card.close_to(Card::Stage::closed);
+  EXPECT_EQ(next(), Errc::ok);
 }
 
 TEST_F(ByReference, OneThatCannotBeStagedThenFails) {

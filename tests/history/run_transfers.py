@@ -13,7 +13,7 @@ from driver.network import Network, Unavailable
 from driver.one_host import OneHost
 from nixl_check.check import NIXL
 from transfer_check import device, forgeries, rules
-from transfer_check.faults import Cluster
+from transfer_check.faults import Cluster, OneHostCluster
 from transfer_check.history import History
 
 KEPT = ("driver.jsonl", "life-*.jsonl", "life-*.stderr")
@@ -55,8 +55,9 @@ def record(options: argparse.Namespace) -> None:
         os.environ[device.VARIABLE] = str(options.cuda.resolve())
     for threshold in ("MMAP", "TRIM"):  # Or NumPy's temporaries cost more than the transfers.
         os.environ[f"MALLOC_{threshold}_THRESHOLD_"] = str(32 << 20)
+    cluster = OneHostCluster if options.one_host else options.check.cluster
     try:
-        options.check.cluster(network, scratch, options.seed).play(options.seconds, options.short)
+        cluster(network, scratch, options.seed).play(options.seconds, options.short)
     finally:
         for file in [file for pattern in KEPT for file in scratch.glob(pattern)]:
             shutil.move(file, options.directory)
@@ -97,7 +98,13 @@ def main() -> int:
     for file in options.directory.glob("life-*.stderr"):
         if text := file.read_text():
             print(f"{file.name} ends with:\n{text[-1500:]}")
-    return report(options.check, options.check.load(options.directory), options.short)
+    history = options.check.load(options.directory)
+    if options.one_host:
+        pulled_bytes = sum(each.pulled_bytes for each in history.of["finished"])
+        print(f"{pulled_bytes:>10}  bytes that the last lives pulled")
+        if pulled_bytes == 0:
+            return FAILED
+    return report(options.check, history, options.short)
 
 
 if __name__ == "__main__":

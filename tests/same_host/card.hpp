@@ -36,6 +36,7 @@ class Card {
   }
   /// As for memory that has not been exposed.
   void lend(bool lends) { lends_ = lends; }
+  void read_in_vain(bool reads) { reads_in_vain_ = reads; }
   /// What its movers come to when they are closed.
   void close_to(Stage stage) {
     const std::lock_guard lock(mutex_);
@@ -95,6 +96,7 @@ class Card {
       std::ranges::copy(ended_, ended.begin());
       return std::exchange(ended_, {}).size();
     }
+    [[nodiscard]] bool is_reading_in_vain() const override { return card_.reads_in_vain_; }
     void close() noexcept override {
       const std::lock_guard lock(card_.mutex_);
       is_closing = true;
@@ -149,6 +151,7 @@ class Card {
 
   Translate translate_ = nullptr;
   std::atomic<bool> lends_{true};
+  std::atomic<bool> reads_in_vain_{false};
   mutable std::mutex mutex_;
   std::vector<QueuePair*> pairs_;
   bool holds_ = false;

@@ -4,8 +4,10 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "memory/doubt.hpp"
 #include "movers/mover.hpp"
@@ -17,7 +19,18 @@ class CopyGate {
  public:
   enum class Side : std::uint8_t { lending, pulling };
 
-  /// False once it has closed. Otherwise leave() must follow, when the device has finished.
+  /// `wake` is not called once close() has returned.
+  explicit CopyGate(std::function<void()> wake) : wake_(std::move(wake)) {}
+  void wake();
+
+  /// The packer's, which lasts until hear_hang_up(). The peer's puller says nothing there while it
+  /// waits for an answer, unless it is closing.
+  void watch(int socket);
+  void hear_hang_up() noexcept;
+  /// As in Mover.
+  [[nodiscard]] bool is_reading_in_vain();
+
+  /// False once either end has closed. Otherwise leave() must follow, when the device has finished.
   [[nodiscard]] bool enter(Side side, int ordinal);
   void leave(Side side) noexcept;
 
@@ -29,7 +42,11 @@ class CopyGate {
   void give_up() noexcept;
 
  private:
+  [[nodiscard]] bool has_either_closed() const;
+
+  const std::function<void()> wake_;
   std::mutex mutex_;
+  int socket_ = -1;
   std::atomic<bool> is_open_{true};
   Instant closed_at_{};
   std::array<std::optional<memory::Doubt>, 2> copies_;

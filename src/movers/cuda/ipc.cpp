@@ -32,7 +32,8 @@ class IpcMover final : public Mover {
         name_(name_for(setting.binding)),
         token_(token),
         on_host_(std::move(on_host)),
-        puller_(std::make_shared<Puller>(gate_, setting.wake, token)) {}
+        gate_(std::make_shared<CopyGate>(setting.wake)),
+        puller_(std::make_shared<Puller>(gate_, token)) {}
   IpcMover(const IpcMover&) = delete;
   IpcMover& operator=(const IpcMover&) = delete;
   ~IpcMover() override {
@@ -93,10 +94,12 @@ class IpcMover final : public Mover {
     return count;
   }
 
+  [[nodiscard]] bool is_reading_in_vain() const override { return gate_->is_reading_in_vain(); }
+
   void close() noexcept override {
-    on_host_->close();
-    gate_->close();
     puller_->close();
+    gate_->close();
+    on_host_->close();
   }
 
  private:
@@ -200,7 +203,7 @@ class IpcMover final : public Mover {
   const sockaddr_un name_;
   const std::shared_ptr<void> token_;
   const std::unique_ptr<SameHostMover> on_host_;
-  const std::shared_ptr<CopyGate> gate_ = std::make_shared<CopyGate>();
+  const std::shared_ptr<CopyGate> gate_;
   const std::shared_ptr<Puller> puller_;
   std::atomic<bool> has_met_{false};
   os::File listener_;

@@ -32,6 +32,9 @@ struct Request {
   std::array<Source, kMostSources> sources{};
 };
 
+/// In place of a request. The puller hangs up only later, when it has given up the buffer.
+inline constexpr std::byte kClosing{};
+
 struct Answer {
   enum class Where : std::uint64_t { nowhere, device, host };
 

@@ -26,10 +26,13 @@ class Packer {
     ::pthread_setname_np(::pthread_self(), "stile-packer");
     ::prctl(PR_SET_TIMERSLACK, 1000UL);
     DeviceWork work(*gate_, CopyGate::Side::lending, host_);
+    gate_->watch(socket_.get());
     while (const std::size_t size = receive(socket_, request_)) {
+      if (size == sizeof kClosing) gate_->hear_hang_up();
       const Answer answer = parse(size) && gate_->is_open() ? pack(work) : Answer();
       std::ignore = send(socket_, &answer, sizeof answer);
     }
+    gate_->hear_hang_up();
   }
 
  private:

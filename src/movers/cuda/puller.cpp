@@ -19,7 +19,10 @@ void Puller::attach(os::File socket) {
 void Puller::close() noexcept {
   const std::lock_guard lock(mutex_);
   if (std::exchange(is_closed_, true)) return;
-  if (socket_) ::shutdown(socket_.get(), has_thread_ ? SHUT_RD : SHUT_RDWR);
+  if (socket_) {
+    std::ignore = send(socket_, &kClosing, sizeof kClosing);
+    ::shutdown(socket_.get(), has_thread_ ? SHUT_RD : SHUT_RDWR);
+  }
   changed_.notify_all();
 }
 
@@ -56,7 +59,7 @@ void Puller::serve() {
       if (work.has_failed()) break;  // The step may yet write, so it never ends.
       lock.lock();
       outcome_ = outcome;
-      if (!is_closed_) wake_();
+      gate_->wake();
     }
   }
   if (socket_) ::shutdown(socket_.get(), SHUT_RDWR);

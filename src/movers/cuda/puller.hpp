@@ -2,7 +2,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -30,11 +29,11 @@ class Puller : public std::enable_shared_from_this<Puller> {
   };
 
   /// Its thread starts with the first step, and holds `token`.
-  Puller(std::shared_ptr<CopyGate> gate, std::function<void()> wake, std::shared_ptr<void> token)
-      : token_(std::move(token)), gate_(std::move(gate)), wake_(std::move(wake)) {}
+  Puller(std::shared_ptr<CopyGate> gate, std::shared_ptr<void> token)
+      : token_(std::move(token)), gate_(std::move(gate)) {}
 
   void attach(os::File socket);
-  /// After the gate has closed. The thread gives up the peer's buffer, and only then hangs up.
+  /// Before the gate closes. The thread gives up the peer's buffer, and only then hangs up.
   void close() noexcept;
 
   // Not while a step is under way.
@@ -54,7 +53,6 @@ class Puller : public std::enable_shared_from_this<Puller> {
 
   const std::shared_ptr<void> token_;
   const std::shared_ptr<CopyGate> gate_;
-  const std::function<void()> wake_;
   memory::PinnedPool host_{1, kStepBytes, {}};
   Step step_;
 

@@ -55,7 +55,9 @@ bool MoverDriver::wants(const Place& place) {
 
 std::optional<Reference> MoverDriver::lend(const Place& source) {
   const std::optional<Reference> reference = wants(source) ? mover_->lend(source) : std::nullopt;
-  if (reference) context_.movers.count_referenced(source.size());
+  if (!reference) return reference;
+  has_lent_.store(true, std::memory_order_release);
+  context_.movers.count_referenced(source.size());
   return reference;
 }
 

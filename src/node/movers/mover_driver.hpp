@@ -72,6 +72,9 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   [[nodiscard]] std::optional<Reference> lend(const Place& source) override;
   [[nodiscard]] bool will_pull(const Place& destination) override;
   [[nodiscard]] bool is_open() const override { return has_opened_; }
+  [[nodiscard]] bool is_reading_in_vain() const override {
+    return has_lent_.load(std::memory_order_acquire) && mover_->is_reading_in_vain();
+  }
   [[nodiscard]] Bytes take_message() override;
   [[nodiscard]] bool handle_message(Bytes message) override;
   [[nodiscard]] protocol::RegionPin keep(protocol::RegionPin pin) override;
@@ -113,7 +116,8 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   bool is_waiting_for_peer_ = false;
   bool is_taken_ = false;  // The outbox.
   std::atomic<bool> awaits_thread_{false};
-  Instant joins_at_{};  // When it began to, or else the soonest that it may.
+  std::atomic<bool> has_lent_{false};  // `mover_` then stays as it is.
+  Instant joins_at_{};                 // When it began to, or else the soonest that it may.
   std::string_view failure_;
   std::shared_ptr<movers::Mover> mover_;
   std::shared_ptr<MoverPins> pins_;  // A listener's, which is the target's.

@@ -79,8 +79,9 @@ class Client:
         self._arrivals.finish()
         for stream in self._streams.values():
             stream.look()
+        pulled_bytes = self.node.snapshot().counters["pulled_bytes"]
         self.node.close()
-        self.record("finished")
+        self.record("finished", pulled_bytes=pulled_bytes)
 
     def _watch_for_gaps(self) -> None:
         for since_ns in gaps(threading.Event()):

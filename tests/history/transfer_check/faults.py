@@ -216,3 +216,18 @@ class Cluster:
         self._shape(node)  # Not before: the old requests would expire whatever the resets did.
         time.sleep(0.5)
         self._kill(old)
+
+
+class OneHostCluster(Cluster):
+    """No node has a link of its own, and only a pause or a kill can strike a mover."""
+
+    def _deck(self, short: bool) -> list[tuple]:
+        deck = [(self._stop, 3), (self._stop, 0.3), (self._cut, 3, "both"), (self._deafen, 3)]
+        deck += [(self._restart, 0, 0), (self._restart, 0, 1)]
+        if not short:
+            deck += [(self._stop, self._random.uniform(1.8, 5)), (self._stop_two,)]
+        self._random.shuffle(deck)
+        return deck
+
+    def _shape(self, node: int) -> None:
+        pass
