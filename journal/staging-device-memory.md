@@ -41,7 +41,18 @@ One wrong guess: that UBSan would let the stand-in have types of its own. It com
 - A device that hangs while every copy waits for the application's event looks like a long kernel, and is not reported.
 - The driver knows no extent for host memory, so once it is loaded each host range costs a call. Ask about a list's base, and not about each page.
 - A freed device pointer, or one that begins in a hole, is taken for the host's. The check of the process's mappings must catch it.
-- Strided pages go as a list. `cuMemcpy2DAsync` or a kernel may be much faster for small ones.
+
+## Slices and neighbours
+
+The driver is reported to spend about 0.5 µs on each range of a batch, and to join none. Counted on the stand-in, at one end:
+
+| | Ranges before | After |
+|---|---|---|
+| One head of eight, in 32 scattered pages of 32 slices | 1,024 | 32 strided copies |
+| 2 MiB in 64 neighbouring pages, at the sender | 64 | 2 to 4 |
+
+A strided copy is a call of its own, which we guess to cost as much as eight ranges. Only a GPU can say whether its copy engine is quick with rows of 256 bytes. A gather kernel might be faster, but would compete with the model.
+Neighbours are joined where the batch is made, after one question to the driver for each allocation, since no range may span two. Landings used to join their own, within one region.
 
 ## A pointer that has been freed
 

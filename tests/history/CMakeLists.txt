@@ -67,10 +67,17 @@ if(TARGET stile_python AND NOT STILE_SANITIZE)
            COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
                    ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/devices --short
                    --cuda $<TARGET_FILE:stand_in_cuda_13>)
+  add_test(NAME history.TransfersKeepTheirPromisesWithCudaIpc
+           COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
+                   ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/cuda_ipc --short --one-host
+                   --cuda $<TARGET_FILE:stand_in_cuda_13>)
   add_test(NAME history.NixlKeepsItsPromisesUnderRealFaults
            COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_transfers.py
                    ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/nixl --short --nixl)
   set_tests_properties(history.TransfersKeepTheirPromisesUnderRealFaults
-    history.NixlKeepsItsPromisesUnderRealFaults history.TransfersKeepTheirPromisesInDeviceMemory PROPERTIES
+    history.NixlKeepsItsPromisesUnderRealFaults history.TransfersKeepTheirPromisesInDeviceMemory
+    history.TransfersKeepTheirPromisesWithCudaIpc PROPERTIES
     SKIP_RETURN_CODE 77 TIMEOUT 300 LABELS history PROCESSORS 8 COST 35)
+  set_tests_properties(history.TransfersKeepTheirPromisesWithCudaIpc PROPERTIES
+    ENVIRONMENT "STILE_MOVERS=1;STILE_CUDA_IPC=1")
 endif()

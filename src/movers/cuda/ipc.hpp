@@ -1,4 +1,4 @@
-// The same-host mover, for GPUs' memory too (docs/internals/movers.md#cuda-ipc).
+// The same-host mover, for GPUs' memory too (docs/internals/device-movers.md).
 //
 // No memory of the application's is ever shared. The lender copies what it is asked for into a
 // buffer of its own on that GPU, which the receiver has imported and copies from. So any allocator
