@@ -56,8 +56,11 @@ class Fleet:
     def ask(self, node: int, verb: str, **arguments: Any) -> rules.Event:
         process = self.processes[node]
         assert process.stdin and process.stdout
-        print(json.dumps([verb, arguments]), file=process.stdin, flush=True)
-        answer: rules.Event = json.loads(process.stdout.readline())
+        try:
+            print(json.dumps([verb, arguments]), file=process.stdin, flush=True)
+            answer: rules.Event = json.loads(process.stdout.readline())
+        except (BrokenPipeError, json.JSONDecodeError) as error:
+            raise AssertionError(f"node {node} has ended, with status {process.wait()}") from error
         return answer if verb == "progress" else self.note(node, verb, **arguments, **answer)
 
     def start(self, *nodes: int) -> None:
