@@ -30,4 +30,35 @@ The trials below had links of 20 or 40 Mbit/s, shaped as under Measurements, and
 
 ## Measurements
 
-To come.
+From `bench/python_weights.py`, with a cluster key, 300 tensors of uneven sizes, and every byte checked. Each node is a process in its own network namespace. It has one lane, shaped to 20 Mbit/s each way by a token bucket with a plain queue. All share three cores of a busy machine, which 64 receivers keep well over half busy. Nothing has run on real cards, or with a real GPU.
+
+| 128 MiB | The last receiver, s, in three runs | Against one |
+|---|---|---|
+| One receiver (53.7 s on the wire) | 54.5, 54.5, 54.5 | |
+| 64 | 65.3, 65.8, 69.2 | 1.20 to 1.27 |
+| 64, of which six are killed at random times | 65.5, 66.4, 66.2 | 1.20 to 1.22 |
+
+The first receiver of the 64 took 55.5 to 57.4 s. **The rest is the line's delay, about 10 s or six reads of 64 KiB a hop, and it does not shrink with the set.** For 64 MiB, one run took 39.4 s, which is about 1.44 times one receiver's time and misses the aim. With six killed that took 38.3 s.
+
+These had one run each, and several ran side by side:
+
+| | s |
+|---|---|
+| 4 MiB to eight, by direct reads (1.7 s on the wire for one) | 13.8 |
+| The same by a fetch | 2.8 |
+| 1 MiB to 64, by direct reads (0.42 s on the wire for one) | 36.1 |
+| 16 MiB to one | 6.8 |
+| 16 MiB to eight | 8.3 |
+| The same for the others, with two stopped | 8.5 |
+| With one at a tenth of the rate, both ways | 9.0 |
+| Only inwards | 9.4 |
+| Only outwards, in three runs | 15.4, 9.5, 9.0 |
+
+The run of 15.4 s was not traced. A relay that is slow outwards may win a trial of its own as its follower leaves it, and so get ahead again.
+
+Unshaped, 512 MiB to one receiver on loopback, with the time to connect and register, in three turns:
+
+| ms | A fetch | Plain pulls |
+|---|---|---|
+| With the same-host mover | 43, 47, 43 | 41, 42, 48 |
+| Over TCP | 112, 105, 97 | 111, 124, 112 |
