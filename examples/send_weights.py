@@ -35,4 +35,5 @@ with contextlib.ExitStack() as nodes:
                 fetch.wait(60)
 
         assert all((model[name] == policy[name]).all() for _, model in workers for name in policy)
-        print(f"version {version}: {len(workers)} workers have all {fetch.progress.total_bytes} bytes")
+        total_bytes = fetches[0].progress.total_bytes
+        print(f"version {version}: {len(workers)} workers have all {total_bytes} bytes")
