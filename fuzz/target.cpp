@@ -160,7 +160,8 @@ class Attack final : Sockets, BootClock {
         return wire::append_frame(connection.unread, wire::FrameType::probe,
                                   wire::Probe{Sequence{input_.near(raw(floor_))}});
       case 3:
-        return target_.recall(memory_.revoke(input_.below(kRights.size())), now_);
+        memory_.revoke(input_.below(kRights.size()));
+        return;
       case 4:
         now_ += input_.below(100) * 1ms;
         handlers_.set_room(now_.time_since_epoch() / 1ms % 2 == 0);

@@ -34,6 +34,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   Socket& socket;
   bool trim_wanted = false;
+  bool is_recalled = false;  ///< A revocation wants its mover closed.
 
  private:
   static constexpr Duration kHelloTimeout = 3s;
@@ -49,7 +50,7 @@ class TargetNode::Inbound final : public Task, Witness {
       const Instant wake_at = hello_bytes_ < hello_.size() ? until : world_.now() + 5ms;
       co_await sleep(wake_at);
     }
-    for (bool over = false; !over;) {
+    for (bool over = false; !over && !is_recalled;) {
       co_await preemption();
       bool again = false;
       const std::span<const MutableBytes> slices = begin_read();
@@ -109,7 +110,7 @@ class TargetNode::Inbound final : public Task, Witness {
       }
       blocked_ = !write.complete();
       over |= socket.hung_up() && (blocked_ || !reading_);
-      if (again || over) continue;
+      if (again || over || is_recalled) continue;
       if (std::exchange(trim_wanted, false)) target().trim(*channel_);
       co_await sleep(prepare_to_sleep());
       sleeps_until_ = {};
@@ -364,7 +365,8 @@ class TargetNode::Revoker final : public Task {
   Routine run() override {
     for (;;) {
       const auto regions = node_.memory.being_revoked();
-      for (const protocol::RegionView* const region : regions) recall(*region);
+      co_await delay(protocol::kContestedPullTimeout);
+      if (std::ranges::any_of(regions, [&](const auto* each) { return is_pinned(each); })) recall();
       while (std::ranges::any_of(regions, [&](const auto* each) { return is_pinned(each); })) {
         co_await delay(10ms);
         const bool waits =
@@ -377,10 +379,12 @@ class TargetNode::Revoker final : public Task {
     }
   }
 
-  void recall(const protocol::RegionView& region) {
-    for (std::size_t origin = 0; origin < node_.sessions_.size(); ++origin) {
-      if (node_.sessions_[origin]) node_.sessions_[origin]->recall(region, node_.clock_.now());
-      node_.follow_up(origin);
+  /// A node closes only the movers that have that region. To the protocol, any other is a failure.
+  void recall() {
+    for (Inbound* const each : node_.with_movers_) {
+      if (!each->has_pulls_or_loans()) continue;
+      each->is_recalled = true;
+      each->call();
     }
   }
 

@@ -129,8 +129,6 @@ class Target {
   void end_pull(TargetChannel& channel, Pull& pull, bool ok, Instant now);
   void handle_broken(TargetChannel& channel) noexcept;
   void handle_stuck(TargetChannel& channel, Instant now);
-  /// The region is being revoked. Pulls and loans that pin it soon end, or their channels close.
-  void recall(const RegionView& region, Instant now) noexcept;
 
   /// What to write, to be asked after that if the channel has something to say. If anything,
   /// end_write() must follow.

@@ -200,15 +200,6 @@ void Target::release_loans() {
   }
 }
 
-void Target::recall(const RegionView& region, Instant now) noexcept {
-  for (const auto& each : channels_) {
-    if (!each->references || !each->references->recall(region, now + kContestedPullTimeout))
-      continue;
-    STILE_RARE("target: a revocation recalls a pull or a loan");
-    wake(*each);
-  }
-}
-
 // Referenced bytes count as the stream's do, once they are pulled. Those that wait for something
 // other than the mover have arrived, as staged puts have: a lane that seemed to owe them would be
 // too full for the retransmission that they wait for. Nor do they make it busy, which would hide a

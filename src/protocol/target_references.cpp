@@ -57,45 +57,15 @@ void Loans::release_below(Sequence confirmed) noexcept {
   while (!empty() && loans_.front().gets.end <= confirmed) loans_.pop_front();
 }
 
-Sequence Loans::end_of(const RegionView& region) const {
-  Sequence end{};
-  for (const Loan& each : loans_) {
-    if (each.pin.get() == &region) end = std::max(end, each.gets.end);
-  }
-  return end;
-}
-
-bool Loans::has_any_below(Sequence end) const {
-  return std::ranges::any_of(loans_, [&](const Loan& each) { return each.gets.begin < end; });
-}
-
 bool TargetReferences::contest(Sequence put) {
   if (pulls.contains(contested_)) return false;
   contested_ = put;
   return true;
 }
 
-bool TargetReferences::recall(const RegionView& region, Instant by) {
-  Sequence end = loans.end_of(region);
-  for (const Pull& pull : pulls.all()) {
-    const auto is_its = [&](const RegionPin& pin) { return pin.get() == &region; };
-    if (std::ranges::any_of(pull.pins, is_its)) end = std::max(end, pull.operations.end);
-  }
-  if (end == Sequence{}) return false;
-  if (!owes_recalled()) recalled_by_ = by;
-  recalled_end_ = std::max(recalled_end_, end);
-  return true;
-}
-
-bool TargetReferences::owes_recalled() const {
-  return recalled_by_ != kNever &&
-         (pulls.oldest() < recalled_end_ || loans.has_any_below(recalled_end_));
-}
-
 Instant TargetReferences::due(Duration round_trip) const {
   const Duration timeout = pulls.contains(contested_) ? kContestedPullTimeout : kPullTimeout;
-  return std::min(pulls.overdue_at(timeout + 2 * round_trip),
-                  owes_recalled() ? recalled_by_ : kNever);
+  return pulls.overdue_at(timeout + 2 * round_trip);
 }
 
 }  // namespace stile::protocol

@@ -59,9 +59,6 @@ class Loans {
   [[nodiscard]] bool is_full() const { return loans_.size() >= kMost; }
   void add(Sequence get, RegionPin pin);
   void release_below(Sequence confirmed) noexcept;
-  /// Beyond the last get that has a loan of it, or zero.
-  [[nodiscard]] Sequence end_of(const RegionView& region) const;
-  [[nodiscard]] bool has_any_below(Sequence end) const;
 
  private:
   static constexpr std::size_t kMost = 1024;
@@ -86,8 +83,6 @@ class TargetReferences {
 
   /// A duplicate waits for this put, which is being pulled. True if that is news.
   [[nodiscard]] bool contest(Sequence put);
-  /// True if anything here pins it. That has until `by` to end.
-  [[nodiscard]] bool recall(const RegionView& region, Instant by);
   /// When the channel is to be closed, unless something ends first.
   [[nodiscard]] Instant due(Duration round_trip) const;
 
@@ -97,12 +92,8 @@ class TargetReferences {
   bool is_stuck = false;  ///< Its mover cannot close, and nothing waits for that any longer.
 
  private:
-  [[nodiscard]] bool owes_recalled() const;
-
   std::uint64_t settled_bytes_ = 0;
   Sequence contested_ = Sequence::none;
-  Sequence recalled_end_{};
-  Instant recalled_by_ = kNever;
 };
 
 }  // namespace stile::protocol

@@ -206,12 +206,9 @@ TEST_F(ReferencesAtATarget, ALoanKeepsItsPinUntilItIsConfirmed) {
   EXPECT_EQ(rig.pins, 0);
 }
 
-TEST_F(ReferencesAtATarget, ARevocationClosesALoanThatIsNotConfirmedInTime) {
+TEST_F(ReferencesAtATarget, ALoanOfABrokenChannelKeepsItsPinUntilTheMoverHasClosed) {
   rig.tell(first, forge::bundle(1_s, {flagged(forge::get(slot(0), kPieceBytes))}));
-  rig.target.recall(rig.region, rig.now);
-  EXPECT_EQ(second.channel->pulls_due(), kNever);
-  rig.advance(kContestedPullTimeout);
-  EXPECT_EQ(poll(first), nullptr);
+  rig.target.handle_broken(*first.channel);
   EXPECT_TRUE(first.channel->is_closed());
   rig.tell(second, forge::probe(2_s));
   EXPECT_EQ(rig.pins, 1);
