@@ -1,7 +1,6 @@
 #include "bench/node_flags.hpp"
 
 #include <CLI/CLI.hpp>
-#include <map>
 #include <string>
 
 #include "bench/or_throw.hpp"
@@ -28,15 +27,6 @@ void add_node_flags(CLI::App& command, Config& settings) {
       .add_option("--streams", settings.streams,
                   "Connections on each fabric lane under a backlog; 0 lets Stile choose")
       ->check(CLI::Range(0, 16));
-
-  const std::map<std::string, ZeroCopy> choices = {
-      {"automatic", ZeroCopy::automatic}, {"never", ZeroCopy::never}, {"always", ZeroCopy::always}};
-  command
-      .add_option_function<std::string>(
-          "--zero-copy",
-          [&settings, choices](const std::string& name) { settings.zero_copy = choices.at(name); },
-          "When to lend pages to the kernel instead of copying them")
-      ->check(CLI::IsMember(choices));
 }
 
 }  // namespace stile::bench

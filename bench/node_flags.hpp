@@ -9,7 +9,7 @@ class App;
 
 namespace stile::bench {
 
-/// --key, --no-key, --streams and --zero-copy. Without the first two, `settings` gets a new key.
+/// --key, --no-key, --movers and --streams. Without the first two, `settings` gets a new key.
 void add_node_flags(CLI::App& command, Config& settings);
 
 }  // namespace stile::bench

@@ -80,7 +80,6 @@ class Attack {
         EndpointSnapshot snapshot;
         origin_.describe(snapshot);
         origin_.trim();
-        origin_.set_lending(static_cast<protocol::Origin::Lending>(input_.below(3)));
         break;
       }
       case 4:

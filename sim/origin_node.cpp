@@ -451,9 +451,6 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_, in_throng_ ? &machine.heard : nullptr),
       timer_(std::make_unique<Timer>(*this)) {
-  // It changes how lanes share a block. Seals themselves are below the protocol.
-  using Lending = protocol::Origin::Lending;
-  origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
   origin_.set_ration(world.scenario.ration);
   if (world.scenario.soft) origin_.make_soft();
   if (in_throng_) machine.descriptors.enrol(*this);

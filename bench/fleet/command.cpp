@@ -22,9 +22,9 @@ constexpr NodeId kMostNodesWithRings = 512;
 // The first flag given that only a replay with rings can honour.
 std::optional<std::string> flag_for_rings(const CLI::App& command) {
   static const std::set<std::string> kShared = {
-      "--seed",    "--nodes",     "--seconds", "--scale",    "--block-bytes", "--only",
-      "--check",   "--key",       "--no-key",  "--insecure", "--encrypt",     "--streams",
-      "--threads", "--zero-copy", "--json",    "--timeline", "--long-tailed", "--movers"};
+      "--seed",    "--nodes", "--seconds",  "--scale",       "--block-bytes", "--only",
+      "--check",   "--key",   "--no-key",   "--insecure",    "--encrypt",     "--streams",
+      "--threads", "--json",  "--timeline", "--long-tailed", "--movers"};
   for (const CLI::Option* option : command.parse_order()) {
     if (option->get_group() != kGroup && !kShared.contains(option->get_name())) {
       return option->get_name();

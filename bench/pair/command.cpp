@@ -82,8 +82,6 @@ Workload workload_from(const Arguments& arguments) {
           "--release needs --via stile, and puts to release");
   require(!workload.release || (workload.fence && !workload.blocking_flush),
           "--release excludes --no-fence and --blocking-flush");
-  require(workload.settings.zero_copy == Config().zero_copy || arguments.via == "stile",
-          "--zero-copy needs --via stile");
   require(!workload.settings.encrypt || arguments.via == "stile" || arguments.via == "provider",
           "--encrypt needs --via stile or --via provider");
   require(!workload.fabric.rdma || arguments.via == "stile" || arguments.via == "inbox",

@@ -140,8 +140,7 @@ nlohmann::ordered_json as_json(const Report& report) {
         {"duplicates_dropped", counters.duplicates_dropped},
         {"fences", counters.fences},
         {"control_frames", counters.control_frames},
-        {"staged_bytes", counters.staged_bytes},
-        {"lent_bytes", counters.lent_bytes}}},
+        {"staged_bytes", counters.staged_bytes}}},
   };
   for (const Second& second : report.timeline) json["timeline"].push_back(as_json(second));
   return json;

@@ -12,4 +12,4 @@
 
 **Cost.** Trains on loopback are copied once more. Between machines nothing changes.
 
-**Test.** `Trains.AreNotLentUnlessTheCallerAsks` in tests/faults/lending_test.cpp, which fails without the fix.
+**Test.** Lending has since been deleted. `BulkPuts.ChangedAfterCloseNeverReachATargetThatWakesWhateverZeroCopySays` in tests/faults/bulk_puts_test.cpp fails where pages are lent.

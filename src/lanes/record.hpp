@@ -5,9 +5,8 @@
 // this connection. Whoever carries the bytes can then only delay them, or end the stream. If the
 // two ends have agreed to encrypt, it cannot read them either.
 //
-// The same check makes it safe to lend the caller's pages to the kernel. They cannot be
-// recalled, so after an error the caller may change them while a target that was only
-// paused can still wake and read them.
+// A node of 0.3 or before may have lent its caller's pages to the kernel, and says so. Such a chunk
+// can have changed since it was sealed, and not by damage.
 //
 // A sealed stream is a series of runs: one or more headers, then the chunks that they describe.
 #pragma once

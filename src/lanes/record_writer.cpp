@@ -9,9 +9,6 @@
 namespace stile::lanes {
 namespace {
 
-/// Below this, pinning pages costs more than copying them.
-constexpr std::size_t kLeastLoanBytes = 32 << 10;
-
 /// A batch is summed before any of it leaves, so a long one would keep the other end
 /// waiting. But a small remainder is not worth a system call.
 std::size_t batch_of(std::size_t bytes) {
@@ -46,21 +43,9 @@ Bytes pack(SliceCursor<Bytes>& from, std::size_t wanted_bytes, MutableBytes room
 IoResult RecordWriter::write(FaultySocket& socket, std::span<const Bytes> from, Handling handling) {
   Cursor cursor(from);
   const std::size_t total = total_size(from);
-  const std::size_t lendable_bytes =
-      signet_.encrypts() ? 0 : total_size(from.last(handling.lendable));
   for (std::size_t left = total; left > 0;) {
-    std::size_t to_lend = std::min(left, lendable_bytes);
-    if (to_lend < kLeastLoanBytes) to_lend = 0;
-    if (to_lend == left && owed_.empty() && loan_bytes_ == 0) begin_loan(cursor, batch_of(left));
-
-    Step step;
-    if (!owed_.empty()) {
-      step = pay(socket, left);
-    } else if (loan_bytes_ > 0) {
-      step = lend(socket, cursor);
-    } else {
-      step = copy(socket, cursor, batch_of(left - to_lend), handling.snapshot, left);
-    }
+    const Step step = owed_.empty() ? copy(socket, cursor, batch_of(left), handling.snapshot, left)
+                                    : pay(socket, left);
     cursor.skip(step.taken_bytes);
     left -= step.taken_bytes;
     if (!step.whole) return {total - left, step.error};
@@ -106,7 +91,6 @@ RecordWriter::Step RecordWriter::copy(FaultySocket& socket, Cursor from, std::si
   }
   const IoResult sent =
       socket.write(list.slices(), sealed_bytes < offered_bytes ? Sending::more : Sending::copy);
-  advance(sent.bytes);
 
   Step step{.whole = sent.bytes == list.bytes(), .error = sent.error};
   std::size_t left = sent.bytes;
@@ -130,39 +114,11 @@ RecordWriter::Step RecordWriter::pay(FaultySocket& socket, std::size_t offered_b
   const Bytes owed(owed_);
   const IoResult sent =
       socket.write({&owed, 1}, owed_caller_bytes_ < offered_bytes ? Sending::more : Sending::copy);
-  advance(sent.bytes);
   owed_.erase(owed_.begin(), owed_.begin() + static_cast<std::ptrdiff_t>(sent.bytes));
   const std::size_t taken =
       owed_caller_bytes_ - std::min<std::size_t>(owed_caller_bytes_, owed_.size());
   owed_caller_bytes_ -= static_cast<std::uint16_t>(taken);
   return {taken, owed_.empty(), sent.error};
-}
-
-// One run for a whole batch, since seals cannot be lent and each change costs system calls.
-void RecordWriter::begin_loan(Cursor from, std::size_t bytes) {
-  SliceList<Bytes> pages;
-  pages.push(from, bytes);
-  const auto address = reinterpret_cast<std::uintptr_t>(pages.slices().front().data());
-  Cursor chunks(pages.slices());
-  for (bool last = false; !last;) {
-    const Bytes chunk = chunks.take(kMaxChunkBytes);
-    loan_bytes_ += static_cast<std::uint32_t>(chunk.size());
-    const std::size_t seal_bytes = owed_.size() + sizeof(RecordHeader);
-    last = loan_bytes_ == pages.bytes() || seal_bytes == kMaxChunksPerRun * sizeof(RecordHeader);
-    const std::uint8_t padding = last ? (address - position_ - seal_bytes) % kCacheLineBytes : 0;
-    owe(bytes_of(signet_.seal(
-        chunk, headers_++, RecordHeader::kLent | (last ? 0 : RecordHeader::kMoreFollow), padding)));
-    owed_.resize(owed_.size() + padding);
-  }
-}
-
-RecordWriter::Step RecordWriter::lend(FaultySocket& socket, Cursor from) {
-  SliceList<Bytes> pages;
-  pages.push(from, loan_bytes_);
-  const IoResult sent = socket.write(pages.slices(), Sending::lend);
-  advance(sent.bytes);
-  loan_bytes_ -= static_cast<std::uint32_t>(sent.bytes);
-  return {sent.bytes, sent.bytes == pages.bytes(), sent.error};
 }
 
 }  // namespace stile::lanes

@@ -12,8 +12,6 @@ namespace stile::lanes {
 
 /// How the bytes of one write get into the socket.
 struct Handling {
-  /// So many slices, the last ones, need not be copied. What is encrypted always is.
-  std::size_t lendable = 0;
   /// Seal a copy. It is slower, but holds even if the bytes change meanwhile.
   bool snapshot = false;
 };
@@ -26,7 +24,7 @@ class RecordWriter {
   }
 
   /// As FaultySocket::write. As many bytes as were not taken must be offered again. If they
-  /// are not the same ones, either may arrive; only a loan's header breaks.
+  /// are not the same ones, either may arrive.
   [[nodiscard]] IoResult write(FaultySocket& socket, std::span<const Bytes> from,
                                Handling handling = {});
 
@@ -50,20 +48,15 @@ class RecordWriter {
   [[nodiscard]] Step copy(FaultySocket& socket, Cursor from, std::size_t bytes, bool snapshot,
                           std::size_t offered_bytes);
   [[nodiscard]] Step pay(FaultySocket& socket, std::size_t offered_bytes);
-  void begin_loan(Cursor from, std::size_t bytes);
-  [[nodiscard]] Step lend(FaultySocket& socket, Cursor from);
-  void advance(std::size_t bytes) { position_ = static_cast<std::uint8_t>(position_ + bytes); }
   void owe(Bytes bytes) { owed_.insert(owed_.end(), bytes.begin(), bytes.end()); }
 
   Scratch scratch_;
   std::uint64_t headers_ = 0;            // That have begun to leave, or are owed.
-  [[no_unique_address]] Signet signet_;  // The next fields fill its padding.
-  std::uint8_t position_ = 0;            // In the stream. Only its place in a cache line matters.
+  [[no_unique_address]] Signet signet_;  // The next field fills its padding.
 
-  // What the stream must go on with: what is owed, and then the loan.
+  // What the stream must go on with: what is owed.
   std::uint16_t owed_caller_bytes_ = 0;  // So many of those owed, the last, are the caller's next.
-  std::uint32_t loan_bytes_ = 0;
-  std::vector<std::byte> owed_;  // The rest of a run that was cut short, or a loan's headers.
+  std::vector<std::byte> owed_;          // The rest of a run that was cut short.
 };
 
 }  // namespace stile::lanes

@@ -148,27 +148,6 @@ IoResult outcome(ssize_t result) {
   return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
 }
 
-// The kernel takes pages for a socket by way of a pipe. One is made for each loan:
-// that costs little beside the loan, and an idle node holds none of the few that
-// a user is allowed. Nothing, if the pages cannot be sent this way. The thread
-// must have SIGPIPE blocked.
-std::optional<IoResult> lend(const msghdr& message, int socket) {
-  constexpr int kPipeBytes = 512 << 10;
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return std::nullopt;
-  const os::File out(ends[0]);
-  const os::File in(ends[1]);
-  if (::fcntl(in.get(), F_SETPIPE_SZ, kPipeBytes) < 0) return std::nullopt;
-  const ssize_t taken =
-      ::vmsplice(in.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
-  if (taken <= 0) return std::nullopt;
-  // What the socket leaves in the pipe will be offered again.
-  const ssize_t sent = ::splice(out.get(), nullptr, socket, nullptr, taken, SPLICE_F_NONBLOCK);
-  // A sandbox may bar the call, which is no reason to give up the connection.
-  if (sent < 0 && (errno == ENOSYS || errno == EPERM || errno == EINVAL)) return std::nullopt;
-  return outcome(sent);
-}
-
 }  // namespace
 
 tl::unexpected<Error> system_failure(const std::string& attempt) {
@@ -327,12 +306,9 @@ IoResult Socket::read(std::span<const MutableBytes> into, std::size_t limit) con
 }
 
 IoResult Socket::write(std::span<const Bytes> from, std::size_t limit, Sending how) const {
-  if (burst_bytes_ != 0 && how != Sending::lend) return write_bursts(from, limit);
+  if (burst_bytes_ != 0) return write_bursts(from, limit);
   std::array<iovec, kMaxSlices> vectors;
   const msghdr message = gather(from, limit, vectors);
-  if (how == Sending::lend) {
-    if (const auto sent = lend(message, fd())) return *sent;
-  }
   return outcome(::sendmsg(fd(), &message, MSG_NOSIGNAL | (how == Sending::more ? MSG_MORE : 0)));
 }
 

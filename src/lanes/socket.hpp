@@ -32,8 +32,6 @@ inline constexpr std::size_t kMaxSlices = 128;
 enum class Sending : std::uint8_t {
   copy,
   more,  ///< A copy, with more to follow at once.
-  /// The kernel refers to the pages, and goes on doing so for as long as it likes.
-  lend,
 };
 
 class Socket {

@@ -42,7 +42,6 @@ struct Context {
   // Fixed once the node has started.
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
-  ZeroCopy zero_copy{};
   Dscp dscp;
   /// Off by STILE_CREDITS=0, to compare with TCP's own sharing (journal/bulk-credits.md).
   bool gives_credits = true;

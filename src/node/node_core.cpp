@@ -160,7 +160,6 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
     context.editions.common.offer.ciphers &= ~bit_of(lanes::Cipher::aes_gmac);
   context.editions.common.claimed = &context.claimed;
   context.tuning.streams = config.streams;
-  context.zero_copy = config.zero_copy;
   context.dscp = config.dscp;
   context.movers.start(config);
   const char* const credits = ::secure_getenv("STILE_CREDITS");

@@ -28,7 +28,7 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::payload_bytes, "Bytes of puts and gets, the first time they were sent."},
     {&Counters::reissued_bytes, "Bytes of puts and gets that were sent again."},
     {&Counters::reissued_operations, "Operations that were sent again."},
-    {&Counters::lent_bytes, "Payload that was lent to the kernel, not copied."},
+    {&Counters::lent_bytes, "Always zero: no page is lent to the kernel any more."},
     {&Counters::lanes_replaced, "Lanes that came up again after losing a connection."},
     {&Counters::peer_failures, "Times that an endpoint got peer_failed or peer_restarted."},
     {&Counters::applied_operations, "Peers' operations applied here, by pieces of 64 KiB."},

@@ -282,9 +282,6 @@ class Origin {
 
   /// More waits to be sent than a lane takes at once.
   [[nodiscard]] bool has_backlog() const { return !failure_ && has_bulk() && unsent_ < held_from_; }
-  /// Which bulk puts the driver would rather lend than copy.
-  enum class Lending : std::uint8_t { none, trains, all };
-  void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
   /// That of the thread which is calling, as in wire::Ack.
@@ -425,7 +422,6 @@ class Origin {
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
     PathSet::Mask takers{};
-    bool lend = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
   };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
@@ -515,7 +511,6 @@ class Origin {
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
   Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};
-  Lending lending_ = Lending::none;
   std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.

@@ -42,7 +42,7 @@ bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   const Range puts = puts_to_copy(probation().trial_bytes(channel));
   if (puts.empty()) return false;
   STILE_RARE("probation: a lane is tried with copies");
-  channel.output.begin_bundle(/*retransmit=*/true, /*lend=*/false);
+  channel.output.begin_bundle(/*retransmit=*/true);
   ByteQueue& frames = channel.output.frames();
   wire::append_frame(frames, wire::FrameType::bundle,
                      wire::Bundle{puts.begin, queue_.floor(), lease_.grant(now)});

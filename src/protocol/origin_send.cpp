@@ -117,10 +117,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
   const bool retransmit = run.begin < unsent_;
-  // Pages that queue may be hedged, and changed by the caller, which costs the connection.
-  const bool lend =
-      stripe_.lend && !retransmit && (lending_ == Lending::all || !paths_[channel][way_].queues());
-  channel.output.begin_bundle(retransmit, lend);
+  channel.output.begin_bundle(retransmit);
   STILE_RARE_IF(retransmit && paths_[channel.lane].fallback, "origin: retransmit on the fallback");
   ByteQueue& frames = channel.output.frames();
   const std::size_t demand_at = frames.size();
@@ -218,8 +215,6 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
     operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
       channel.output.add_payload(sequence, slice);
     });
-    // A short page costs more to pin than to copy.
-    if (operation.page) channel.output.stop_lending();
   } else if (operation.opcode == Opcode::put) {
     frames.append({operation.local, operation.length});
   } else if (wire::is_call(operation.opcode)) {
@@ -247,7 +242,6 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
     STILE_CHECK(flight.range.begin == unsent_);
     unsent_ = flight.range.end;
     counters_.payload_bytes += payload_bytes;
-    if (channel.output.lendable_slices() > 0) counters_.lent_bytes += payload_bytes;
   }
 }
 

@@ -64,16 +64,11 @@ Origin::Stripe Origin::plan_stripe(Range run) const {
     if (operation.barrier != barrier && bytes > 0) break;
     bytes += operation.payload_bytes();
   }
-  // A lone block arrives sooner if it is copied.
-  // And until something has, the path may be congested, where a hedge would spoil the loan.
-  const bool in_train = unsent_bytes_ > bytes + tuning_.bundle_bytes && pace_ > Rate(0);
-  const bool lend = lending_ == Lending::all || (lending_ == Lending::trains && in_train);
   // Blocks that are too small to be worth sharing go several to a bundle.
-  if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {.lend = lend};
+  if (carriers < 2 || bytes < 2 * tuning_.bundle_bytes) return {};
   return {.range = {run.begin, end},
           .bytes = bytes,
           .left_bytes = bytes,
-          .lend = lend,
           .behind_a_fence = barrier > queue_.floor()};
 }
 
@@ -141,10 +136,6 @@ PathSet::Mask Origin::takers_of(Sequence next) const {
       (takers & free).any()) {
     return takers & striper().next_in_turn(takers & free);
   }
-  // A share may be so quickly written that the first lane to wake would take them all, and
-  // leave the target to copy them on one thread.
-  const bool spread = stripe_.range.contains(next) && stripe_.lend && !streams_.carry();
-  if (spread && (takers & free & ~stripe_.takers).any()) takers &= ~stripe_.takers;
   return in_turn(takers);
 }
 

@@ -85,7 +85,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
   if (has_bundle && channel.flights.back().pulls() && !channel.output.has_payloads() &&
       !channel.output.is_corked())
     return;
-  if (invited && (stripe_.lend || meters_ || streams_.carry() || !striper().are_even())) {
+  if (invited && (meters_ || streams_.carry() || !striper().are_even())) {
     invite_lanes(nullptr);
   }
 }

@@ -135,7 +135,6 @@ class Round {
     Config config = config_for(private_lanes(4));
     config.io_threads = (1U << random_() % 5) / 2;  // 0 is the default.
     config.busy_poll = random_() % 4 == 0 ? 200us : 0us;
-    config.zero_copy = ZeroCopy(random_() % 3);
     config.max_connections = random_() % 2 == 0 ? 0 : 4;
     return config;
   }

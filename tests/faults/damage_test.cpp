@@ -109,7 +109,7 @@ class Damage : public testing::Test {
   std::uint64_t rounds = 0;
   Flip flip;
   Node target = must(Node::start({}));
-  Node origin = must(Node::start({.zero_copy = ZeroCopy::always}));
+  Node origin = must(Node::start({}));
   Region region = must(target.register_region(memory));
   Forwarder relay{target.address().lanes[0].socket, std::ref(flip)};
 };
@@ -129,12 +129,12 @@ TEST_P(DamageToBit, OfAnyByteOfASmallExchangeEitherWayGoesUnnoticedByTheCaller) 
 
 INSTANTIATE_TEST_SUITE_P(Every, DamageToBit, testing::Range(0U, 8U));
 
-TEST_F(Damage, ToLentPagesGoesUnnoticedByTheCaller) {
+TEST_F(Damage, ToALongPutGoesUnnoticedByTheCaller) {
   constexpr std::size_t kBlockBytes = 60 * kKiB;
   constexpr std::uint64_t kStride = 127;
   EXPECT_GT(flip_in_turn(true, 3, kBlockBytes, kStride), kBlockBytes / kStride);
   const Snapshot seen = target.snapshot();
-  EXPECT_GT(seen.counters.seals_broken, kBlockBytes / kStride * 9 / 10);
+  EXPECT_GT(seen.counters.damaged_connections, kBlockBytes / kStride * 9 / 10);
   EXPECT_GT(seen.lanes[0].changes[static_cast<std::size_t>(LaneEvent::damaged)],
             kBlockBytes / kStride * 9 / 10);
 }
@@ -199,33 +199,6 @@ TEST_F(Damage, ToAHandshakeIsToldAsSuchOnceItsOpeningHasVouchedForIt) {
   EXPECT_EQ(told(LaneEvent::refused), damaged(target) - vouched_for);
 }
 
-TEST(DamageToLentPages, IsToldOnAnExtraStreamToo) {
-  constexpr std::uint64_t kFlipAt = 100 * kKiB;
-  const std::vector<std::byte> source = pattern(32 * kMiB, 1);
-  std::vector<std::byte> memory(source.size());
-  Node target = must(Node::start({.lanes = {{.listen = "127.0.0.1:0"}}}));
-  Node origin = must(Node::start({.streams = 2, .zero_copy = ZeroCopy::always}));
-  const Region region = must(target.register_region(memory));
-  // The first connection is the lane's own.
-  const Forwarder relay(target.address().lanes[0].socket, [](const Passage& passage) {
-    const std::uint64_t at = kFlipAt - passage.offset;
-    if (passage.connection > 0 && passage.outward && at < passage.bytes.size()) {
-      passage.bytes[at] ^= std::byte{1};
-    }
-  });
-  Endpoint peer = origin.connect({{{relay.front()}}});
-  // Not every broken seal proves damage: the copy may be unwanted by then, or the next dial under
-  // way. Which ones must be told is judged without a clock, in tests/node/inbound_health_test.cpp.
-  await("the target to tell of damage that it found in lent pages", [&] {
-    must(peer.put(source, region.handle().at(0), Tag{}));
-    EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
-    const Snapshot seen = target.snapshot();
-    return seen.lanes[0].changes[static_cast<std::size_t>(LaneEvent::damaged)] >
-           seen.counters.damaged_connections;
-  });
-  EXPECT_TRUE(same(memory, source));
-}
-
 // The overlap makes a check of what has landed, as opposed to what arrived, fail at random.
 TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
   constexpr std::size_t kRounds = 100;
@@ -236,7 +209,7 @@ TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
     AnnotateBenignRaceSized(__FILE__, __LINE__, memory.data(), memory.size(), "unfenced");
   }
   Node target = must(Node::start({}));
-  Node origin = must(Node::start({.zero_copy = ZeroCopy::never}));
+  Node origin = must(Node::start({}));
   const Region region = must(target.register_region(memory));
   Endpoint peer = origin.connect(target.address());
   for (std::size_t round = 0; round < kRounds; ++round) {
@@ -252,7 +225,7 @@ TEST(NoDamage, IsSeenInPutsThatOverlapOrMemoryThatChangesUnderGets) {
 
 // The stalled lane's socket is full in mid-chunk when a twin gives the buffer back.
 TEST(NoDamage, IsSeenWhenAStalledLaneFinishesAFrameWhoseBufferHasGoneBack) {
-  Pair pair({.zero_copy = ZeroCopy::never});
+  Pair pair;
   pair.use_lanes();
   const Bytes block = pair.block(32 * kMiB, 1);
   for (std::uint64_t round = 1; round <= 5; ++round) {
@@ -272,7 +245,7 @@ TEST(ABufferThatKeepsChanging, IsReissuedFromASnapshotAndCostsOneConnectionAtMos
   const RestlessMemory source(kPieceBytes);
   std::vector<std::byte> memory(kPieceBytes);
   Node target = must(Node::start({}));
-  Node origin = must(Node::start({.zero_copy = ZeroCopy::never}));
+  Node origin = must(Node::start({}));
   const Region region = must(target.register_region(memory));
   Endpoint peer = origin.connect(target.address());
   // A put is spoilt only if the writer runs beside the sender. Every put is judged, spoilt or not.

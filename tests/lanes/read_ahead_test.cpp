@@ -97,7 +97,7 @@ TEST_F(ReadingAhead, GoesOnForMoreThanTheShelfHoldsThoughThatIsNeverEmpty) {
   for (std::size_t share = 0; share < kShares; ++share) {
     const std::size_t wanted = kShareBytes + 2 * kMaxChunkBytes + pair.any_size(kShareBytes / 2);
     test::await("a share and the start of the next are checked", [&] {
-      if (!unsent.empty()) pair.offer(unsent, 0);
+      if (!unsent.empty()) pair.offer(unsent);
       IoResult result;
       std::ignore = pair.reader.read_ahead(*pair.receiving, wanted, result);
       return pair.reader.checked_bytes() >= wanted;

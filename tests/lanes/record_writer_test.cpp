@@ -1,14 +1,8 @@
 // What a RecordWriter is given is what a RecordReader passes on, or else a part of it and an error.
 #include <gtest/gtest.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
-
-#include <thread>
 
 #include "lanes/sealed_pair.hpp"
 #include "support/blocks.hpp"
@@ -37,7 +31,7 @@ void expect_random_frames_to_arrive(SealedPair& pair, std::size_t total_bytes) {
       at += size;
       sent.insert(sent.end(), slice.begin(), slice.end());
     }
-    pair.send(slices, slices.size() + 1 - pair.any_size(slices.size() + 1));
+    pair.send(slices);
     // The end of a frame must not need the next one to push it through.
     if (pair.random() % 2 == 0) pair.receive(sent.size());
   }
@@ -73,12 +67,12 @@ TEST(RecordWriter, FramesArriveWholeWhenEncrypted) {
   }
 }
 
-TEST(RecordWriter, WhatIsEncryptedIsNeverLentAndKeepsItsSealWhileItsSourceChanges) {
+TEST(RecordWriter, WhatIsEncryptedKeepsItsSealWhileItsSourceChanges) {
   const test::RestlessMemory source(256 * kKiB);
   SealedPair pair;
   pair.writer.set_key({1}, Cipher::aes_gcm);
   pair.reader.set_key({1}, Cipher::aes_gcm);
-  for (int round = 0; round < 40; ++round) pair.send({source.all()}, 1);
+  for (int round = 0; round < 40; ++round) pair.send({source.all()});
   pair.finish();
   EXPECT_EQ(pair.error, ECONNRESET);
   EXPECT_EQ(pair.received.size(), 40 * source.all().size());
@@ -97,7 +91,7 @@ TEST(RecordWriter, FramesArriveWholeInShortBursts) {
     SealedPair pair(socket_bytes);
     pair.sending->limit_bursts(1000);
     const Buffer source = pattern(512 * kKiB, 1);
-    pair.send({Bytes(source).first(100), Bytes(source).subspan(100)}, 0);
+    pair.send({Bytes(source).first(100), Bytes(source).subspan(100)});
     pair.receive(source.size());
     EXPECT_TRUE(same(pair.received, source));
     // On loopback a packet could hold 64 KiB.
@@ -132,7 +126,7 @@ TEST(RecordWriter, ShortSlicesShareChunksAndNoneIsCutInTwo) {
     for (std::size_t at = 0; at + kSliceBytes <= source.size(); at += kSliceBytes) {
       slices.push_back(Bytes(source).subspan(at, kSliceBytes));
     }
-    pair.send(slices, 0);
+    pair.send(slices);
     pair.finish();
     EXPECT_EQ(pair.received.size() % kSliceBytes, 0U);
     EXPECT_GT(pair.received.size(), limit - kMaxChunkBytes - limit / 1000);
@@ -148,24 +142,22 @@ TEST(RecordWriter, AWriteCanStopAtEveryByteOfASealAndGoOn) {
   const Bytes payload = Bytes(source).subspan(77, 70 * kKiB);
   const Bytes block = Bytes(source).first(16 * kKiB);
   constexpr std::size_t kBlocks = 128;
-  for (std::size_t trial = 0; trial < 2 * 200; ++trial) {
-    SCOPED_TRACE(trial);
-    const std::size_t room = trial / 2;
-    const std::size_t lendable = trial % 2;
+  for (std::size_t room = 0; room < 200; ++room) {
+    SCOPED_TRACE(room);
     SealedPair pair;
     pair.faults.add({.action = FaultAction::stall, .lane = 0}, std::chrono::steady_clock::now());
     const std::size_t ballast_bytes = source.size() - kBlocks * sizeof(RecordHeader) - room;
     for (std::size_t left = ballast_bytes; left > 0;) {
       std::vector<Bytes> slices = {block.first(std::min(left, block.size()))};
-      left -= pair.offer(slices, 0);
+      left -= pair.offer(slices);
       ASSERT_TRUE(slices.empty());
     }
     std::vector<Bytes> slices = {table, payload};
-    ASSERT_LE(pair.offer(slices, lendable), room);
-    ASSERT_EQ(pair.offer(slices, lendable), 0U);
+    ASSERT_LE(pair.offer(slices), room);
+    ASSERT_EQ(pair.offer(slices), 0U);
 
     pair.faults.clear();
-    pair.send(slices, lendable);
+    pair.send(slices);
     pair.receive(ballast_bytes + table.size() + payload.size());
     ASSERT_EQ(pair.error, 0);
     const Bytes frame = Bytes(pair.received).subspan(ballast_bytes);
@@ -174,54 +166,27 @@ TEST(RecordWriter, AWriteCanStopAtEveryByteOfASealAndGoOn) {
   }
 }
 
-TEST(RecordWriter, PagesThatChangeAfterTheyWereLentAreNotPassedOn) {
+TEST(RecordWriter, WhatHasBeenTakenMayChange) {
   SealedPair pair;
-  Buffer source = pattern(100 + 40 * kKiB, 1);
-  std::vector<Bytes> slices = {Bytes(source).first(100), Bytes(source).subspan(100)};
-  ASSERT_GT(pair.offer(slices, 1), 100U);
-  test::fill_pattern(source, 2);
-  if (!slices.empty()) pair.send(slices, 1);
-  pair.finish();
-  EXPECT_EQ(pair.error, RecordReader::kLoanSpoilt);
-  EXPECT_TRUE(same(pair.received, Bytes(pattern(source.size(), 1)).first(100)));
-}
-
-TEST(RecordWriter, WhatIsNotLendableOrTooSmallIsCopied) {
-  for (const auto& [size, lendable] : {std::pair{40 * kKiB, 0}, {31 * kKiB, 1}}) {
-    SealedPair pair;
-    Buffer source = pattern(size, 1);
-    std::vector<Bytes> slices = {source};
-    ASSERT_EQ(pair.offer(slices, lendable), size);
-    test::fill_pattern(source, 2);
-    pair.finish();
-    EXPECT_EQ(pair.error, ECONNRESET);
-    EXPECT_TRUE(same(pair.received, pattern(size, 1)));
-  }
-}
-
-// As an origin does when a twin has completed the put, and its buffer has gone back.
-TEST(RecordWriter, FillerInPlaceOfAHalfSentLoanBreaksTheSeal) {
-  SealedPair pair(4000);
-  const Buffer source = pattern(256 * kKiB, 1);
+  Buffer source = pattern(40 * kKiB, 1);
   std::vector<Bytes> slices = {source};
-  const std::size_t taken = pair.offer(slices, 1);
-  ASSERT_LT(taken, source.size());
-  const Buffer filler(source.size() - taken);
-  pair.send({filler}, 1);
+  ASSERT_EQ(pair.offer(slices), source.size());
+  test::fill_pattern(source, 2);
   pair.finish();
-  EXPECT_EQ(pair.error, RecordReader::kLoanSpoilt);
-  EXPECT_TRUE(same(pair.received, Bytes(source).first(taken - taken % kMaxChunkBytes)));
+  EXPECT_EQ(pair.error, ECONNRESET);
+  EXPECT_TRUE(same(pair.received, pattern(source.size(), 1)));
 }
 
+// As an origin does when a duplicate has completed the put, and its buffer has gone back.
 TEST(RecordWriter, FillerInPlaceOfAHalfSentCopyBreaksNoSeal) {
   SealedPair pair(4000);
   Buffer source = pattern(256 * kKiB, 1);
   std::vector<Bytes> slices = {source};
-  const std::size_t taken = pair.offer(slices, 0);
+  const std::size_t taken = pair.offer(slices);
   ASSERT_LT(taken, source.size());
   test::fill_pattern(source, 2);
   const Buffer filler(source.size() - taken);
-  pair.send({filler}, 0);
+  pair.send({filler});
   pair.finish();
   EXPECT_EQ(pair.error, ECONNRESET);
   ASSERT_EQ(pair.received.size(), source.size());
@@ -235,39 +200,9 @@ TEST(RecordWriter, ASnapshotKeepsItsSealWhileItsSourceChanges) {
   const test::RestlessMemory source(256 * kKiB);
   SealedPair pair;
   pair.snapshot = true;
-  for (int round = 0; round < 100; ++round) pair.send({source.all()}, 0);
+  for (int round = 0; round < 100; ++round) pair.send({source.all()});
   pair.finish();
   EXPECT_EQ(pair.error, ECONNRESET);
-}
-
-// For the calling thread only.
-bool bar_system_call(unsigned number) {
-  std::array<sock_filter, 4> filter = {{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  }};
-  const sock_fprog program{.len = filter.size(), .filter = filter.data()};
-  return ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-         ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
-}
-
-// The suite's name tells the build that UBSan can get no pipe here either.
-TEST(SealerWithoutDescriptors, CopiesWhereLendingIsBarred) {
-  const Buffer source = pattern(kMiB, 1);
-  for (const unsigned call : {SYS_pipe2, SYS_vmsplice, SYS_splice}) {
-    SCOPED_TRACE(call);
-    SealedPair pair;
-    bool barred = false;
-    std::thread([&] {
-      barred = bar_system_call(call);
-      if (barred) pair.send({source}, 1);
-    }).join();
-    if (!barred) GTEST_SKIP() << "this system has no seccomp filters";
-    pair.finish();
-    EXPECT_TRUE(same(pair.received, source));
-  }
 }
 
 }  // namespace

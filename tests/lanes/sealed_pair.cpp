@@ -54,9 +54,8 @@ std::size_t SealedPair::any_size(std::size_t most) {
   return 1 + random() % std::min(scale, most);
 }
 
-std::size_t SealedPair::offer(std::vector<Bytes>& slices, std::size_t lendable) {
-  const IoResult sent =
-      writer.write(*sending, slices, {std::min(lendable, slices.size()), snapshot});
+std::size_t SealedPair::offer(std::vector<Bytes>& slices) {
+  const IoResult sent = writer.write(*sending, slices, {snapshot});
   EXPECT_EQ(sent.error, 0);
   if (++offers_ % 3 == 0) writer.trim();
   for (std::size_t left = sent.bytes; left > 0;) {
@@ -68,9 +67,9 @@ std::size_t SealedPair::offer(std::vector<Bytes>& slices, std::size_t lendable) 
   return sent.bytes;
 }
 
-void SealedPair::send(std::vector<Bytes> slices, std::size_t lendable) {
+void SealedPair::send(std::vector<Bytes> slices) {
   repeat_until("the slices were never taken", [&] {
-    offer(slices, lendable);
+    offer(slices);
     receive_some();
     return slices.empty() || error != 0;
   });

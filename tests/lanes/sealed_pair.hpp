@@ -20,9 +20,9 @@ class SealedPair {
   explicit SealedPair(std::optional<int> socket_bytes = {}, std::uint64_t seed = 1);
 
   /// Offers the slices once, and drops from them what was taken.
-  std::size_t offer(std::vector<Bytes>& slices, std::size_t lendable);
+  std::size_t offer(std::vector<Bytes>& slices);
   /// Offers them until all is taken, and reads meanwhile.
-  void send(std::vector<Bytes> slices, std::size_t lendable);
+  void send(std::vector<Bytes> slices);
   /// The same, past the sealer.
   void send_raw(Bytes bytes);
   /// Past the sealer too, and leaves all of it waiting in the receiver's socket.

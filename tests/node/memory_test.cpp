@@ -15,9 +15,7 @@ constexpr std::size_t kPeers = 100;
 
 class Memory : public testing::Test {
  protected:
-  static Node start_node() {
-    return must(Node::start({.io_threads = 2, .zero_copy = ZeroCopy::always}));
-  }
+  static Node start_node() { return must(Node::start({.io_threads = 2})); }
 
   Memory() { connect(kPeers); }
 
@@ -43,7 +41,6 @@ class Memory : public testing::Test {
       hand_off(peer, ConstBytes(source).first(kPieceBytes));
       complete(1);
     }
-    ASSERT_GE(origin.snapshot().counters.lent_bytes, endpoints.size() * kPieceBytes / 2);
   }
 
   [[nodiscard]] std::int64_t bytes_for_each_peer() const {

@@ -215,12 +215,6 @@ TEST_F(Replay, ReleasesKeepBlocksWholeInPlaceOfFences) {
   EXPECT_EQ(result["wire"]["fences"], 0);
 }
 
-TEST_F(Replay, PagesAreLentOrCopiedAsTheFlagSays) {
-  trains = {{0s, 0, 1, 16, 2 << 20, 64 << 10}};
-  EXPECT_GT(replay("", "--zero-copy always")["wire"]["lent_bytes"], 0);
-  EXPECT_EQ(replay("", "--zero-copy never")["wire"]["lent_bytes"], 0);
-}
-
 TEST_F(Replay, ThroughTheRelayNoTrainIsFasterThanTheRoundTripsThatItsSlotsNeed) {
   // A ring of two slots takes ten blocks in five turns, each but the last a whole round trip.
   trains = {{0s, 0, 1, 10, 1 << 20, 64 << 10}, {0s, 2, 0, 10, 1 << 20, 64 << 10}};

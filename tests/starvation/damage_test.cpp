@@ -11,8 +11,8 @@
 namespace stile::test {
 namespace {
 
-// The link knows that the loan is spoilt before it has found the memory to say so.
-TEST(ASpoiltLoan, IsSentAgainAndReportedWhicheverAllocationFails) {
+// The link knows of the damage before it has found the memory to say so.
+TEST(ADamagedPut, IsSentAgainAndReportedWhicheverAllocationFails) {
   constexpr std::size_t kBlockBytes = 60 * kKiB;
   constexpr std::uint64_t kFlipAt = kBlockBytes / 2;
   const std::vector<std::byte> block = pattern(kBlockBytes, 1);
@@ -22,7 +22,7 @@ TEST(ASpoiltLoan, IsSentAgainAndReportedWhicheverAllocationFails) {
     std::vector<std::byte> memory(kBlockBytes);
     Threads threads;
     Node target = noting_threads(threads, [] { return must(Node::start({})); });
-    Node origin = must(Node::start({.zero_copy = ZeroCopy::always}));
+    Node origin = must(Node::start({}));
     const Region region = must(target.register_region(memory));
     const LaneWatch watch = target.watch_lanes();
     std::atomic<bool> flipped{false};
@@ -40,11 +40,11 @@ TEST(ASpoiltLoan, IsSentAgainAndReportedWhicheverAllocationFails) {
     EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
     Shortage::end();
 
-    EXPECT_LE(target.snapshot().counters.seals_broken, 1U);
+    EXPECT_LE(target.snapshot().counters.damaged_connections, 1U);
     EXPECT_TRUE(same(memory, block));
     for (const LaneChange& change : watch.wait(0s).changes) {
-      if (change.event != LaneEvent::down || change.reason == node::kOutOfMemory) continue;
-      EXPECT_EQ(change.reason, "lent pages had changed, or were damaged on their way");
+      if (change.event != LaneEvent::damaged || change.reason == node::kOutOfMemory) continue;
+      EXPECT_EQ(change.reason, "a checksum did not match; the work is sent again");
       ++reported;
     }
     if (Shortage::failures() == 0) break;

@@ -19,15 +19,13 @@ constexpr std::int64_t kSpell = 12;
 
 /// Two endpoints between two nodes. Each is the other's bystander.
 struct Rig {
-  explicit Rig(ZeroCopy zero_copy, bool caller_too = false)
-      : origin(start(origin_threads, zero_copy)),
-        target(start(target_threads, zero_copy)),
+  explicit Rig(bool caller_too = false)
+      : origin(start(origin_threads)),
+        target(start(target_threads)),
         streams{Stream(*origin, *target, caller_too), Stream(*origin, *target, caller_too)} {}
 
-  static Node start(Threads& threads, ZeroCopy zero_copy) {
-    Config config;
-    config.zero_copy = zero_copy;
-    return noting_threads(threads, [&] { return must(Node::start(config)); });
+  static Node start(Threads& threads) {
+    return noting_threads(threads, [] { return must(Node::start({})); });
   }
 
   void issue_round() {
@@ -80,17 +78,16 @@ struct Rig {
 /// Each part takes every third allocation, since all of them take minutes under TSan.
 constexpr int kParts = 3;
 
-class RunningOutOfMemory : public testing::TestWithParam<std::tuple<ZeroCopy, int>> {
+class RunningOutOfMemory : public testing::TestWithParam<int> {
  protected:
   /// How much is allocated varies a little from run to run, so one clean run is not the end.
   template <typename Run>
   static void for_every_allocation(Run run, bool caller_too = false) {
     constexpr int kCleanRuns = 10;
-    const auto [zero_copy, part] = GetParam();
-    std::int64_t successes = part;
+    std::int64_t successes = GetParam();
     for (int clean = 0; clean < kCleanRuns && !HasFailure(); successes += kParts) {
       SCOPED_TRACE(testing::Message() << "after " << successes << " allocations");
-      Rig rig(zero_copy, caller_too);
+      Rig rig(caller_too);
       run(rig, successes);
       clean = Shortage::failures() == 0 ? clean + 1 : 0;
     }
@@ -184,14 +181,7 @@ TEST_P(RunningOutOfMemory, WhileLanesAreBeingLearntLeavesThemAllOrNone) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory,
-                         testing::Combine(testing::Values(ZeroCopy::never, ZeroCopy::always),
-                                          testing::Range(0, kParts)),
-                         [](const auto& test) {
-                           const bool copies = std::get<ZeroCopy>(test.param) == ZeroCopy::never;
-                           return (copies ? "Copying" : "Lending") +
-                                  std::to_string(std::get<int>(test.param));
-                         });
+INSTANTIATE_TEST_SUITE_P(, RunningOutOfMemory, testing::Range(0, kParts));
 
 }  // namespace
 }  // namespace stile::test

@@ -8,7 +8,6 @@ namespace {
 Node start_origin(const Pair::Options& options) {
   Config config = config_for(private_lanes(options.lanes));
   config.queue_depth = options.queue_depth;
-  config.zero_copy = options.zero_copy;
   config.streams = options.streams;
   return must(Node::start(config));
 }

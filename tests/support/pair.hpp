@@ -41,7 +41,6 @@ struct Pair {
     unsigned lanes = 4;
     std::size_t size_bytes = 64 * kMiB;
     std::size_t queue_depth = Config{}.queue_depth;
-    ZeroCopy zero_copy = Config{}.zero_copy;
     unsigned streams = Config{}.streams;
   };
 

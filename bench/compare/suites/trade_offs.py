@@ -22,8 +22,6 @@ DESIGNS = {
     "blocking": ("all-lane blocking flush", "--blocking-flush", "stile-bench"),
     "flush": ("flush and queue", "", "stile-bench-flush"),
     "release": ("release, no fence", "--release", "stile-bench"),
-    "auto": ("lend trains", "--zero-copy automatic", "stile-bench"),
-    "lend": ("always lend pages", "--zero-copy always", "stile-bench"),
     "patient": ("reissue after 5 + 5 ms", "", "stile-bench-patient"),
     "eager": ("reissue after 0.2 + 0.1 ms", "", "stile-bench-eager"),
 }

@@ -80,11 +80,7 @@ class Lane:
 
 
 class ZeroCopy(enum.Enum):
-    """Whether large puts are copied into the kernel, or their pages lent to it.
-
-    The default is NEVER: what is written to a lent buffer after its operation is over may still
-    leave the process, though no target applies it.
-    """
+    """Ignored, since no page is lent to the kernel any more. Movers do what this was for."""
 
     AUTOMATIC = 0
     NEVER = 1

@@ -16,7 +16,6 @@ namespace stile::node {
 namespace {
 
 using protocol::Request;
-using Lending = protocol::Origin::Lending;
 
 /// On a busy node each turn is a long wait, so a flood must not need many.
 constexpr int kMostPagesPerTurn = 16;
@@ -73,7 +72,6 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       health_(context_->news, lanes_, partners_, fallbacks.size()) {
   origin_.expect(lanes_.expected());
   origin_.dedicate_to(lanes_.sole_owner());
-  if (context_->zero_copy == ZeroCopy::always) origin_.set_lending(Lending::all);
   set_urgency({.timed = true});
 }
 

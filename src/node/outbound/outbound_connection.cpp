@@ -79,8 +79,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
 
   const std::size_t offered = total_size(slices);
   // A caller that changes a buffer too soon breaks its header, and would every time.
-  const lanes::Handling handling{.lendable = channel_.output.lendable_slices(),
-                                 .snapshot = channel_.output.is_retransmission()};
+  const lanes::Handling handling{.snapshot = channel_.output.is_retransmission()};
   const std::size_t count = bursts_.write(*link_, slices, handling, rate,
                                           context_.trains.load(std::memory_order_relaxed));
   turn.bytes += count;

@@ -85,11 +85,6 @@ bool OutboundConnection::dial() {
       return false;
     }
     path = {.lane = *partner, .peer = origin.peer_lanes().name()};
-    // Within one machine a loan saves a whole copy. Between machines it has been seen to cost more.
-    if (context_.zero_copy == ZeroCopy::automatic) {
-      using Lending = protocol::Origin::Lending;
-      origin->set_lending(sought.dialled.is_loopback() ? Lending::trains : Lending::none);
-    }
   }
   dialled_ = sought.dialled;
   if (path.lane < own->ports.size()) {

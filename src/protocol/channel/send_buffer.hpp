@@ -21,15 +21,9 @@ class SendBuffer {
   [[nodiscard]] bool is_blocked() const { return blocked_; }
 
   [[nodiscard]] ByteQueue& frames() { return frames_; }
-  void begin_bundle(bool retransmit, bool lend) {
-    retransmit_ = retransmit;
-    lends_ = lend;
-  }
+  void begin_bundle(bool retransmit) { retransmit_ = retransmit; }
   void add_payload(Sequence sequence, Bytes bytes) { payloads_.push({sequence, bytes}); }
-  void stop_lending() { lends_ = false; }
   [[nodiscard]] bool has_payloads() const { return !payloads_.empty(); }
-  /// The driver need not copy the last so many slices.
-  [[nodiscard]] std::size_t lendable_slices() const { return lends_ ? payloads_.size() : 0; }
   /// The payloads have been sent before.
   [[nodiscard]] bool is_retransmission() const { return retransmit_; }
 
@@ -37,7 +31,6 @@ class SendBuffer {
   void cork_behind(std::size_t probe_bytes) {
     corked_ = true;
     uncorked_bytes_ = static_cast<std::uint8_t>(probe_bytes);
-    stop_lending();
   }
   void uncork() { corked_ = false; }
   [[nodiscard]] bool is_corked() const { return corked_; }
@@ -60,9 +53,7 @@ class SendBuffer {
   bool blocked_ = false;
   bool corked_ = false;
   std::uint8_t uncorked_bytes_ = 0;
-  // The driver reads these without the lock, so only its own calls may write their byte.
-  bool lends_ : 1 = false;
-  bool retransmit_ : 1 = false;
+  bool retransmit_ = false;  // The driver reads it without the lock.
   Ring<Payload> payloads_;
   std::vector<Bytes> slices_;
 };

@@ -21,7 +21,6 @@ STEPS = "handoff layer get flood probe volley own_volley reset glance churn".spl
 RECORDS = "block layers own_adds after_revoke after_reset closed polls".split()
 COUNTERS = "reissued_operations lanes_replaced duplicates_dropped connections_refused".split()
 OPS = "add swap compare_swap and or xor".split()
-LENDERS = (0, 3)  # The nodes that the client gives ZeroCopy::always.
 
 
 def _work(history):
@@ -44,9 +43,6 @@ def _work(history):
         )
     yield "calls told to try again", sum(s.done.try_agains or 0 for s in history.finished("flood"))
     yield "calls refused after an error", sum(bool(s.done.refusal) for s in history.finished())
-    for node in LENDERS:
-        lives = [life for life in history.lives.values() if life.node == node and life.counters]
-        yield f"bytes lent by node {node}", sum(life.counters.lent_bytes for life in lives)
     atomics = Counter(
         (atomic.op, atomic.width_bytes)
         for word in linearizability.words(history, *range(len(OPS)))

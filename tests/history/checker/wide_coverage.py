@@ -15,7 +15,7 @@ BLOCK_PIECES = 32
 KINDS = ("wide_blocks", "wide_layers")
 STEPS = "handoff layer get flood probe volley reset churn".split()
 RECORDS = "block layers after_revoke after_reset".split()
-COUNTERS = "streams_opened reissued_operations lanes_replaced lent_bytes".split()
+COUNTERS = "streams_opened reissued_operations lanes_replaced".split()
 
 
 def is_in_full_flow(row):

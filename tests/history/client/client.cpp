@@ -22,7 +22,7 @@ unsigned Options::io_threads() const {
 
 unsigned Options::streams() const {
   // More than an endpoint may have on three lanes, and fewer. The other two nodes go by trial.
-  // These are the two that lend pages: one is killed, and they have one queue of each depth.
+  // Of these two, one is killed, and they have one queue of each depth.
   constexpr std::array<unsigned, kMaxNodes> kWide{6, 0, 0, 3};
   return wide ? kWide.at(node) : 0;
 }

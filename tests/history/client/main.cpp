@@ -26,9 +26,6 @@ stile::Node start_node(const Options& options) {
   config.io_threads = options.io_threads();
   config.streams = options.streams();
   config.queue_depth = options.queue_depth();
-  // One node that lives through the run and one that is killed, with one queue of each depth.
-  if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
-  if (options.node == 1) config.zero_copy = stile::ZeroCopy::automatic;
   auto node = stile::Node::start(config);
   if (!node) give_up(node.error().message());
   introduce(*node, options.neighbour ? kNeighbour : options.node);

@@ -49,7 +49,6 @@ class Client:
 
     def _settings(self, port):
         lines = ["insecure = true", "io_threads = 2"]
-        lines += ['zero_copy = "always"'] * (self.options.node in (0, 3))
         for lane in self.options.addresses[self.options.node].split(","):
             host, own_port = lane.removeprefix("+").split(":")
             lines += ["[[lane]]", f'listen = "{host}:{port or own_port}"']
