@@ -33,6 +33,11 @@ Result<Exposure> Movers::expose(MutableBytes memory, bool readable) const {
   return Exposure(std::make_shared<Exposed>(std::move(exposed)));
 }
 
+bool Movers::may_reach(const Place& on_device) const {
+  return std::ranges::any_of(
+      kinds_, [&](const auto& each) { return each->reaches_devices() && each->suits(on_device); });
+}
+
 Instant Movers::may_join_at(const Route& route) const {
   const std::lock_guard lock(mutex_);
   const auto found = backoffs_.find(route);
