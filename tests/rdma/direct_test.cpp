@@ -5,6 +5,7 @@
 #include <array>
 
 #include "change.hpp"
+#include "lanes/rdma/verbs.hpp"
 #include "stile/stile.hpp"
 #include "stile/tickets.hpp"
 #include "support/blocks.hpp"
@@ -150,6 +151,28 @@ TEST(RdmaDirect, ComesBackAfterItsCablesWerePulled) {
     for (int count = 0; count < 3; ++count) nodes.go_round();
   }
   nodes.go_round_by_rdma();
+}
+
+// An exposure keeps the card open, and its keys good.
+TEST(RdmaDirect, ANodeHasDestroyedItsQueuePairsByTheTimeItHasGone) {
+  must(lanes::rdma::load_verbs());
+  auto& calls = const_cast<lanes::rdma::Verbs&>(lanes::rdma::verbs());
+  static decltype(calls.destroy_qp) real = nullptr;
+  static std::atomic<std::uint64_t> destroyed;
+  std::optional<Nodes> nodes(std::in_place);
+  const Exposure outlasting = must(nodes->target.expose(nodes->memory, /*readable=*/false));
+  nodes->go_round_by_rdma();
+  const std::uint64_t pairs = total(nodes->target, &RdmaSnapshot::connections);
+  destroyed = 0;
+  real = std::exchange(calls.destroy_qp, [](ibv_qp* pair) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    destroyed += std::string_view(pair->context->device->name).starts_with("rxe_b") ? 1 : 0;
+    return real(pair);
+  });
+  std::ignore = Node(std::move(nodes->target));
+  EXPECT_GE(destroyed, pairs);
+  nodes.reset();
+  calls.destroy_qp = real;
 }
 
 TEST(RdmaDirect, ServesTransfersBetweenRegionsAndTheirTicketsWithNoOtherCall) {

@@ -199,7 +199,7 @@ TEST_F(RdmaMover, ThatIsIdleGivesWayWhenThereIsNoRoom) {
     EXPECT_LE(small.rail->snapshot().connections, 1U);
     return second.have_opened();
   });
-  EXPECT_EQ(first.lender->stage(), Stage::closed);
+  await("the first has closed", [&] { return first.lender->stage() == Stage::closed; });
   EXPECT_GT(small.rail->snapshot().failed_setups, 0U);
 }
 

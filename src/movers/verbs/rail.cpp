@@ -54,9 +54,32 @@ Status Rail::try_out(const SocketAddress& local) {
   return outcome || outcome.error().code() == Errc::try_again ? Status() : outcome;
 }
 
+// An exposure may keep the rail after its node has gone, and that node's memory is then reused.
 void Rail::detach() {
-  const std::lock_guard lock(news_mutex_);
+  {
+    const std::lock_guard waking(waking_);
+    may_wake_ = false;
+  }
+  std::unique_lock lock(mutex_);
+  is_detached_ = true;
+  while (!members_.empty()) {
+    const std::shared_ptr<Member> member = members_.front();
+    lock.unlock();
+    member->evict();
+    lock.lock();
+  }
+  // In steps, so that a pause of the process does not use the time up.
+  constexpr int kSteps = 20;
+  for (int step = 0; step < kSteps && standing_ > 0; ++step)
+    torn_down_.wait_for(lock, Duration(kStuckAfter) / kSteps, [&] { return standing_ == 0; });
+  lock.unlock();
+  const std::lock_guard news(news_mutex_);
   settings_.reset();
+}
+
+void Rail::wake(const std::function<void()>& call) {
+  const std::shared_lock lock(waking_);
+  if (may_wake_ && call) call();
 }
 
 void Rail::note(const Status& outcome) {
@@ -88,14 +111,18 @@ RdmaSnapshot Rail::snapshot() const {
           .copied_bytes = totals_.copied_bytes};
 }
 
-Rail::Members::iterator Rail::enrol(std::shared_ptr<Member> member) {
-  const std::lock_guard lock(mutex_);
-  return members_.insert(members_.end(), std::move(member));
+void Rail::enrol(const std::shared_ptr<Member>& member) {
+  std::unique_lock lock(mutex_);
+  member->place_ = members_.insert(members_.end(), member);
+  ++standing_;
+  const bool is_too_late = is_detached_;
+  lock.unlock();
+  if (is_too_late) member->evict();
 }
 
-void Rail::retire(Members::iterator member) noexcept {
+void Rail::retire(const Member& member) noexcept {
   const std::lock_guard lock(mutex_);
-  retired_.splice(retired_.end(), members_, member);
+  retired_.splice(retired_.end(), members_, member.place_);
   changed_.notify_one();
 }
 
@@ -184,24 +211,26 @@ void Rail::serve() {
   Members lingering;
   Duration retry = kFirstRetry;
   std::unique_lock lock(mutex_);
-  for (bool is_last = false; !is_last; lock.lock()) {
+  while (!stopping_) {
     if (lingering.empty()) changed_.wait(lock, has_news);
     retry =
         changed_.wait_for(lock, retry, has_news) ? kFirstRetry : std::min(2 * retry, kLongestRetry);
     lingering.splice(lingering.begin(), retired_);
     const bool has_lost_a_card = std::exchange(has_lost_a_card_, false);
-    is_last = stopping_;
     lock.unlock();
     if (const auto card = exposures_.card(); has_lost_a_card && card && card->device().is_lost()) {
       evict_users_of(*card);
       exposures_.let_go_of(*card);
     }
-    lingering.remove_if(is_torn_down);
-    if (!is_last) continue;
-    joiners_.stop();
-    lingering.remove_if(is_torn_down);
-    lingering.clear();
+    const std::size_t count = lingering.remove_if(is_torn_down);
+    lock.lock();
+    standing_ -= count;
+    torn_down_.notify_all();
   }
+  lingering.splice(lingering.begin(), retired_);
+  lock.unlock();
+  joiners_.stop();
+  lingering.remove_if(is_torn_down);
 }
 
 }  // namespace stile::movers::verbs

@@ -29,6 +29,8 @@ struct RailSettings {
 /// Any thread may use it.
 class Rail {
  public:
+  class Member;
+  using Members = std::list<std::shared_ptr<Member>>;
   /// One mover's queue pairs, which may outlast it.
   class Member {
    public:
@@ -41,8 +43,11 @@ class Rail {
     virtual void evict() noexcept = 0;
     /// On the rail's thread, once it has retired, until it gives true.
     [[nodiscard]] virtual bool tear_down() noexcept = 0;
+
+   private:
+    friend class Rail;
+    Members::iterator place_;
   };
-  using Members = std::list<std::shared_ptr<Member>>;
 
   struct Port {
     std::shared_ptr<Card> card;
@@ -54,6 +59,7 @@ class Rail {
     std::atomic<std::uint64_t> copied_bytes{0};
   };
 
+  static constexpr std::chrono::seconds kStuckAfter{2};
   /// A queue pair that has been idle for so long gives way to a new one, when there is no room.
   static constexpr std::chrono::seconds kIdleAfter{1};
 
@@ -67,9 +73,13 @@ class Rail {
 
   /// Opens the card that has this address. A port that is down may come up, so that is no error.
   [[nodiscard]] Status try_out(const SocketAddress& local);
-  /// Its settings' functions are not called once this has returned.
+  /// Closes its movers, now and from now on, and waits for them unless they are stuck. Neither they
+  /// nor its settings call anything of the node's once this has returned.
   void detach();
   [[nodiscard]] RdmaSnapshot snapshot() const;
+
+  /// Makes that call, unless it has been detached.
+  void wake(const std::function<void()>& call);
 
   [[nodiscard]] Exposures& exposures() { return exposures_; }
   [[nodiscard]] Totals& totals() { return totals_; }
@@ -78,9 +88,9 @@ class Rail {
   void note(const Status& outcome);
   void note_failed_read(std::string_view why);
 
-  [[nodiscard]] Members::iterator enrol(std::shared_ptr<Member> member);
+  void enrol(const std::shared_ptr<Member>& member);
   /// Once for each. It takes no memory.
-  void retire(Members::iterator member) noexcept;
+  void retire(const Member& member) noexcept;
 
   /// The right to make one queue pair, and where. It may block, and may open a card.
   [[nodiscard]] Result<Port> claim_pair();
@@ -106,6 +116,8 @@ class Rail {
   std::atomic<std::size_t> pairs_{0};
   std::atomic<std::size_t> readers_{0};
   std::mutex attaching_;
+  std::shared_mutex waking_;
+  bool may_wake_ = true;
 
   mutable std::mutex news_mutex_;
   std::optional<RailSettings> settings_;  // Until it is detached.
@@ -117,6 +129,9 @@ class Rail {
   std::condition_variable changed_;
   Members members_;
   Members retired_;
+  std::size_t standing_ = 0;  // Members that have yet to be torn down.
+  std::condition_variable torn_down_;
+  bool is_detached_ = false;
   bool has_lost_a_card_ = false;
   bool stopping_ = false;
   lanes::rdma::Joiners joiners_;  // They connect, which blocks if the peer's card cannot be found.

@@ -18,7 +18,6 @@ using namespace std::chrono_literals;
 using Stage = Mover::Stage;
 using lanes::LinkParameters;
 
-constexpr Duration kStuckAfter = 2s;
 /// Whoever waits for a close keeps looking. A longer gap than this may be a pause of the whole
 /// process, which is no fault of the card's.
 constexpr Duration kLongestGap = 100ms;
@@ -32,14 +31,12 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
   VerbsMover(Rail& rail, const Kind::Setting& setting)
       : rail_(rail), role_(setting.role), wake_(setting.wake), reader_(rail) {}
 
-  void begin(Rail::Members::iterator place) { place_ = place; }
-
   [[nodiscard]] Stage stage() const {
     if (!is_closing_) return has_opened_ ? Stage::open : Stage::joining;
     if (!has_opened_ || is_torn_down_) return Stage::closed;
     const Instant now = Instant::clock::now();
     waited_ticks_ += std::min(now - looked_at_.exchange(now), kLongestGap).count();
-    return Duration(waited_ticks_) < kStuckAfter ? Stage::closing : Stage::stuck;
+    return Duration(waited_ticks_) < Rail::kStuckAfter ? Stage::closing : Stage::stuck;
   }
 
   [[nodiscard]] Bytes take_message() {
@@ -109,7 +106,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
   void evict() noexcept override {
     const std::lock_guard lock(wake_mutex_);
     begin_to_close();
-    if (wake_) wake_();
+    rail_.wake(wake_);
   }
 
   [[nodiscard]] Instant used_at() const override { return used_at_; }
@@ -132,7 +129,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
 
   void handle_completion() noexcept override {
     const std::lock_guard lock(wake_mutex_);
-    if (wake_) wake_();
+    rail_.wake(wake_);
   }
 
   /// With `wake_mutex_` held.
@@ -140,7 +137,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
     if (is_closing_) return;
     looked_at_ = Instant::clock::now();
     is_closing_ = true;
-    rail_.retire(place_);
+    rail_.retire(*this);
   }
 
   /// With `mutex_` held. One peer's setups take turns, so one that cannot be found has one thread.
@@ -182,7 +179,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
     has_unsent_ = speaks;
     const std::lock_guard unless_closing(wake_mutex_);
     has_opened_ = has_pair && peers_ && !is_closing_;
-    if (wake_) wake_();
+    rail_.wake(wake_);
     return outcome;
   }
 
@@ -245,7 +242,6 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
 
   Rail& rail_;
   const Role role_;
-  Rail::Members::iterator place_;
   std::atomic<const Card*> card_{nullptr};  // Once it is closing, good only for comparing.
   std::atomic<Instant> used_at_{kNever};
   std::atomic<bool> has_unsent_{false};
@@ -278,7 +274,7 @@ class Handle final : public Mover {
  public:
   Handle(std::shared_ptr<Rail> rail, const Kind::Setting& setting)
       : rail_(std::move(rail)), mover_(std::make_shared<VerbsMover>(*rail_, setting)) {
-    mover_->begin(rail_->enrol(mover_));
+    rail_->enrol(mover_);
   }
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
