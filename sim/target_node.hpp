@@ -88,7 +88,7 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   std::map<std::size_t, Ledger*> ledgers_;
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Inbound>> connections_;
-  std::vector<const Inbound*> with_movers_;  // Those of them that still have their channels.
+  std::vector<Inbound*> with_movers_;  // Those of them that still have their channels.
   std::unique_ptr<Revoker> revoker_;
 };
 

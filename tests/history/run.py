@@ -31,6 +31,8 @@ WIDE_SLOWDOWN = 8
 SATURATED_SLOWDOWN = 8
 # Half of what an emulated guest of four cores carries with no faults (journal/rdma-lanes.md).
 RDMA_SLOWDOWN = 100
+# That guest counts time in instructions, and so seems faster.
+DIRECT_SLOWDOWN = 40
 RDMA_WARM_UP_S = 15  # The emulator translates code as it first runs.
 
 
@@ -175,7 +177,7 @@ def record(options, network, scratch):
     if options.saturated:
         slowdown = max(slowdown, SATURATED_SLOWDOWN)
     if options.rdma:
-        slowdown = max(slowdown, RDMA_SLOWDOWN)
+        slowdown = max(slowdown, DIRECT_SLOWDOWN if options.direct else RDMA_SLOWDOWN)
     print(f"On {cores} cores, with a slowdown of {slowdown:g}", flush=True)
     command = [options.client, "--seed", str(options.seed), "--slowdown", str(slowdown)]
     command += ["--omit-fences"] * options.omit_fences + ["--congested"] * options.congested

@@ -8,6 +8,7 @@ namespace history {
 std::vector<Kind> Options::kinds() const {
   using enum Kind;
   if (wide) return {wide_blocks, wide_layers, tally, probes, contention, churn};
+  if (direct) return {odd_blocks, layers, churn};  // The rest have next to no payload.
   if (rdma) return {odd_blocks, layers, tally, probes, contention, churn};
   if (!congested) return {blocks, odd_blocks, layers, tally, probes, contention, churn};
   return {first_train, second_train, lone_blocks, batches,    odd_blocks,

@@ -118,7 +118,7 @@ void run(const Options& options) {
   }
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
-  servers.emplace_back(run_arena, std::ref(client));
+  if (!options.direct) servers.emplace_back(run_arena, std::ref(client));
   servers.emplace_back(run_stirrer, std::ref(client));
   if (options.congested) {
     servers.emplace_back(run_convoys, std::ref(client));
@@ -126,7 +126,7 @@ void run(const Options& options) {
     servers.emplace_back(run_width_watch, std::ref(client));
   } else if (options.crowd > 0) {
     if (options.node != kSaturatedNode) servers.emplace_back(run_crowd_target, std::ref(client));
-  } else {
+  } else if (!options.direct) {
     origins.emplace_back(run_inquirer, std::ref(client));
     if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
   }

@@ -16,6 +16,7 @@ from .rails import Rails
 
 # Several blocks' worth.
 ENOUGH_BYTES = 512 << 10
+MOST_TRIES = 5
 
 
 class Direct(Episodes):
@@ -23,12 +24,12 @@ class Direct(Episodes):
         super().__init__(network, cluster, seed)
         self._rails = network
 
-    def own_deck(self) -> list[Callable[[], None]]:
+    def own_deck(self) -> list[Callable[[], object]]:
         first, second, third, fourth = self._random.sample(NODES, len(NODES))
         mortal = self._random.choice(MORTAL)
         return [
             lambda: self._pull_cables("roce_cable", first, [self._random.choice(FABRIC)]),
-            lambda: self._pull_cables("roce_cables", second, FABRIC),
+            lambda: self._pull_all_cables(second),
             lambda: self._under_reads(third, lambda: self._stop("short_stop", SURVIVABLE_MS, third)),
             lambda: self._under_reads(fourth, self._link_down),
             lambda: self._under_reads(first, lambda: self._stop("long_stop", FATAL_MS, first)),
@@ -51,8 +52,14 @@ class Direct(Episodes):
         self._await_rise(node, "bytes_by_rdma", ENOUGH_BYTES)
         episode()
 
-    def _pull_cables(self, name: str, victim: int, lanes: Sequence[int]) -> None:
-        """Until work that had left has been sent again, and TCP has brought whole blocks."""
+    def _pull_all_cables(self, victim: int) -> None:
+        """Again, if it so happened that no reference was sent to the dead cards."""
+        for _ in range(MOST_TRIES):
+            if self._pull_cables("roce_cables", victim, FABRIC):
+                return
+
+    def _pull_cables(self, name: str, victim: int, lanes: Sequence[int]) -> int:
+        """Until whole blocks have come all the same. Returns how many bytes were sent again."""
         sender = (victim - 1) % len(NODES)
         self._await_rise(victim, "bytes_by_rdma", ENOUGH_BYTES)
         before = monotonic_ns()
@@ -60,9 +67,10 @@ class Direct(Episodes):
             self._await_rise(sender, "operations", 1)
             self._rails.roce_cables(victim, lanes, plugged=False)
             by_tcp = self._await_rise(victim, "bytes_on_the_fabric", ENOUGH_BYTES)
-            reissued = counters()[-1]["reissued_bytes"] - counters()[0]["reissued_bytes"]
+            reissued: int = counters()[-1]["reissued_bytes"] - counters()[0]["reissued_bytes"]
         self._rails.roce_cables(victim, lanes, plugged=True)
         self._note(name, victim, lanes, [before, monotonic_ns()], by_tcp=by_tcp, reissued=reissued)
+        return reissued
 
     def _see_all_read_again(self) -> None:
         risen = [self._await_rise(node, "bytes_by_rdma", 1) for node in NODES]
