@@ -91,7 +91,7 @@ class RunningOutOfMemory : public testing::TestWithParam<int> {
       run(rig, successes);
       clean = Shortage::failures() == 0 ? clean + 1 : 0;
     }
-    EXPECT_GT(successes - part - kParts * kCleanRuns, 20) << "hardly anything was allocated";
+    EXPECT_GT(successes - GetParam() - kParts * kCleanRuns, 20) << "hardly anything was allocated";
     RecordProperty("runs", static_cast<int>(successes / kParts));
   }
 

@@ -59,8 +59,9 @@ from ._snapshot import (
     RdmaSnapshot,
     Snapshot,
 )
-from ._transfer import Transfer, TransferState
+from ._transfer import Transfer, TransferState, TransferStats
 from ._values import Address, RegionHandle, RemoteAddress, Rights
+from ._weights import Fetch, FetchProgress, Offer
 
 __version__: str = _core.VERSION
 
@@ -69,8 +70,9 @@ __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Notification", "Notifications",
-    "Transfer", "TransferState", "PagePool", "Pages",
+    "Transfer", "TransferState", "TransferStats", "PagePool", "Pages",
     "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
+    "Offer", "Fetch", "FetchProgress",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",
