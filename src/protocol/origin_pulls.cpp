@@ -2,11 +2,22 @@
 // remedy: the channel is closed, and the buffers that its mover had stay in use until it has gone.
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
 
 namespace stile::protocol {
+namespace {
+
+bool will_pull(Lender& lender, const Layout& destination) {
+  for (std::size_t at = 0; at < destination.places(); ++at) {
+    if (!lender.will_pull(destination.place(at))) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 OriginReferences& Origin::references(OriginChannel& channel) {
   if (!channel.references) channel.references = std::make_unique<OriginReferences>(incarnation_);
@@ -26,9 +37,9 @@ bool Origin::find_source_on_device(OriginChannel& channel, Sequence sequence) {
   return source || piece->staged != nullptr;
 }
 
-Place Origin::destination_of(Sequence get) const {
+Layout Origin::destination_of(Sequence get) const {
   const EndpointQueue::DevicePiece* const piece = queue_.device_piece(get);
-  return piece != nullptr ? piece->place : queue_[get].local_place();
+  return piece != nullptr ? piece->place : queue_[get].local_layout();
 }
 
 // For an operation whose descriptor is at `descriptor_at`, and whose operands have been appended.
@@ -39,14 +50,17 @@ bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
   if (!operation.is_worth_a_reference()) return false;
   ByteQueue& frames = channel.output.frames();
   if (operation.is_bulk()) {
-    std::optional<Reference> source;
-    if (channel.references) source.swap(channel.references->next_source);
-    if (!source) source = channel.lender->lend(operation.local_place());
-    if (!source) return false;
+    Sources sources;
+    if (channel.references && channel.references->next_source) {
+      sources.add(*std::exchange(channel.references->next_source, std::nullopt));
+    } else if (!sources.lend(*channel.lender, operation.local_layout())) {
+      return false;
+    }
     references(channel).lent.add(sequence, operation.length);
-    frames.append_value(*source);
+    frames.append(sources.bytes());
+    stripe_.by_reference = true;
   } else if (operation.opcode != wire::Opcode::get ||
-             !channel.lender->will_pull(destination_of(sequence))) {
+             !will_pull(*channel.lender, destination_of(sequence))) {
     return false;
   }
   frames.overwrite(descriptor_at + offsetof(wire::Descriptor, atomic), wire::kByReference);
@@ -64,17 +78,23 @@ bool Origin::compose_mover_message(OriginChannel& channel) {
 }
 
 bool Origin::handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body) {
-  const auto source = wire::exactly<Reference>(body);
-  if (!source || !channel.lender->is_open() || reply.code != Errc::ok) return false;
+  const std::size_t places = body.size() / sizeof(Reference);
+  if (places == 0 || body.size() % sizeof(Reference) != 0 || !channel.lender->is_open() ||
+      reply.code != Errc::ok)
+    return false;
   BorrowedReplies& replies = references(channel).replies;
   replies.note_loan();
   const Operation* const get = queue_.awaiting(reply.sequence);
   if (get == nullptr) return true;
-  if (get->opcode != wire::Opcode::get || !source->suits(get->length) ||
+  if (get->opcode != wire::Opcode::get || places != get->entries() ||
       replies.size() >= wire::kWindowOperations) {
     return false;
   }
-  replies.push({reply.sequence, *source});
+  Bytes rest = body;
+  for (Reference source; wire::take(rest, source);) {
+    if (!source.suits(get->length / places)) return false;
+  }
+  replies.push(reply.sequence, body);
   return true;
 }
 
@@ -97,15 +117,15 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
 
   Pull* pull = nullptr;
   for (; replies.next() != nullptr; replies.pop()) {
-    const auto& [sequence, source] = *replies.next();
+    const Sequence sequence = replies.next()->get;
     Operation* const get = queue_.awaiting(sequence);
     STILE_RARE_IF(get != nullptr && get->landing, "origin: a loan finds its duplicate landing");
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
     if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
-    const Place into = destination_of(sequence);
-    if (!pull->reads.empty() && into.device != pull->reads.back().to.device) break;
-    pull->add(source, into);
+    const Layout into = destination_of(sequence);
+    if (!pull->reads.empty() && into.place(0).device != pull->reads.back().to.device) break;
+    pull->add(replies.next_sources(), into);
     get->landing = true;
   }
   return pull;
@@ -120,6 +140,10 @@ void Origin::end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now) 
   channel.replies.note_read(pull.size_bytes);
   channel.delivery.note_reply(now);
   channel.suspicion.clear();
+  // As for replies in the stream: a pull that was quick shows that its lane is not what is slow.
+  const Duration took = now - std::min(now, channel.references->pulls.moved_at());
+  const bool was_quick = took <= (kFastestLane / 4).time_for(pull.size_bytes);
+  detector_.handle_replies_read(channel, was_quick ? pull.size_bytes : 0, took);
   channel.references->pulls.end(pull, now);
   for (Sequence at = gets.begin; at < gets.end; ++at) {
     Operation* const get = queue_.awaiting(at);

@@ -21,6 +21,8 @@ class AccessCheck {
   /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
   /// the region. Gives ok, or a rejection.
   [[nodiscard]] virtual Errc admit(ByteRange request, ByteRange piece) = 0;
+  /// admit() is about to be asked of each of these pages, and may begin to fetch what it will need.
+  virtual void expect(const Layout& /*pages*/) {}
   /// True if admit() would allow any part of it, and so need not be asked of each slice.
   [[nodiscard]] virtual bool admits_all(ByteRange /*extent*/) { return false; }
 
@@ -99,10 +101,8 @@ class PinnedRegions {
     Errc error = Errc::ok;
     Device* device = nullptr;  ///< If its bytes have to go by a landing.
 
-    [[nodiscard]] Place place_of(const wire::Arrival& arrival) const {
-      Place place = arrival.place_at(at);
-      if (device != nullptr) place.device = device->number();
-      return place;
+    [[nodiscard]] Layout layout_of(const wire::Arrival& arrival) const {
+      return arrival.layout_at(at, device != nullptr ? device->number() : 0);
     }
   };
 
