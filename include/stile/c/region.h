@@ -38,7 +38,8 @@ stile_status stile_handle_format(stile_handle handle, char** text);
 
 /// A registration of the caller's own memory, from stile_node_register().
 ///
-/// The memory is not pinned. Until it is revoked it must stay mapped, and as readable and
+/// The memory is not pinned, unless a lane's RDMA is direct (see stile_node_expose()).
+/// Until it is revoked it must stay mapped, and as readable and
 /// writable as its rights need: after an munmap(), an mprotect() or the truncation of its
 /// file, a peer's operation is rejected, or reaches whatever has been mapped there since.
 /// Registering installs a handler for SIGSEGV and SIGBUS, which passes on all other faults.
