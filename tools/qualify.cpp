@@ -141,8 +141,13 @@ class Trials {
 
   std::string measure(Way way, std::size_t page_bytes) {
     Endpoint endpoint = connect();
-    const auto member = way == Way::put ? &RdmaSnapshot::sent_bytes : &RdmaSnapshot::received_bytes;
-    const std::uint64_t by_rdma_before = total(node_, member);
+    // A put that was offered to a card, and then sent again, was not read.
+    const auto by_rdma = [&] {
+      if (way == Way::get) return static_cast<double>(total(node_, &RdmaSnapshot::received_bytes));
+      return static_cast<double>(total(node_, &RdmaSnapshot::sent_bytes)) -
+             static_cast<double>(node_.snapshot().counters.reissued_bytes);
+    };
+    const double by_rdma_before = by_rdma();
     const std::clock_t cpu_before = std::clock();
     const auto start = Clock::now();
     std::size_t blocks = 0;
@@ -156,7 +161,7 @@ class Trials {
     const auto bytes = static_cast<double>(blocks * block_bytes());
     return fmt::format("{:.3f} GB/s on {:.2f} cores, {:.0f}% by RDMA", bytes / seconds / 1e9,
                        cpu_seconds / seconds,
-                       100 * static_cast<double>(total(node_, member) - by_rdma_before) / bytes);
+                       100 * std::max(by_rdma() - by_rdma_before, 0.0) / bytes);
   }
 
   std::string time_queue_pairs() {

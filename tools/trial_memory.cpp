@@ -48,7 +48,9 @@ class OnGpu final : public TrialMemory {
         .and_then([&] { return call("cuDevicePrimaryCtxRetain", &context, device); })
         .and_then([&] { return call("cuCtxSetCurrent", context); })
         .and_then([&] { return call("cuMemAlloc_v2", &start, size_bytes); })
-        .map([&] { bytes_ = {start, size_bytes}; });
+        .map([&] {
+          bytes_ = {start, size_bytes};
+        });
   }
 
   std::span<std::byte> bytes() override { return bytes_; }

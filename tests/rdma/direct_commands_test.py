@@ -129,3 +129,8 @@ def test_soft_roce_qualifies_by_itself(tmp_path: Path) -> None:
 def test_cards_do_not_qualify_for_reads_if_one_rail_passes_none(tmp_path: Path) -> None:
     with dropping("ip daddr 198.18.1.0/24"):
         assert "lane 1 read nothing" in qualify(tmp_path, status=1)
+
+
+def test_a_gpu_that_no_card_reaches_is_refused(tmp_path: Path) -> None:
+    command = f"env LD_LIBRARY_PATH=build/tests/cuda/13 {QUALIFY} {write_config(tmp_path, 0)}"
+    assert "needs dma-buf or nvidia-peermem" in run(f"{command} --gpu 0", status=1)

@@ -1,10 +1,9 @@
 // Two nodes whose lanes are direct, on the guest's three rails.
-#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <array>
 
-#include "change.hpp"
+#include "direct_nodes.hpp"
 #include "lanes/rdma/verbs.hpp"
 #include "stile/stile.hpp"
 #include "stile/tickets.hpp"
@@ -15,39 +14,11 @@
 namespace stile::test {
 namespace {
 
-constexpr unsigned kRails = 3;
 constexpr std::size_t kBytes = 128 * kKiB;
 
-/// Both are on one host, whose mover would come first.
-Config config_of(int side, const char* rdma = "auto,direct") {
-  static const ClusterKey key = ClusterKey::generate();
-  Config config{.key = key, .movers = false};
-  for (unsigned rail = 0; rail < kRails; ++rail)
-    config.lanes[rail] = {.listen = fmt::format("198.18.{}.{}:0", rail, side), .rdma = rdma};
-  return config;
-}
-
-std::uint64_t total(const Node& node, std::uint64_t RdmaSnapshot::*member) {
-  std::uint64_t sum = 0;
-  for (const PortSnapshot& port : node.snapshot().ports) sum += port.rdma ? *port.rdma.*member : 0;
-  return sum;
-}
-
-std::uint64_t read_by(const Node& node) {
-  return total(node, &RdmaSnapshot::received_bytes);
-}
-
-/// Those of its packets, on every rail. TCP passes.
-Change drop_roce(std::string_view packets = {}) {
-  return {fmt::format("nft 'add table bridge roce; add chain bridge roce cut {{ type filter hook "
-                      "forward priority 0; }}; add rule bridge roce cut udp dport 4791 {} drop'",
-                      packets),
-          "nft delete table bridge roce"};
-}
-
 struct Nodes {
-  explicit Nodes(const Config& of_target = config_of(2))
-      : origin(must(Node::start(config_of(1)))), target(must(Node::start(of_target))) {}
+  explicit Nodes(const Config& of_target = direct_config(2))
+      : origin(must(Node::start(direct_config(1)))), target(must(Node::start(of_target))) {}
 
   [[nodiscard]] Errc outcome() const {
     const std::optional<Completion> done = origin.completions().wait(kPatience);
@@ -104,9 +75,9 @@ TEST(RdmaDirect, SendsBytesOnceTheMemoryIsNoLongerExposed) {
 }
 
 TEST(RdmaDirect, SendsBytesToAPeerThatEncryptsOrIsNotDirect) {
-  Config encrypting = config_of(2, "");
+  Config encrypting = direct_config(2, "");
   encrypting.encrypt = true;
-  for (const Config& config : {encrypting, config_of(2, "auto")}) {
+  for (const Config& config : {encrypting, direct_config(2, "auto")}) {
     Nodes nodes(config);
     for (int count = 0; count < 3; ++count) nodes.go_round();
     EXPECT_EQ(total(nodes.origin, &RdmaSnapshot::connections), 0U);

@@ -23,15 +23,18 @@ ReadPair::~ReadPair() {
 Result<std::unique_ptr<ReadPair>> ReadPair::make(const Card& card, const rdma::Attachment& at,
                                                  rdma::CompletionListener& listener) {
   auto made = std::make_unique<ReadPair>(card, at);
-  return made->create(card.device().domain(), listener).map([&] { return std::move(made); });
+  if (const Status created = made->create(card.device().domain(), listener); !created)
+    return tl::unexpected(created.error());
+  return made;
 }
 
 Result<std::unique_ptr<ReadPair>> ReadPair::make_loop(const Card& card, const rdma::Attachment& at,
                                                       rdma::CompletionListener& listener) {
   auto made = std::make_unique<ReadPair>(card, at);
-  return made->create(card.flush_domain(), listener)
-      .and_then([&] { return made->connect(made->parameters()); })
-      .map([&] { return std::move(made); });
+  Status ready = made->create(card.flush_domain(), listener);
+  if (ready) ready = made->connect(made->parameters());
+  if (!ready) return tl::unexpected(ready.error());
+  return made;
 }
 
 // Only the last of a wave is signalled. With `sq_sig_all`, mlx5 would deliver short reads by

@@ -25,13 +25,13 @@ class Direct(Episodes):
         self._rails = network
 
     def own_deck(self) -> list[Callable[[], object]]:
-        first, second, third, fourth = self._random.sample(NODES, len(NODES))
+        first, second, third, last = self._random.sample(NODES, len(NODES))
         mortal = self._random.choice(MORTAL)
         return [
             lambda: self._pull_cables("roce_cable", first, [self._random.choice(FABRIC)]),
             lambda: self._pull_all_cables(second),
-            lambda: self._under_reads(third, lambda: self._stop("short_stop", SURVIVABLE_MS, third)),
-            lambda: self._under_reads(fourth, self._link_down),
+            lambda: self._under_reads(last, lambda: self._stop("short_stop", SURVIVABLE_MS, last)),
+            lambda: self._under_reads(third, self._link_down),
             lambda: self._under_reads(first, lambda: self._stop("long_stop", FATAL_MS, first)),
             lambda: self._under_reads(mortal, lambda: self._kill("instant_restart", 0, mortal)),
             self._see_all_read_again,
