@@ -452,6 +452,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_, in_throng_ ? &machine.heard : nullptr),
       timer_(std::make_unique<Timer>(*this)) {
+  std::ignore = world.random.below(3);  // The seeds that tests name were found with this draw.
   origin_.set_ration(world.scenario.ration);
   if (world.scenario.soft) origin_.make_soft();
   if (in_throng_) machine.descriptors.enrol(*this);
