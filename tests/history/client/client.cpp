@@ -8,6 +8,7 @@ namespace history {
 std::vector<Kind> Options::kinds() const {
   using enum Kind;
   if (wide) return {wide_blocks, wide_layers, tally, probes, contention, churn};
+  if (direct) return {odd_blocks, layers, churn};  // The rest have next to no payload.
   if (rdma) return {odd_blocks, layers, tally, probes, contention, churn};
   if (!congested) return {blocks, odd_blocks, layers, tally, probes, contention, churn};
   return {first_train, second_train, lone_blocks, batches,    odd_blocks,
@@ -22,7 +23,7 @@ unsigned Options::io_threads() const {
 
 unsigned Options::streams() const {
   // More than an endpoint may have on three lanes, and fewer. The other two nodes go by trial.
-  // These are the two that lend pages: one is killed, and they have one queue of each depth.
+  // Of these two, one is killed, and they have one queue of each depth.
   constexpr std::array<unsigned, kMaxNodes> kWide{6, 0, 0, 3};
   return wide ? kWide.at(node) : 0;
 }
