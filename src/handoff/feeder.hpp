@@ -113,10 +113,10 @@ class Feeder {
     return jobs_.empty() && expiring_.empty() && issued_.empty() && expected_ == 0;
   }
 
+  // feeder_issue.cpp.
   template <typename Call>
   bool issue(const Issued& issued, const Call& call) noexcept;
   void issue_reset() noexcept;
-  Issued take_issued(const Completion& completion) noexcept;
   bool issue_next(Job& job, Instant now) noexcept;
   [[nodiscard]] Status send_pages(Job& job, Tag tag, Instant now);
   [[nodiscard]] Status send_puts(Job& job, Tag tag, Batch& batch);
@@ -128,15 +128,18 @@ class Feeder {
   [[nodiscard]] bool may_announce_with_pages(const Job& job) const;
   void end_pauses(Instant now) noexcept;
 
+  // feeder_answers.cpp.
+  Issued take_issued(const Completion& completion) noexcept;
   void handle_answer(const Issued& issued, const Completion& completion, Instant now) noexcept;
   void handle_pages(const Issued& issued, Errc status, Instant now) noexcept;
   void handle_no_answer(const Issued& issued) noexcept;
   void handle_device_failure(Job& job, Instant now) noexcept;
   void handle_greeted(bool devices_are_quiet) noexcept;
+
+  // feeder_outage.cpp.
   void handle_error(const Issued& issued, Errc code) noexcept;
   void handle_failure(Instant now) noexcept;
   void shorten_deadlines() noexcept;
-
   void note_progress(std::uint64_t landed_bytes) noexcept;
   void clear_silence() noexcept;
   void begin_outage(Instant now) noexcept;
@@ -146,6 +149,7 @@ class Feeder {
     return state_ == State::sound && issued_.empty() && gated_ > 0;
   }
 
+  // feeder.cpp.
   void advance(Job& job) noexcept;
   void finish(Job& job) noexcept;
   void follow_priorities() noexcept;

@@ -78,6 +78,12 @@ template <typename Hook>
 using JobList = boost::intrusive::list<Job, boost::intrusive::base_hook<Hook>,
                                        boost::intrusive::constant_time_size<false>>;
 
+/// `visit` may finish the job.
+template <typename Visit>
+void for_each(JobList<MemberHook>& jobs, const Visit& visit) {
+  for (auto next = jobs.begin(); next != jobs.end();) visit(*next++);
+}
+
 /// A deadline may be the longest Duration there is, and this cannot overflow.
 struct ExpiresSooner {
   bool operator()(const Job& a, const Job& b) const {
