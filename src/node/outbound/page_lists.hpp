@@ -21,8 +21,13 @@ class PageLists {
   /// `make(at)` gives the request for an entry. Nothing is allocated here.
   template <typename Make>
   [[nodiscard]] static bool would_have_any(std::size_t entries, const Make& make) {
-    for (std::size_t at = 1; entries >= kLeastEntries && at < entries; ++at) {
-      if (continues(make(at - 1), 1, make(at))) return true;
+    // Of any two neighbours, one has an odd number.
+    for (std::size_t at = 1; entries >= kLeastEntries && at < entries; at += 2) {
+      const protocol::Request page = make(at);
+      if (!protocol::wire::may_be_listed(2, page.length)) continue;
+      if (continues(page, 1, make(at - 1)) ||
+          (at + 1 < entries && continues(page, 1, make(at + 1))))
+        return true;
     }
     return false;
   }
