@@ -30,7 +30,7 @@ runs 0.71 and 1.67 ms), and 0.66 for both kinds of 32 KiB page. So half is met f
 
 **In small pages one stream of puts is slower than over TCP,** by 15 to 25% in three of four measurements, though it takes less CPU time. A pull
 cannot begin before its fence, while a stream is read ahead, and the sender's cores do none of the copying. Fetching into the private
-buffer ahead of the fence might hide that, and has not been tried. Nothing tells a node cheaply what pages a source is in.
+buffer ahead of the fence [has since hidden that](reading-ahead.md). Nothing tells a node cheaply what pages a source is in.
 
 **Stile's own time misses its aim of 0.09 ms at each end.** By `perf`, leaving out `process_vm_readv` and the copy into place, a block
 took 0.19 ms at the target and 0.20 at the origin, and in pages of 32 KiB 0.26 and 0.27. That is one run each, and includes the kernel, the

@@ -87,7 +87,7 @@ So the loss on small operations was noise. The reads lost 9, 18 and 7% in the th
 
 ## What is unexplained
 
-- **The reads of 32 KiB pages.** Turning credits off does not help. The medians rise between 9a141265 and 55c5affd, but each step is well inside the noise.
+- **The reads of 32 KiB pages.** Turning credits off does not help. The medians rise between 9a141265 and 55c5affd, but each step is well inside the noise. It was [the origin's lock](passes-over-the-paths.md).
 - **`full`'s p99** is 5% above the release's over all six runs, of which three were on another machine. Credits do not show in it. They do make the slowest train 12% slower, outside the range; the release's slowest was not recorded.
 - **`free`'s p99** rose while its median fell. It rests on a few trains of one seed. `./dev bench paired --job free` against the release is the next thing to run.
-- **Movers at depth 8** move 0.71 of what the lanes do, for 0.3 of the CPU time. They are the default on one host.
+- **Movers at depth 8** move 0.71 of what the lanes do, for 0.3 of the CPU time. They are the default on one host, and [now read ahead](reading-ahead.md).
