@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <thread>
+#include <utility>
 
 namespace stile::test::stand_in {
 
@@ -14,13 +15,33 @@ std::byte* Mapping::bytes_at(Address address) {
   return is_host() ? std::bit_cast<std::byte*>(address) : &contents[address - start];
 }
 
+namespace {
+
+std::mutex starting;
+Machine* the_machine = nullptr;
+
+}  // namespace
+
 Machine& Machine::get() {
-  static Machine* const machine = [] {
-    auto* const made = new Machine;
-    std::thread([made] { made->work(); }).detach();
-    return made;
-  }();
-  return *machine;
+  const std::lock_guard lock(starting);
+  if (the_machine == nullptr) {
+    the_machine = new Machine;
+    the_machine->worker = std::thread(&Machine::work, the_machine);
+  }
+  return *the_machine;
+}
+
+void shut_down() {
+  const std::lock_guard lock(starting);
+  const std::unique_ptr<Machine> machine(std::exchange(the_machine, nullptr));
+  if (!machine) return;
+  {
+    const std::lock_guard its_lock(machine->mutex);
+    machine->is_stopping = true;
+  }
+  machine->changed.notify_all();
+  machine->worker.join();
+  ThisThread::get() = {};
 }
 
 Mapping* Machine::mapping_at(Address address) {
@@ -53,6 +74,7 @@ void Machine::enqueue(Stream& stream, std::function<bool()> run, Address host) {
 void Machine::work() {
   for (;;) {
     std::unique_lock lock(mutex);
+    if (is_stopping) return;
     std::vector<Stream*> busy;
     for (Stream& stream : streams) {
       const Health health = stream.device->health;
