@@ -346,7 +346,8 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
     if (had_device_failed || operation.outcome == Errc::device_failed)
       request_error_ = Errc::device_failed;
   }
-  request_begun_ |= operation.outcome == Errc::ok || operation.landing || operation.begun;
+  request_begun_ |= operation.outcome == Errc::ok || operation.begun ||
+                    (operation.landing && operation.length > 0);
   if (!operation.last_piece) return;
 
   const bool ok = request_error_ == Errc::ok;

@@ -42,7 +42,8 @@ struct OriginChannel {
   LaneId lane{};
   std::uint8_t stream = 0;  ///< Zero for the lane's own. Extra ones are numbered across all lanes.
   State state = State::dialling;
-  bool welcomed = false;  ///< By what is now taken for the peer. It may have been closed since.
+  bool welcomed : 1 = false;     ///< By what is now taken for the peer. It may have closed since.
+  bool takes_lists : 1 = false;  ///< Both ends have agreed to them.
   Generation generation{};
   std::uint32_t debts_seen = 0;  ///< None of the node's first so many debts is unpaid on it.
   /// The same for connections that are known to cross the same links. Zero if nothing is known.
@@ -67,7 +68,6 @@ struct OriginChannel {
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool wakeup_queued = false;
-  bool takes_lists = false;  ///< Both ends have agreed to them.
   ReplyMeter replies;
   Flights flights;
   StreamProgress progress;

@@ -202,6 +202,21 @@ TEST_F(Queue, ABatchCompletesWithTheFirstErrorAmongItsRequests) {
   EXPECT_THAT(retire(), ElementsAre(Outcome{1, Errc::out_of_bounds}));
 }
 
+TEST_F(Queue, AReplyBehindARejectedGetMakesTheBatchCancelledOnlyIfItHadBytes) {
+  for (const auto& [length, outcome] : {std::pair(0U, Errc::bad_key), {8U, Errc::cancelled}}) {
+    queue.push(
+        {.opcode = Opcode::get, .batch_continues = true, .length = 8, .local = bytes.data()});
+    const Sequence second = queue.tail();
+    queue.push(request(Opcode::get, 1, length));
+    queue.awaiting(second)->landing = true;
+    queue.fail(Errc::bad_key, Errc::cancelled);
+    EXPECT_THAT(retire(), ElementsAre(Outcome(1, outcome)));
+    queue.reset({});
+    queue.acknowledge_reset({}, {});
+    queue.release_resets({});
+  }
+}
+
 TEST_F(Queue, ABatchKeepsItsFirstErrorThoughTheRestOfItIsNeverQueued) {
   const Request more{.opcode = Opcode::put, .batch_continues = true};
   const Request last{.opcode = Opcode::put};
