@@ -25,7 +25,7 @@ Why 32: a list that spans several reads is checked again for each, which with ti
 
 ## What it gains
 
-Between two network namespaces with 16 cores each, three runs:
+Between two network namespaces with 16 cores each, medians of three runs, and of five on another machine:
 
 | 8,192 pages of 4 KiB, ms | Write | Read |
 |---|---|---|
@@ -33,8 +33,41 @@ Between two network namespaces with 16 cores each, three runs:
 | An operation a page | 4.55 | 5.84 |
 | **Lists** | 3.86 | 4.56 |
 | ...over sockets | 1.27 | 1.23 |
+| The second machine: sockets; lists | 2.93; 4.10 | 3.66; 4.90 |
+| ...over sockets | 1.40 | 1.34 |
 
-@TABLE@
+So the aim of 1.3 was met on one machine, and missed on the other. What is left is signing, the last copy, and the streams' start.
+
+Each interface on loopback, three runs, before and after all of this release's changes up to then:
+
+| | Before | After |
+|---|---|---|
+| **8,192 pages of 4 KiB, ms** | | |
+| A batch of puts | 5.36 (5.18-8.75) | 3.92 (3.90-3.96) |
+| A push | 4.67 (4.11-4.87) | 3.43 (3.15-3.46) |
+| A pull | 5.11 (4.95-5.14) | 4.31 (3.98-4.87) |
+| NIXL, `WRITE` | 7.69 (5.72-7.98) | 5.17 (4.99-7.05) |
+| NIXL, `READ` | 6.10 (5.86-6.33) | 5.00 (4.63-5.18) |
+| Mooncake | 11.8 (11.4-12.5) | 10.1 (10.0-11.3) |
+| **Pages of 256 bytes, ms** | | |
+| 100,000 puts | 32.8 (27.5-33.2) | 14.6 (13.6-15.0) |
+| 100,000 gets | 25.9 (24.8-27.6) | 16.6 (15.4-18.5) |
+| Mooncake, two senders of 120,000 | 103 (100-110) | 74 (66-75) |
+| **Python, four requests of 4,096 pages of 4 KiB at once, GB/s** | | |
+| `put_pages` | 8.3 (7.6-8.3) | 12.4 (10.4-12.6) |
+| `get_pages` | 6.0 (5.9-6.5) | 11.2 (10.1-11.5) |
+| **Sixteen pages, µs** | | |
+| Puts of 256 bytes | 152 (146-190) | 141 (135-217) |
+| Gets of 256 bytes | 126 (114-157) | 145 (90-204) |
+| A push of 4 KiB pages | 122 (122-223) | 156 (141-271) |
+| NIXL, `WRITE` of those | 303 (292-363) | 343 (297-359) |
+| Mooncake | 278 (252-303) | 275 (267-293) |
+| **Blocks of 2 MiB, which have no lists** | | |
+| The inbox with movers, blocks a second | 5,322 | 6,097 |
+| The main job by the lanes at depth 8, blocks a second | 2,088 | 2,785 |
+| ...at depth 1, µs | 631 (588-803) | 743 (592-758) |
+
+The ranges of all the short requests overlap. The host was noisy during the main job's runs.
 
 ## The ledger
 
