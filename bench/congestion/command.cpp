@@ -21,6 +21,7 @@ struct Arguments {
   std::string limit = "packets";
   double split_s = 3;
   double lead_in_s = 3;
+  double down_s = 1;
   bool timeline = false;
   std::string json_file;
 };
@@ -133,6 +134,17 @@ void add_congestion_scenarios(CLI::App& parent) {
       ->capture_default_str();
   overload.callback(
       [over] { report(*over, [&] { return run_overload(complete(*over), over->lead_in_s); }); });
+
+  const auto killed = make(0.75, 10);
+  CLI::App& restart =
+      add_scene(parent, "restart", "A quarter of the ranks restart at once, under load", *killed);
+  add_traffic_flags(restart, *killed);
+  restart.add_option("--down", killed->down_s, "Seconds before they start again")
+      ->check(CLI::Range(0.0, 60.0))
+      ->capture_default_str();
+  restart.callback([killed] {
+    report(*killed, [&] { return run_restart(complete(*killed), killed->down_s); });
+  });
 
   const auto mixed = make(1, 12);
   mixed->traffic.ranks = 32;

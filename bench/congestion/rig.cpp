@@ -40,6 +40,7 @@ Outcome play(const Rig& rig, std::vector<Train> trains, Time until, std::optiona
   std::ranges::stable_sort(trains, {}, &Train::due);
   const fleet::Job job{.ranks = static_cast<NodeId>(rig.machines.size()),
                        .settings = rig.settings,
+                       .restart = rig.restart,
                        .network = std::make_shared<Network>(2, std::vector{rig.link}),
                        .machines = rig.machines,
                        .habits = rig.habits,
@@ -65,8 +66,13 @@ Outcome play(const Rig& rig, std::vector<Train> trains, Time until, std::optiona
   outcome.cpu_s = record.cpu_s;
   outcome.fates.resize(ledger.departures.size());
   for (const fleet::Departure& each : ledger.departures) {
-    outcome.fates[each.row] = {each.train, each.done, each.failed > 0, each.issued,
-                               each.is_over ? each.ended : replay::kNever};
+    outcome.fates[each.row] = {each.train,
+                               each.done,
+                               each.failed > 0,
+                               each.issued,
+                               each.is_over ? each.ended : replay::kNever,
+                               each.is_for_first_life,
+                               each.is_lost};
   }
   return outcome;
 }

@@ -27,6 +27,7 @@ struct Rig {
   std::vector<unsigned> machines;  ///< By node: 0 or 1.
   std::vector<Habit> habits;       ///< By node.
   Config settings;
+  std::optional<fleet::Restart> restart{};
 };
 
 /// The machines cannot reach each other meanwhile.
@@ -41,7 +42,9 @@ struct Fate {
   std::uint64_t done = 0;  ///< Blocks.
   bool failed = false;
   Time issued{};
-  Time ended = replay::kNever;  ///< When its sender learnt that. Never, if it had no outcome.
+  Time ended = replay::kNever;   ///< When its sender learnt that. Never, if it had no outcome.
+  bool is_for_the_dead = false;  ///< It had the handle of a process that the restart killed.
+  bool is_lost = false;          ///< Its sender was killed first.
 
   [[nodiscard]] bool succeeded() const { return done == train.blocks; }
   /// Infinite unless it succeeded.

@@ -77,7 +77,7 @@ void add_totals(Figures& figures, const Outcome& outcome, Time length) {
   const std::uint64_t ended = outcome.count([](const Fate& each) { return each.ended < 1h; });
   figures["due"] = outcome.fates.size();
   figures["failed"] = outcome.count(&Fate::failed);
-  figures["unfinished"] = outcome.fates.size() - ended;
+  figures["unfinished"] = outcome.fates.size() - ended - outcome.count(&Fate::is_lost);
   figures["dials_per_handoff"] = share(outcome.used.dials, ended);
   figures["packets_per_handoff"] = share(outcome.used.packets, ended);
   figures["cpu_s"] = outcome.cpu_s;
@@ -154,6 +154,36 @@ Figures run_overload(const Traffic& traffic, double lead_in_s) {
   Figures figures{{"capacity_per_s", capacity},
                   {"goodput_share", outcome.goodput((surge_at + length) / 2, length) / capacity},
                   {"goodput_share_from_start", outcome.goodput(surge_at, length) / capacity}};
+  add_totals(figures, outcome, length);
+  return figures;
+}
+
+Figures run_restart(const Traffic& traffic, double down_s) {
+  constexpr Time kKillAt = 3s;
+  const double capacity = capacity_of(traffic);
+  const Time length = kKillAt + from_seconds(down_s + traffic.seconds);
+  Rig rig = rig_for(traffic);
+  rig.restart = {kKillAt, from_seconds(down_s)};
+  const Outcome outcome =
+      play(rig, draw_trains(traffic, capacity * traffic.load, to_seconds(length)), length + 3s);
+
+  std::vector<double> waits_ms;
+  std::uint64_t failed_for_the_living = 0;
+  for (const Fate& fate : outcome.fates) {
+    if (fate.succeeded() || fate.is_lost) continue;
+    if (fate.is_for_the_dead && fate.ended >= kKillAt) {
+      const Time wait = fate.ended - std::max(fate.issued, kKillAt);
+      waits_ms.push_back(fate.failed ? to_seconds(wait) * 1000 : kInfinitelyLate);
+    } else if (fate.failed) {
+      ++failed_for_the_living;
+    }
+  }
+  const Quantiles waits = Quantiles::of(std::move(waits_ms));
+  Figures figures{{"capacity_per_s", capacity},
+                  {"goodput_share", outcome.goodput(kKillAt, length) / capacity},
+                  {"failed_for_the_living", failed_for_the_living},
+                  {"dead_failed_after_ms", waits},
+                  {"slowest_failure_s", waits.max / 1000}};
   add_totals(figures, outcome, length);
   return figures;
 }

@@ -29,6 +29,8 @@ struct Traffic {
 [[nodiscard]] Figures run_partition(const Traffic& traffic, double split_s);
 /// The load begins after so long at 30%. Goodput is that of its second half.
 [[nodiscard]] Figures run_overload(const Traffic& traffic, double lead_in_s);
+/// Every fourth rank is killed early in the run, and started again so much later.
+[[nodiscard]] Figures run_restart(const Traffic& traffic, double down_s);
 /// The `ranks` send trains of eight blocks to one receiver, each as soon as its last has ended. Two
 /// more nodes send it 32 KiB and 2 MiB, by new endpoints.
 [[nodiscard]] Figures run_mix(const Traffic& traffic);

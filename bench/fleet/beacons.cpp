@@ -25,6 +25,7 @@ void Beacons::run(const std::stop_token& stop) {
     if (ledger_.now() >= next) {
       next = ledger_.now() + job_.beacon_interval;
       ++own.number;
+      name_next_successor(own);
       for (HostId step = 1; step < job_.host_count(); ++step) {
         socket_.send_to(job_.hosts[(job_.host + step) % job_.host_count()],
                         std::as_bytes(std::span(&own, 1)));
@@ -37,8 +38,22 @@ void Beacons::run(const std::stop_token& stop) {
   }
 }
 
+void Beacons::name_next_successor(Beacon& own) const {
+  for (NodeId step = 1; step <= job_.ranks; ++step) {
+    const std::uint64_t node = job_.first_node() + (own.successor + step) % job_.ranks;
+    if (!ledger_.successors[node].is_known) continue;
+    own.successor = node;
+    own.handle = ledger_.successors[node].handle;
+    return;
+  }
+}
+
 void Beacons::hear(const Beacon& beacon) {
   if (beacon.digest != ledger_.digest || beacon.host >= heard_.size()) return;
+  if (beacon.successor < job_.nodes() && !ledger_.successors[beacon.successor].is_known) {
+    ledger_.successors[beacon.successor].handle = beacon.handle;
+    ledger_.successors[beacon.successor].is_known = true;
+  }
   const Time now = std::max(ledger_.now(), Time::zero());
   const std::scoped_lock lock(mutex_);
   Heard& last = heard_[beacon.host];

@@ -20,10 +20,15 @@ class Beacons {
   [[nodiscard]] std::vector<Silence> silences() const;
 
  private:
+  static constexpr std::uint64_t kNobody = UINT64_MAX;
+
   struct Beacon {
     std::uint64_t digest;
     std::uint64_t host;
     std::uint64_t number;
+    // Each in turn, if its sender has any. So senders learn of a restart as from a directory.
+    std::uint64_t successor = kNobody;
+    RegionHandle handle{};
   };
   struct Heard {
     std::uint64_t number = 0;
@@ -31,6 +36,7 @@ class Beacons {
   };
 
   void run(const std::stop_token& stop);
+  void name_next_successor(Beacon& own) const;
   void hear(const Beacon& beacon);
 
   const Job& job_;

@@ -119,6 +119,10 @@ void add_flags(CLI::App& command, Flags& flags) {
   add("--start-at", flags.start_at, "In seconds since 1970 (default: when all hosts are ready)")
       ->check(CLI::Range(1e9, 9e9))
       ->needs(hosts);
+  add("--restart-at", flags.restart_at,
+      "Kill every fourth rank so many seconds in, and start it again a second later")
+      ->check(CLI::Range(0.1, 3600.0))
+      ->needs(ranks);
   add("--beacon-ms", flags.beacon_ms, "How often hosts send the datagrams that time outages")
       ->check(CLI::Range(1, 100))
       ->capture_default_str()
@@ -142,6 +146,8 @@ std::optional<Job> job_of(const CLI::App& command, const Flags& flags, NodeId no
           .ranks = flags.ranks,
           .beacon_interval = std::chrono::milliseconds(flags.beacon_ms)};
   require(job.host < job.host_count(), "--host-index is beyond the last of --hosts");
+  if (flags.restart_at > 0)
+    job.restart = {.at = std::chrono::milliseconds(std::llround(flags.restart_at * 1000))};
   if (flags.start_at > 0) {
     job.start = WallTime(std::chrono::milliseconds(std::llround(flags.start_at * 1000)));
     require(*job.start > std::chrono::system_clock::now(), "--start-at has passed");

@@ -19,6 +19,7 @@ struct Flags {
   HostId host = 0;
   std::uint16_t port = 7000;
   double start_at = 0;
+  double restart_at = 0;
   unsigned beacon_ms = 25;
   std::string record_file;
 };

@@ -156,6 +156,7 @@ class Host {
   [[nodiscard]] Time cpu_of_ranks() const {
     Time cpu{};
     for (const Child& child : children_) cpu += process_cpu(child.pid());
+    for (const RankEntry& rank : ledger_.ranks) cpu += rank.killed_cpu;
     return cpu;
   }
 

@@ -35,6 +35,14 @@ struct Habit {
   std::size_t most_trains = SIZE_MAX;  ///< Under way at once. The rest wait, though they are due.
 };
 
+/// Every fourth rank is killed at once, and a new process soon has its ports.
+struct Restart {
+  Time at{};
+  Time down_for = std::chrono::seconds(1);
+
+  [[nodiscard]] static bool hits(NodeId node) { return node % 4 == 3; }
+};
+
 struct Job {
   /// Each with the first of its ports. Empty if this is the only one, and the lanes are on
   /// loopback.
@@ -48,6 +56,7 @@ struct Job {
 
   replay::Options options{};  ///< Only `check` counts.
   Config settings{};
+  std::optional<Restart> restart{};
 
   /// If set, the ranks of the only host are on these machines, and not on loopback.
   std::shared_ptr<const Network> network{};
@@ -64,6 +73,7 @@ struct Job {
   [[nodiscard]] HostId host_count() const {
     return hosts.empty() ? 1 : static_cast<HostId>(hosts.size());
   }
+  [[nodiscard]] bool restarts(NodeId node) const { return restart && Restart::hits(node); }
   [[nodiscard]] NodeId nodes() const { return host_count() * ranks; }
   [[nodiscard]] NodeId first_node() const { return host * ranks; }
   [[nodiscard]] bool is_here(NodeId node) const { return node / ranks == host; }

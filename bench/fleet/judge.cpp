@@ -128,12 +128,19 @@ std::int64_t overlap_ms(const Gaps& gaps, HostId a, HostId b, const Interval& in
 }
 
 // A train may fail only with peer_failed, and only if one outage took two seconds of its wait.
+// Or else it was for a process that had been killed.
 void judge_failures(std::span<const Record> records, const std::vector<Gaps>& gaps,
                     std::int64_t slack_ms, Verdict& verdict) {
   std::vector<double> waits;
+  std::vector<double> waits_for_the_dead;
   for (const Record& record : records) {
     for (const Failure& failure : record.failures) {
       if (failure.error == Errc::ok) continue;
+      if (failure.is_for_the_dead && failure.at_ms >= record.restart_ms - slack_ms) {
+        const std::int64_t since_ms = std::max(failure.waiting_since_ms, record.restart_ms);
+        waits_for_the_dead.push_back(static_cast<double>(failure.at_ms - since_ms));
+        continue;
+      }
       waits.push_back(static_cast<double>(failure.at_ms - failure.waiting_since_ms));
       const auto cause = std::ranges::find_if(gaps, [&](const Gaps& each) {
         return overlap_ms(each, record.host, failure.dst / record.ranks,
@@ -148,6 +155,7 @@ void judge_failures(std::span<const Record> records, const std::vector<Gaps>& ga
   }
   std::ranges::sort(verdict.unexplained, {}, &Failure::at_ms);
   verdict.failed_after_ms = Quantiles::of(std::move(waits));
+  verdict.dead_failed_after_ms = Quantiles::of(std::move(waits_for_the_dead));
 }
 
 void note_other_silences(std::span<const Record> records, const std::vector<Gaps>& gaps,

@@ -36,6 +36,8 @@ struct Verdict {
   std::vector<OfOutage> outages;
   Quantiles other_silences_ms;  ///< Those that ended, and belong to no outage.
   Quantiles failed_after_ms;    ///< For how long failed trains' endpoints had waited.
+  /// The same of those for processes that a restart killed, from then at the earliest.
+  Quantiles dead_failed_after_ms;
   /// Of the unexplained, those that waited through one of the other silences. It is no excuse: the
   /// nodes' own traffic may have caused it.
   std::uint64_t unexplained_in_silences = 0;

@@ -38,9 +38,11 @@ Ledger::Ledger(const Job& job, const replay::Workload& workload)
       departures(count_here(job, workload.trains, &Train::src)),
       arrivals(count_here(job, workload.trains, &Train::dst)),
       directory(job.nodes()),
+      successors(job.nodes()),
       faults(workload.faults),
       last_due(workload.trains.back().due),
-      digest(derive_seed(replay::digest_of(workload, job.options), job.ranks)) {
+      digest(derive_seed(derive_seed(replay::digest_of(workload, job.options), job.ranks),
+                         job.restart ? job.restart->at.count() + 1 : 0)) {
   share_out(job, workload.trains, &Train::src, departures.data(), ranks, &RankEntry::departures);
   share_out(job, workload.trains, &Train::dst, arrivals.data(), ranks, &RankEntry::arrivals);
 

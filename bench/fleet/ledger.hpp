@@ -27,7 +27,9 @@ struct Departure {
   /// If it failed: why, and when the oldest train that failed with it was issued.
   Errc error;
   Time waiting_since;
+  bool is_for_first_life;     ///< It has the handle of a process that is to be killed, or has been.
   std::atomic<bool> is_over;  ///< All of the above is final.
+  std::atomic<bool> is_lost;  ///< Its sender was killed first.
 };
 
 /// A train, at its receiver.
@@ -38,6 +40,7 @@ struct Arrival {
 
   std::uint64_t announced;  ///< Blocks that its counter has covered.
   Time seen;                ///< When it covered the last.
+  bool may_be_lost;         ///< It may have gone to a process that was killed since.
 };
 
 struct RankEntry {
@@ -53,6 +56,13 @@ struct RankEntry {
   std::uint64_t faults_applied;
   Counters counters;  ///< Once audited.
   std::uint64_t peak_rss_kib;
+  std::atomic<Time> killed_cpu;  ///< What its first process had used.
+};
+
+/// The process that has taken a killed one's place.
+struct Successor {
+  RegionHandle handle;
+  std::atomic<bool> is_known;  ///< On this host. The handle is final from then on.
 };
 
 /// Slots have a guard on either side, and the first guard follows the counter.
@@ -74,6 +84,7 @@ struct Ledger {
   SharedArray<Departure> departures;
   SharedArray<Arrival> arrivals;
   SharedArray<RegionHandle> directory;  ///< By node. The host fills it in before the start.
+  SharedArray<Successor> successors;    ///< By node.
 
   std::vector<replay::ScheduledFault> faults;
   Time last_due;

@@ -59,6 +59,10 @@ std::string as_table(const Verdict& verdict, bool with_timeline) {
       verdict.failed_after_ms.n > 0,
       fmt::format("failed    {} trains, after {}; no outage explains {}", verdict.failed_after_ms.n,
                   median_and_most(verdict.failed_after_ms), verdict.unexplained.size()));
+  add_if(
+      verdict.dead_failed_after_ms.n > 0,
+      fmt::format("restart   {} trains for killed processes failed, after {}",
+                  verdict.dead_failed_after_ms.n, median_and_most(verdict.dead_failed_after_ms)));
   add_if(verdict.unexplained_in_silences > 0,
          fmt::format("          {} of those waited through one of the other silences",
                      verdict.unexplained_in_silences));
@@ -90,6 +94,7 @@ nlohmann::ordered_json as_json(const Verdict& verdict) {
                {"other_silences_ms", verdict.other_silences_ms},
                {"unexplained_in_silences", verdict.unexplained_in_silences},
                {"failed_after_ms", verdict.failed_after_ms},
+               {"dead_failed_after_ms", verdict.dead_failed_after_ms},
                {"outages", Json::array()},
                {"seconds", Json::array()},
                {"unexplained", Json::array()}});

@@ -1,26 +1,51 @@
 #include "bench/fleet/rank.hpp"
 
+#include <fmt/core.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <deque>
+#include <thread>
 
+#include "bench/child.hpp"
 #include "bench/fleet/receiver.hpp"
 #include "bench/fleet/sender.hpp"
 #include "bench/or_throw.hpp"
+#include "bench/resources.hpp"
 
 namespace stile::bench::fleet {
 
 using replay::Phase;
 using replay::Stage;
 
+// The host has threads by the time of the restart, and could not fork then.
 void Rank::run() const {
+  if (!job.restarts(node)) live();
+  {
+    const Child first(fmt::format("node {}", node), [&](const Socket& /*parent*/) { live(); });
+    ledger.signals().await(Phase::running);
+    std::this_thread::sleep_for(-ledger.now());
+    const Time cpu_at_start = process_cpu(first.pid());
+    std::this_thread::sleep_for(job.restart->at - ledger.now());
+    entry().killed_cpu = process_cpu(first.pid()) - cpu_at_start;
+  }
+  const Time back_at = job.restart->at + job.restart->down_for;
+  for (Departure& each : entry().departures) {
+    each.is_lost = !each.is_over && (each.train.due < back_at);
+  }
+  std::this_thread::sleep_for(back_at - ledger.now());
+  Rank{job, placement, ledger, node, true}.live();
+}
+
+void Rank::live() const {
   replay::Signals& signals = ledger.signals();
   RankEntry& own = entry();
   std::deque<replay::ScheduledFault> faults;
   std::ranges::copy_if(ledger.faults, std::back_inserter(faults),
-                       [this](const replay::ScheduledFault& fault) { return fault.node == node; });
+                       [this](const replay::ScheduledFault& fault) {
+                         return fault.node == node && (!is_successor || fault.from > ledger.now());
+                       });
 
   Receiver receiver(*this);
   Node agent = or_throw(Node::start(placement.config_of(node)));
@@ -28,9 +53,14 @@ void Rank::run() const {
       agent.register_region(receiver.memory(), Rights::write | Rights::atomic, &own.doorbell));
   Sender sender(*this, agent);
   own.handle = region.handle();
-  own.stage = Stage::ready;
-  signals.await(Phase::running);
-  sender.warm_up();
+  if (is_successor) {
+    ledger.successors[node].handle = own.handle;
+    ledger.successors[node].is_known = true;
+  } else {
+    own.stage = Stage::ready;
+    signals.await(Phase::running);
+    sender.warm_up();
+  }
 
   for (;;) {
     const std::uint32_t rings = own.doorbell.rings();
@@ -42,7 +72,8 @@ void Rank::run() const {
     receiver.step();
     const Time alarm =
         std::min(sender.step(), faults.empty() ? replay::kNever : faults.front().from);
-    if (sender.finished() && faults.empty()) own.stage = Stage::sent;
+    if (sender.finished() && faults.empty() && is_successor == job.restarts(node))
+      own.stage = Stage::sent;
     if (const Time now = ledger.now(); alarm > now) {
       own.doorbell.wait(rings, std::min(alarm, now + std::chrono::hours(1)) - now);
     }

@@ -24,7 +24,15 @@ Pattern stamps_of(const replay::Train& train) {
 }  // namespace
 
 Receiver::Receiver(const Rank& rank)
-    : rank_(rank), trains_(rank.entry().arrivals), memory_(rank.entry().region_bytes) {}
+    : rank_(rank), trains_(rank.entry().arrivals), memory_(rank.entry().region_bytes) {
+  if (!rank.is_successor) return;
+  // What the killed process was sent has gone with it, and nobody can say how much had landed.
+  for (Arrival& arrival : trains_) {
+    arrival.announced = 0;
+    arrival.may_be_lost = arrival.train.due < rank.job.restart->at + kWatchAhead;
+  }
+  rank.entry().saw_every_block = false;
+}
 
 void Receiver::step() {
   const Time horizon = rank_.ledger.now() + kWatchAhead;
@@ -45,7 +53,7 @@ bool Receiver::check(Arrival& arrival) {
   if (count > arrival.announced) arrival.seen = rank_.ledger.now();
   for (; arrival.announced < count; ++arrival.announced) {
     const std::span<std::byte> slot = slot_of(arrival, arrival.announced);
-    const std::uint64_t seed = rank_.seed_of(rank_.node, arrival.row, arrival.announced);
+    const std::uint64_t seed = Rank::seed_of(rank_.entry().handle, arrival.row, arrival.announced);
     if (!Pattern{rank_.job.options.check, train.piece_bytes}.matches(slot, seed)) {
       ++rank_.entry().wrong.blocks;
     }
@@ -60,7 +68,7 @@ void Receiver::audit() {
     check(arrival);
     for (std::uint64_t block = 0; block < arrival.announced; ++block) {
       const std::span<std::byte> slot = slot_of(arrival, block);
-      const std::uint64_t seed = rank_.seed_of(rank_.node, arrival.row, block);
+      const std::uint64_t seed = Rank::seed_of(rank_.entry().handle, arrival.row, block);
       if (!stamps_of(arrival.train).matches(slot, ~seed)) ++wrong.late_writes;
       if (!guards_hold(slot)) ++wrong.blocks;
     }

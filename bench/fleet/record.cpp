@@ -26,7 +26,7 @@ void count_train(Record& record, const Departure& departure, bool is_over) {
   const replay::Train& train = departure.train;
   record.handoffs.due += train.blocks;
   second_at(record, train.due).due += train.blocks;
-  if (!is_over && !record.is_final) {
+  if (!is_over && (!record.is_final || departure.is_lost)) {
     record.handoffs.skipped += train.blocks;
     return;
   }
@@ -40,7 +40,7 @@ void count_train(Record& record, const Departure& departure, bool is_over) {
   if (departure.done < train.blocks) {
     record.failures.push_back({departure.row, train.src, train.dst, departure.done,
                                to_ms(departure.waiting_since), to_ms(departure.ended),
-                               is_over ? departure.error : Errc::ok});
+                               is_over ? departure.error : Errc::ok, departure.is_for_first_life});
   }
   if (!is_over) return;
   second_at(record, departure.ended).done += departure.done;
@@ -65,6 +65,7 @@ Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
                 .hosts = job.host_count(),
                 .ranks = job.ranks,
                 .written_ms = to_ms(ledger.now()),
+                .restart_ms = job.restart ? to_ms(job.restart->at) : kNeverMs,
                 .is_final = is_final,
                 .last_served_ms = std::vector<std::int64_t>(job.host_count(), -kNeverMs)};
   for (const RankEntry& rank : ledger.ranks) {
@@ -80,7 +81,12 @@ Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
   std::unordered_map<std::uint64_t, Time> seen;
   for (const Arrival& arrival : ledger.arrivals.first(is_final ? ledger.arrivals.size() : 0)) {
     if (arrival.announced < arrival.train.blocks) {
-      record.shortfalls.push_back({arrival.row, arrival.train.src, arrival.announced});
+      // A sender that was killed has left no word of what it was told.
+      const bool is_unknown =
+          arrival.may_be_lost || (job.restarts(arrival.train.src) &&
+                                  arrival.train.due < job.restart->at + job.restart->down_for);
+      if (!is_unknown)
+        record.shortfalls.push_back({arrival.row, arrival.train.src, arrival.announced});
     } else if (record.hosts == 1) {
       seen[arrival.row] = arrival.seen;
     }
@@ -88,7 +94,7 @@ Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
   for (const Departure& departure : ledger.departures) {
     const bool is_over = departure.is_over;
     count_train(record, departure, is_over);
-    if (!is_over && !is_final) continue;
+    if (!is_over && (!is_final || departure.is_lost)) continue;
     const Time end = seen.contains(departure.row) ? seen[departure.row] : departure.ended;
     const bool is_done = departure.done == departure.train.blocks;
     time_train(record, ledger, departure.train, is_done ? end : replay::kNever);

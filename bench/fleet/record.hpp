@@ -23,7 +23,8 @@ struct Failure {
   std::uint64_t done = 0;  ///< Its handoffs that succeeded.
   std::int64_t waiting_since_ms = 0;
   std::int64_t at_ms = 0;
-  Errc error = Errc::ok;  ///< `ok`: it had no outcome.
+  Errc error = Errc::ok;         ///< `ok`: it had no outcome.
+  bool is_for_the_dead = false;  ///< It had the handle of a process that a restart killed.
 };
 
 /// A train whose counter stopped short.
@@ -60,6 +61,7 @@ struct Record {
   std::int64_t start_unix_ms = 0;
   std::int64_t ready_ms = 0;  ///< Above zero, it missed the start.
   std::int64_t written_ms = 0;
+  std::int64_t restart_ms = kNeverMs;
   /// Otherwise the run was going on: there are no shortfalls, counters or trains without outcome.
   bool is_final = false;
 

@@ -12,7 +12,8 @@ namespace {
 using nlohmann::json;
 
 auto fields(Failure& f) {
-  return std::tie(f.row, f.src, f.dst, f.done, f.waiting_since_ms, f.at_ms, f.error);
+  return std::tie(f.row, f.src, f.dst, f.done, f.waiting_since_ms, f.at_ms, f.error,
+                  f.is_for_the_dead);
 }
 auto fields(Shortfall& s) {
   return std::tie(s.row, s.src, s.announced);
@@ -32,6 +33,7 @@ void visit(Record& record, const auto& value, const auto& list) {
   value("start_unix_ms", record.start_unix_ms);
   value("ready_ms", record.ready_ms);
   value("written_ms", record.written_ms);
+  value("restart_ms", record.restart_ms);
   value("is_final", record.is_final);
   value("due", record.handoffs.due);
   value("done", record.handoffs.done);

@@ -14,6 +14,11 @@ std::uint64_t operations_in(const replay::Train& train) {
   return train.blocks * (train.block_bytes / train.piece_bytes + 2);
 }
 
+// A successor gets an endpoint of its own, so that work for the dead fails none of its.
+std::uint64_t key_of(const Departure& departure) {
+  return std::uint64_t{departure.train.dst} * 2 + (departure.is_for_first_life ? 1 : 0);
+}
+
 }  // namespace
 
 Sender::Sender(const Rank& rank, Node& node)
@@ -22,6 +27,7 @@ Sender::Sender(const Rank& rank, Node& node)
       habit_(rank.job.habit_of(rank.node)),
       trains_(rank.entry().departures),
       completions_(&rank.entry().doorbell) {
+  while (next_ < trains_.size() && (trains_[next_].is_over || trains_[next_].is_lost)) ++next_;
   for (const Departure& each : trains_.first(std::min(kSourcesToPrefault, trains_.size()))) {
     spare_sources_.emplace_back(each.train.blocks * each.train.block_bytes);
   }
@@ -30,10 +36,11 @@ Sender::Sender(const Rank& rank, Node& node)
 // Adding nothing to a counter of its own disturbs no check.
 void Sender::warm_up() {
   if (habit_.endpoints != Habit::Endpoints::warm) return;
-  for (const Departure& each : trains_) {
-    if (peers_.contains(each.train.dst)) continue;
+  for (Departure& each : trains_) {
+    each.is_for_first_life = rank_.job.restarts(each.train.dst);
+    if (peers_.contains(key_of(each))) continue;
     const RemoteAddress counter = rank_.ledger.directory[each.train.dst].at(each.offset);
-    or_throw(peer_for(each.train.dst).endpoint.add(counter, 0, Tag{0}));
+    or_throw(peer_for(each).endpoint.add(counter, 0, Tag{0}));
     const auto done = completions_.wait(std::chrono::seconds(10));
     if (!done || !done->ok()) throw std::runtime_error("an endpoint could not be warmed up");
   }
@@ -63,11 +70,11 @@ Time Sender::step() {
   return next_ == trains_.size() ? replay::kNever : trains_[next_].train.due;
 }
 
-Sender::Peer& Sender::peer_for(NodeId dst) {
-  const auto known = peers_.find(dst);
+Sender::Peer& Sender::peer_for(const Departure& departure) {
+  const auto known = peers_.find(key_of(departure));
   if (known == peers_.end()) {
-    Peer peer{node_.connect(rank_.placement.addresses[dst], completions_)};
-    return peers_.emplace(dst, std::move(peer)).first->second;
+    Peer peer{node_.connect(rank_.placement.addresses[departure.train.dst], completions_)};
+    return peers_.emplace(key_of(departure), std::move(peer)).first->second;
   }
   Peer& peer = known->second;
   if (peer.endpoint.error()) {
@@ -88,22 +95,27 @@ void Sender::issue(std::size_t index) {
   Departure& departure = trains_[index];
   const replay::Train& train = departure.train;
   const Pattern pattern{rank_.job.options.check, train.piece_bytes};
+  const Successor& successor = rank_.ledger.successors[train.dst];
+  const bool is_for_successor = successor.is_known;
+  const RegionHandle& region =
+      is_for_successor ? successor.handle : rank_.ledger.directory[train.dst];
+  departure.is_for_first_life = rank_.job.restarts(train.dst) && !is_for_successor;
   Buffer source = take_source(train.blocks * train.block_bytes);
   const auto data_of = [&, bytes = source.bytes()](std::uint64_t block) {
     return bytes.subspan(block * train.block_bytes, train.block_bytes);
   };
   for (std::uint64_t block = 0; block < train.blocks; ++block) {
-    pattern.fill(data_of(block), rank_.seed_of(train.dst, departure.row, block));
+    pattern.fill(data_of(block), Rank::seed_of(region, departure.row, block));
   }
 
   departure.issued = rank_.ledger.now();
   UnderWay under_way{std::move(source), 0};
   if (habit_.endpoints == Habit::Endpoints::fresh)
     under_way.own = node_.connect(rank_.placement.addresses[train.dst], completions_);
-  Endpoint& endpoint = under_way.own ? *under_way.own : peer_for(train.dst).endpoint;
-  if (!under_way.own) under_way.resets = peers_.at(train.dst).resets;
+  Endpoint& endpoint = under_way.own ? *under_way.own : peer_for(departure).endpoint;
+  if (!under_way.own) under_way.resets = peers_.at(key_of(departure)).resets;
   operations_under_way_ += operations_in(train);
-  const RemoteAddress counter = rank_.ledger.directory[train.dst].at(departure.offset);
+  const RemoteAddress counter = region.at(departure.offset);
   for (std::uint64_t block = 0; block < train.blocks; ++block) {
     issuer_.issue(endpoint, {data_of(block), train.piece_bytes, counter + slot_offset(train, block),
                              counter, Tag{index}});
@@ -122,7 +134,7 @@ void Sender::handle(const Completion& completion) {
     departure.error = completion.code;
     departure.waiting_since = departure.issued;
     if (!under_way.own) {
-      Peer& peer = peers_.at(departure.train.dst);
+      Peer& peer = peers_.at(key_of(departure));
       if (std::exchange(peer.resets_at_failure, under_way.resets) != under_way.resets) {
         peer.waiting_since = departure.issued;
       }

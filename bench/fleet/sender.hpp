@@ -36,7 +36,7 @@ class Sender {
     std::optional<Endpoint> own{};
   };
 
-  [[nodiscard]] Peer& peer_for(NodeId dst);
+  [[nodiscard]] Peer& peer_for(const Departure& departure);
   [[nodiscard]] Buffer take_source(std::size_t bytes);
   void issue(std::size_t index);
   void handle(const Completion& completion);
@@ -51,7 +51,7 @@ class Sender {
   HandoffIssuer issuer_;
   std::vector<Buffer> spare_sources_;
   CompletionQueue completions_;
-  std::unordered_map<NodeId, Peer> peers_;
+  std::unordered_map<std::uint64_t, Peer> peers_;
 };
 
 }  // namespace stile::bench::fleet
