@@ -117,20 +117,21 @@ Figures run_partition(const Traffic& traffic, double split_s) {
 
   const Time healed = outcome.split.until;
   Time last_failure = healed;
-  Time slowest_failure{};
+  std::vector<double> waits_ms;
   for (const Fate& fate : outcome.fates) {
     if (!fate.failed) continue;
     last_failure = std::max(last_failure, fate.ended);
-    slowest_failure =
-        std::max(slowest_failure, fate.ended - std::max(fate.issued, outcome.split.from));
+    waits_ms.push_back(to_seconds(fate.ended - std::max(fate.issued, outcome.split.from)) * 1000);
   }
+  const Quantiles waits = Quantiles::of(std::move(waits_ms));
   const Quantiles before = times_ms(outcome, 0s, kCutAt - 1s);
   const Time longest = from_seconds(std::clamp(2 * before.p99 / 1000, 0.25, 1.0));
   Figures figures{
       {"capacity_per_s", capacity},
       {"p99_before_ms", before.p99},
       {"drained_after_s", drained_after_s(outcome, longest, length)},
-      {"slowest_failure_s", to_seconds(slowest_failure)},
+      {"failed_after_ms", waits},
+      {"slowest_failure_s", waits.n > 0 ? waits.max / 1000 : 0},
       {"last_failure_after_s", to_seconds(last_failure - healed)},
       {"failed_5_s_after",
        outcome.count([&](const Fate& each) { return each.failed && each.ended > healed + 5s; })},

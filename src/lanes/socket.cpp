@@ -126,6 +126,9 @@ Result<Socket> open_listener(const SocketAddress& address, const Prepare& prepar
   }
   // Each message of a handshake is answered at once, and the answer can carry its ACK.
   set_option(descriptor.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
+  // A dialler that is still there repeats its SYN. To answer one that has gone five times over only
+  // fills a link that is losing packets already.
+  set_option(descriptor.get(), IPPROTO_TCP, TCP_SYNCNT, 1);
   return Socket(std::move(descriptor));
 }
 

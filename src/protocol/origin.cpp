@@ -328,7 +328,8 @@ void Origin::tend_lanes(Instant now, Duration late) {
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();
   if (!is_paced() && detector_.needs_report(now)) ask_again(now);
-  const Instant next = dialer_.tend(times(now, late));
+  const Instant next =
+      is_sparing(now) ? dialer_.tend_sparingly(now) : dialer_.tend(times(now, late));
   // There is no timer before handle_issued().
   if (deadline_ != kNever) deadline_ = std::min(deadline_, next);
 }

@@ -145,6 +145,15 @@ class Origin {
   /// Its node is overloaded, and answers take up to so long. Until a silence has, it keeps to the
   /// one question that it has asked: more would only join the same queue. Zero ends that.
   void set_grace(Duration grace) { grace_ = std::chrono::ceil<decltype(grace_)>(grace); }
+  /// While this is set, a silent peer is dialled only a few times (dialer/sparing.cpp).
+  void set_sparing(bool sparing) { is_sparing_ = sparing; }
+  /// Its peer's machine has answered nobody `since` then. That counts as its own silence, though it
+  /// has only just been released. It is left time to try every lane.
+  void share_silence(Instant since, Instant now);
+  /// Most of its lanes have ended their last dial or connection, as a dead process's host does.
+  [[nodiscard]] bool is_refused() const;
+  /// When the peer's process last spoke by a connection that it still has, even in a handshake.
+  [[nodiscard]] Instant spoke_at() const;
   [[nodiscard]] bool is_connected() const { return paths_.any_up(); }
   /// When the floor last rose, or work began to wait.
   [[nodiscard]] Instant moved_at() const { return progress_at_; }
@@ -380,6 +389,7 @@ class Origin {
   [[nodiscard]] bool is_at_work() const { return has_work() && !is_set_aside(); }
   void stand_still();
   [[nodiscard]] bool is_in_grace(Instant now) const;
+  [[nodiscard]] bool is_sparing(Instant now) const;
 
   // origin_identity.cpp: whose the work is, and writes in doubt.
   /// Writes had left for that process when their era failed, and no reset has been answered since.
@@ -559,6 +569,7 @@ class Origin {
   Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
   [[no_unique_address]] Stripe stripe_;  // The block that the lanes are sharing out.
   std::chrono::duration<std::uint16_t, std::milli> grace_{};
+  bool is_sparing_ = false;
   std::uint32_t settled_bytes_ = 0;
   Rate pace_{0};  // At which work has been settling since it began to wait.
   std::uint32_t advances_ = 0;

@@ -48,6 +48,38 @@ bool Origin::is_in_grace(Instant now) const {
          std::ranges::any_of(paths_.channels(), is_asking);
 }
 
+// A connection may pass handshakes and nothing else, which only the full search gets around. And a
+// node that is short of descriptors has its own way of dialling less.
+bool Origin::is_sparing(Instant now) const {
+  return is_sparing_ && !dialer_.keeps_to_one_lane() &&
+         (!paths_.any_up() || clock_.due_at() - now > kLastChance);
+}
+
+void Origin::share_silence(Instant since, Instant now) {
+  if (!is_waiting() || std::max(clock_.proved_at(), heard_at()) > since) return;
+  clock_.backdate(std::max(since, now - kPeerDeadline + 3 * kAskAgain));
+}
+
+bool Origin::is_refused() const {
+  int balance = 0;
+  for (const Path& lane : paths_.lanes()) {
+    if (lane.gone) continue;
+    const bool is_reached =
+        lane.is_up() || (lane.current != nullptr && lane.current->has_connected());
+    balance += lane.redials.have_failed() && !is_reached ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+Instant Origin::spoke_at() const {
+  Instant at{};
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_closed() && channel->state != OriginChannel::State::dialling)
+      at = std::max(at, channel->heard.at());
+  }
+  return at;
+}
+
 Instant Origin::heard_at() const {
   Instant at{};
   for (const auto& channel : paths_.channels()) {

@@ -43,6 +43,12 @@ class SilenceClock {
     absent_for_ = longest_absence_ = {};
     asked_ = opening_excused_ = returns_slowly_ = return_excused_ = denied_ = false;
   }
+  /// Others have been asking in this one's place `since` then.
+  void backdate(Instant since) {
+    since_ = std::min(since_, since);
+    heard_us_at_ = std::min(heard_us_at_, since);
+    asked_ = true;
+  }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
   void handle_bytes(Arrivals& arrivals, Duration own_wait, Instant now) {

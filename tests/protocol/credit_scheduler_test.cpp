@@ -143,6 +143,33 @@ TEST_F(ContestedLink, GivesAShortTrainMostOfItself) {
   EXPECT_LT(time_of(add(kBlock)), kGigabit.time_for(kBlock) * 3 / 2);
 }
 
+// The scene of `stile-bench scenario mix`, with its targets.
+TEST_F(ContestedLink, LetsShortWorkPassThirtyTwoSendersOfLongTrains) {
+  constexpr std::uint64_t kTrain = 8 * kBlock;
+  std::vector<Sender*> bulk;
+  for (int count = 0; count < 32; ++count) bulk.push_back(&add(kTrain));
+  std::list<std::pair<const Sender*, Instant>> waiting;
+  double used = 0;
+  for (Duration at{}; at < 12s; at += 1ms) {
+    const bool is_warm = at >= 2s && at < 10s;
+    if (is_warm && at % 20ms == 0ms) waiting.emplace_back(&add(32 << 10), now);
+    if (is_warm && at % 200ms == 10ms) waiting.emplace_back(&add(kBlock), now);
+    used += run(1ms) / 12'000;
+    std::erase_if(waiting,
+                  [](const auto& each) { return each.first->arrived == each.first->wanted; });
+    for (const auto& [sender, since] : waiting)
+      ASSERT_LT(now - since, sender->wanted == kBlock ? 60ms : 20ms) << "at " << at / 1ms << " ms";
+    for (Sender* const sender : bulk) {
+      if (sender->arrived < sender->wanted) continue;
+      sender->wanted += kTrain;
+      sender->meter.begin_train(sender->sent);
+    }
+  }
+  EXPECT_GT(used, 0.95);
+  const auto [least, most] = std::ranges::minmax(bulk, {}, &Sender::arrived);
+  EXPECT_LT(most->arrived, least->arrived * 13 / 10);
+}
+
 TEST_F(ContestedLink, ServesAnUrgentTrainBeforeAShorterOne) {
   add_endless(8);
   run(1s);

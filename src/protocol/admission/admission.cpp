@@ -60,6 +60,8 @@ void Admission::ask(Applicant& applicant, Work work, Addressee to, Instant now) 
   serve(work, nullptr, now);
   if (!own.window.is_limited() || !is_held_for(to.machine, own.machines, own.window)) return;
   applicant.work_ = work;
+  applicant.to_ = to;
+  applicant.asked_at_ = now;
   applicant.state_ = State::waiting;
   own.line.join(applicant, to.peer);
   serve(work, &applicant, now);
@@ -85,9 +87,6 @@ void Admission::time_out(Applicant& applicant, Instant now, bool has_connected) 
   remove(applicant);
   if (!has_connected && !loses_dials(now) && now >= own.window.is_jammed_until())
     own.spare_turns += kSpareTurns;
-  // If nobody answers at all, the link is cut and not full, and each connected peer can be asked.
-  if (applicant.work_ == Work::message && now - own.answered_at >= own.window.timeout())
-    own.spare_turns = SIZE_MAX;
   own.window.handle_timeout(!own.line.empty(), now);
   serve(applicant.work_, nullptr, now);
 }
@@ -112,6 +111,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   using Of = Sample::Of;
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
+  note_sign(sample.from.machine, sample.of == Of::bundle ? 0ns : delay.value_or(0ns), now);
   if (!delay) return sample.took;
   note_network(sample, *delay, now);
   Intake& own = intake(sample.work);
@@ -122,19 +122,18 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   if (is_train && is_connect && *delay < Window::kNoQueue && !own.line.empty() &&
       is_limited_by_a_queue(Work::train) &&
       is_held_for(sample.from.machine, own.machines, own.window))
-    own.answered_at = now;
+    own.found_idle_at = now;
   if (is_train != (sample.of == Of::bundle)) return *delay;
   // A connect can be prompt though the peer is far behind.
   if (!is_connect || *delay >= Window::kNoQueue)
     own.machines.note(sample.from.machine, *delay, now);
   if (is_connect && !own.window.is_late(*delay)) return *delay;
-  if (!is_connect && !is_train) own.answered_at = now;
   Window::Answer answer{sample.from.peer, sample.took, *delay, is_connect};
   answer.is_busy = own.demand > Window::kLittleWork;
   answer.is_lossy = loses_dials(now);
   // On a slow link even a lone train is late. If a link was idle meanwhile, fewer trains would only
   // leave more of it unused (journal/bugs/admission-starves-cold-trains.md).
-  if (is_train && now - own.answered_at < sample.took) answer.is_busy = answer.is_lossy = false;
+  if (is_train && now - own.found_idle_at < sample.took) answer.is_busy = answer.is_lossy = false;
   if (sample.work == Work::message) {
     dials_since_loss_ = std::min(dials_since_loss_ + 1, kDialsBetweenLosses);  // As a dial would.
     if (!own.window.is_limited())
@@ -197,17 +196,20 @@ std::size_t Admission::places(Work work) const {
   return std::max<std::size_t>(intake(work).window.size(), std::max(established_.load(), least));
 }
 
+void Admission::place(Intake& own, Applicant& applicant, const Applicant* asker) {
+  ++own.placed;
+  // Its owner may destroy it once it has left, for which it needs the lock.
+  applicant.state_ = State::placed;
+  if (&applicant != asker) applicant.handle_placed();
+}
+
 void Admission::serve(Work work, const Applicant* asker, Instant now) {
   Intake& own = intake(work);
   publish(own.limited_since, own.window.limited_since());
   const std::size_t size = places(work);
   while (!own.line.empty() && (own.placed < size || own.spare_turns > 0)) {
     if (own.placed >= size) --own.spare_turns;
-    auto& applicant = static_cast<Applicant&>(own.line.take_first());
-    ++own.placed;
-    // Its owner may destroy it once it has left, for which it needs the lock.
-    applicant.state_ = State::placed;
-    if (&applicant != asker) applicant.handle_placed();
+    place(own, static_cast<Applicant&>(own.line.take_first()), asker);
   }
   own.spare_turns = 0;
   if (own.line.empty() && asker == nullptr) own.window.relax(now);

@@ -14,6 +14,7 @@
 
 #include "protocol/admission/base_delays.hpp"
 #include "protocol/admission/line.hpp"
+#include "protocol/admission/machine_signs.hpp"
 #include "protocol/admission/peer_count.hpp"
 #include "protocol/admission/queued_machines.hpp"
 #include "protocol/admission/window.hpp"
@@ -68,6 +69,8 @@ class Applicant : public Waiter {
 
   std::atomic<State> state_{State::none};
   Work work_{};
+  Addressee to_{};
+  Instant asked_at_{};
 };
 
 class Admission {
@@ -123,6 +126,23 @@ class Admission {
   /// a lost dial, since its machine has answered later questions from behind a queue.
   [[nodiscard]] bool observe_silence(Work work, PeerKey machine, Instant since, Instant now);
 
+  // silence.cpp: whether a silence is a full queue's doing, or an outage. The first three take no
+  // lock unless there has been a queue.
+  enum class Congestion : std::uint8_t { none, somewhere, on_the_way };
+  [[nodiscard]] Congestion congestion(PeerKey machine, Instant now);
+  /// That machine has answered, with no round trip that could be measured.
+  void observe_sign(PeerKey machine, Instant now);
+  /// A process there has said nothing since it `spoke_at`. Returns up to when that is put down to a
+  /// queue, or zero.
+  [[nodiscard]] Instant excuse_silence(PeerKey machine, Instant spoke_at, Instant now);
+  /// What is left of the two seconds after this is time enough to try every lane.
+  static constexpr Duration kLongSilence = kPeerDeadline - 3 * kAskAgain;
+  /// An endpoint has had no sign from that machine `since` then, which is so long. Unless others
+  /// have, each peer there for which work has been held as long gets a place at once.
+  void report_silence(Addressee to, Instant since, Instant now);
+  /// By such reports, or never.
+  [[nodiscard]] Instant silent_since(PeerKey machine, Instant now);
+
  private:
   struct Intake {
     explicit Intake(Duration harmful) : window(kOnset, harmful) {}
@@ -139,7 +159,7 @@ class Admission {
     Window window;
     QueuedMachines machines;
     Line line;
-    Instant answered_at{};  // For trains, only a connect that finds its link idle counts.
+    Instant found_idle_at{};  // A link that trains wait for, by a connect.
     std::size_t placed = 0;
     std::size_t spare_turns = 0;  // So many more may start, beyond the window.
   };
@@ -156,7 +176,10 @@ class Admission {
   }
   void note_loss(Instant now);
   [[nodiscard]] bool shows_a_jam(PeerKey late_peer, Instant now);
+  [[nodiscard]] bool has_seen_a_queue(Instant now) const;
+  void note_sign(PeerKey machine, Duration delay, Instant now);
   void remove(Applicant& applicant);
+  static void place(Intake& own, Applicant& applicant, const Applicant* asker);
   [[nodiscard]] std::size_t places(Work work) const;
   void serve(Work work, const Applicant* asker, Instant now);
 
@@ -173,7 +196,10 @@ class Admission {
   Witnesses queued_;  // Of any queue in the network.
   std::atomic<Instant> is_queued_until_{};
   QueuedMachines queued_machines_;
-  PeerCount late_peers_;  // In answering messages.
+  MachineSigns signs_;
+  std::array<Instant, 256> asked_in_silence_{};  // By a hash of the peer.
+  Instant late_answer_at_{};                     // From any machine.
+  PeerCount late_peers_;                         // In answering messages.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.

@@ -41,6 +41,10 @@ class QueuedMachines {
     const Entry& entry = entries_[index_of(machine)];
     return entry.machine == machine && entry.is_slow && entry.asked_at >= asked_at;
   }
+  /// The queue is on our own link.
+  [[nodiscard]] bool are_all_slow(Instant since) const {
+    return slow_.agree_until() >= since + Witnesses::kBelievedFor;
+  }
 
  private:
   struct Entry {
@@ -55,9 +59,6 @@ class QueuedMachines {
 
   static std::size_t index_of(PeerKey machine) {
     return static_cast<std::uint64_t>(machine) % kEntries;
-  }
-  [[nodiscard]] bool are_all_slow(Instant since) const {
-    return slow_.agree_until() >= since + Witnesses::kBelievedFor;
   }
 
   std::array<Entry, kEntries> entries_{};

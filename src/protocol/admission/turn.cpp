@@ -12,6 +12,8 @@ using Order = SharedDeadline::Member::Order;
 /// A contact has four steps, and each may take nearly a timeout.
 constexpr int kTimeoutsWithoutProgress = 4;
 constexpr int kMostRetries = 2;
+/// By then a search has dialled every lane, the fallback too.
+constexpr Duration kFirstRound = kLongestDoubt + kHeartbeat;
 /// Time for TCP to retransmit three times, behind a queue that doubles its timeout.
 constexpr Duration kGraceInAJam = 3s;
 /// A first contact covers at most so many pieces, which is two blocks with their adds.
@@ -37,6 +39,8 @@ bool Turn::follow(Instant now, HasUnreadBytes has_unread_bytes) {
   if (is_making_contact() && !origin_.is_connected())
     contact_end_ = std::min(origin_.queue().tail(), origin_.floor() + kContactPieces);
   origin_.set_grace(grace(now));
+  origin_.set_sparing(is_sparing(now));
+  if (origin_.is_waiting()) judge_silence(now);
   count_as(weigh(now));
   return was_released;
 }
@@ -54,13 +58,59 @@ Duration Turn::grace(Instant now) const {
   return admission_.grace(to_.machine, now);
 }
 
+// Where the way is not known to be full, every lane has had its try by then, so a failover is as
+// quick as ever. A train's silences are for its loss detector to judge, once it has connected.
+bool Turn::is_sparing(Instant now) const {
+  using Congestion = Admission::Congestion;
+  if (origin_.is_connected() &&
+      !(kind_ == Work::contact || (kind_ == Work::message && admission_.is_limited(kind_))))
+    return false;
+  const bool is_silent = origin_.is_waiting() && now - origin_.silent_since() >= kFirstRound;
+  if (!is_silent && kind_ == Work::train) return false;
+  const Congestion congestion = admission_.congestion(to_.machine, now);
+  return congestion == Congestion::on_the_way || (congestion == Congestion::somewhere && is_silent);
+}
+
+// Behind a full queue two seconds may not hold a few round trips and a lost packet, so the clock is
+// the machine's. But a dead process's host refuses dials.
+void Turn::judge_silence(Instant now) {
+  if (held_at_ != kNever) follow_machine(now);
+  if (now - origin_.silent_since() < kLapse) return;
+  spoke_at_ = std::max({spoke_at_, origin_.spoke_at(), origin_.silent_since()});
+  if (origin_.fails_at() - now > kLastChance + kLapse || origin_.is_refused()) return;
+  if (kind_ != Work::train || !origin_.is_connected())
+    origin_.handle_siblings_proof(admission_.excuse_silence(to_.machine, spoke_at_, now));
+  const Instant since = std::max(origin_.silent_since(), origin_.heard_at());
+  if (now - since >= Admission::kLongSilence &&
+      (admission_.is_limited(kind_) || held_at_ != kNever))
+    admission_.report_silence(to_, since, now);
+}
+
+// The time that it was held counts if its whole machine was silent, until anybody there answers.
+void Turn::follow_machine(Instant now) {
+  const Instant since = admission_.silent_since(to_.machine, now);
+  if (since != kNever && deadline_.peer_heard_at() <= since) {
+    if (asking_since_ == kNever) asking_since_ = origin_.silent_since();
+    origin_.share_silence(std::max(since, held_at_), now);
+  } else if (asking_since_ != kNever) {
+    origin_.handle_siblings_proof(std::exchange(asking_since_, kNever));
+  }
+}
+
+// Work for a silent machine would only keep its place from others.
+bool Turn::take_place(Instant now) {
+  if (admission_.silent_since(to_.machine, now) == kNever) return start(Phase::placed, now);
+  admission_.leave(*this, now);
+  return start(without_a_place(), now);
+}
+
 bool Turn::advance(Instant now) {
   if (follow_kind(now)) return ask(now);
   if (kind_ == Work::message && (phase_ != Phase::held || must_move_on()))
     return pace_messages(now);
   switch (phase_) {
     case Phase::held:
-      if (state() == State::placed) return start(Phase::placed, now);
+      if (state() == State::placed) return take_place(now);
       if (deadline_.order() == Order::ask) {
         admission_.leave(*this, now);
         return start(without_a_place(), now);
@@ -89,18 +139,12 @@ bool Turn::pace_messages(Instant now) {
   if (phase_ == Phase::placed) watch_place(now);
   look_for_loss(now);
   if (!admission_.is_limited(kind_)) return origin_.release();
-  // What has left cannot go back into the line, as a contact does. But it has as many tries.
-  if (retries_ < kMostRetries && origin_.is_waiting() && dials_ != Dials::are_refused &&
-      now >= origin_.fails_at() - kLastChance &&
-      admission_.is_behind_a_queue(kind_, to_.machine, now - kLastChance, now)) {
-    ++retries_;
-    origin_.handle_siblings_proof(now);
-  }
   if (origin_.unsent() > origin_.floor()) origin_.hold();
   return false;
 }
 
 void Turn::establish(Instant now) {
+  held_at_ = kNever;
   if (kind_ == Work::contact) kind_ = Work::message;
   enter(Phase::established, now);
 }
@@ -127,6 +171,8 @@ bool Turn::ask(Instant now) {
   if (phase_ != Phase::held) {
     if (phase_ == Phase::free && retries_ < kMostRetries) ++retries_;
     enter(Phase::held, now);
+    held_at_ = now;
+    asking_since_ = kNever;
     deadline_.retract_question(now);
   }
   origin_.hold();
@@ -145,9 +191,10 @@ void Turn::watch_place(Instant now) {
   const Duration timeout = admission_.timeout(kind_);
   const Instant moved_at = std::max(since_, origin_.moved_at());
   if (now - std::max(moved_at, origin_.heard_at()) < timeout &&
-      now - moved_at < kTimeoutsWithoutProgress * timeout && origin_.held_since() == kNever)
+      now - moved_at < kTimeoutsWithoutProgress * timeout && origin_.held_since() == kNever &&
+      !origin_.is_refused())
     return;
-  admission_.time_out(*this, now, origin_.heard_at() > since_);
+  admission_.time_out(*this, now, origin_.heard_at() > since_ || origin_.is_refused());
   enter(without_a_place(), now);
 }
 
@@ -181,6 +228,7 @@ void Turn::settle(Instant now) noexcept {
   if (origin_.has_work()) return establish(now);
   enter(Phase::idle, now);
   retries_ = 0;
+  held_at_ = kNever;
   was_placed_ = was_welcomed_ = false;
   dials_ = Dials::unknown;
   count_as({});
@@ -217,6 +265,7 @@ void Turn::count_as(Demand demand) {
 
 void Turn::handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now) {
   if (round_trip > 0ns) admission_.observe({Of::connect, kind_, to_, card, round_trip}, now);
+  if (round_trip == 0ns) admission_.observe_sign(to_.machine, now);
   // The first to get through may have followed others that were lost.
   const bool is_first = origin_.is_waiting() && origin_.heard_at() == Instant{};
   admission_.observe_dial(card, is_first ? std::max(took, now - origin_.moved_at()) : took,

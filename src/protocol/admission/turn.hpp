@@ -101,6 +101,10 @@ class Turn : public Applicant {
   }
   void establish(Instant now);
   [[nodiscard]] Duration grace(Instant now) const;
+  [[nodiscard]] bool is_sparing(Instant now) const;
+  void judge_silence(Instant now);
+  void follow_machine(Instant now);
+  [[nodiscard]] bool take_place(Instant now);
   [[nodiscard]] bool advance(Instant now);
   [[nodiscard]] bool follow_kind(Instant now);
   [[nodiscard]] bool ask(Instant now);
@@ -135,8 +139,11 @@ class Turn : public Applicant {
   const Addressee to_;
   Share deadline_;
   Sequence contact_end_ = Sequence::none;
-  Instant since_{};       // When its phase began.
-  Instant sampled_at_{};  // The last answer that was reported.
+  Instant since_{};                // When its phase began.
+  Instant sampled_at_{};           // The last answer that was reported.
+  Instant spoke_at_{};             // The peer's process, as of its last silence.
+  Instant held_at_ = kNever;       // When its present work last had to wait for a place.
+  Instant asking_since_ = kNever;  // Its own silence, while it goes by its machine's.
 };
 
 }  // namespace stile::protocol

@@ -44,6 +44,8 @@ class Dialer {
   /// Dials, redials and hangs up. Only called while work waits: idle lanes are silent. Returns
   /// when it has to be called again, or never if the usual ticks will do.
   [[nodiscard]] Instant tend(const Times& times);
+  /// In its place, where dials are likely to be what keeps a queue full (sparing.cpp).
+  [[nodiscard]] Instant tend_sparingly(Instant now);
   /// Our own timer was so `late`. Until the next call, silence is put down to that.
   void observe_timer(Duration late, Instant now);
 

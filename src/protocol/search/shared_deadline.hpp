@@ -62,6 +62,7 @@ class SharedDeadline::Member {
   void confer(Instant now);
   /// When woken, it has to ask though it is held, or its two seconds are over.
   [[nodiscard]] Order order() const { return order_.load(std::memory_order_acquire); }
+  [[nodiscard]] Instant peer_heard_at() const { return peer_->liveness_.heard_at(); }
   /// After every call of the origin's: true if leave_if_done() has something to do.
   [[nodiscard]] bool is_done() const;
   void leave_if_done(Instant now);
