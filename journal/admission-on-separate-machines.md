@@ -9,3 +9,5 @@ One machine has the cores for an eighth of the rate, and 64 were half full at ha
 **Do 4,096 nodes at 320,000 handoffs of 4 KiB a second recover from a split of 3 s, where d1fd20d7 on the same machines does not? When a quarter of them restart at once, does only work for the dead fail, and how soon?**
 
 The runs say nothing of bandwidth.
+
+The first run left a second question for the same cluster: **does a sparing search keep the slow machines from jamming?** No imitated machine has shown that jam.
