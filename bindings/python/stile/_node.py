@@ -9,13 +9,15 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from . import _config, _core, _exit, _snapshot, _transfer, _work
+from . import _config, _core, _exit, _snapshot, _transfer, _weights, _work
 from ._closing import Closing
 from ._config import ClusterKey, Config
+from ._drain import await_drain
 from ._endpoint import Endpoint
 from ._errors import Closed, Error
+from ._exposure import Exposure
 from ._memory import Buffer
 from ._notifications import Notifications
 from ._parent import Parent
@@ -24,6 +26,7 @@ from ._region import Region
 from ._snapshot import Snapshot
 from ._values import Address, RegionHandle, Rights, encodable, expect, to_address
 from ._transfer import PagePairs, Transfer
+from ._weights import Fetch, Offer
 
 
 class Fault(enum.Enum):
@@ -63,6 +66,8 @@ class Node(Parent):
         self._bell = _core.Bell(self._core)
         self._notifications = Notifications(self._core)
         self._transfers = _core.Transfers(self._core)
+        self._weights: _weights.NodeWeights | None = None
+        self._opening_weights = threading.RLock()
         self._dependents: set[Closing] = set()
         _nodes.add(self)
         _listed_nodes[id(self)] = self
@@ -101,6 +106,16 @@ class Node(Parent):
         self._adopt(region)
         return region
 
+    def expose(self, buffer: Buffer, *, readable: bool) -> Exposure:
+        """Pins `buffer` for the lanes whose `rdma` is direct, and does nothing if there are none.
+
+        Their cards can then land gets in it, and serve puts from it if it is `readable`: which
+        lets any admitted peer read all of it. A buffer that is registered needs no such call.
+        """
+        exposure = Exposure(self, buffer, readable)
+        self._adopt(exposure)
+        return exposure
+
     def connect(self, peer: Address | str, *, priority: Priority = "normal") -> Endpoint:
         """Returns at once. Every call makes a new endpoint, with its own order and error.
 
@@ -121,6 +136,7 @@ class Node(Parent):
         deadline: float = 2,
         after: object = None,
         priority: Priority = "normal",
+        label: str = "",
     ) -> Transfer:
         """Writes each (local, remote) of `pages` to the peer, as one transfer. Returns at once.
 
@@ -135,9 +151,10 @@ class Node(Parent):
         or a handle. By default that is when torch's current stream has done what it has now.
 
         `priority` is "urgent", "normal" or "bulk". It decides who goes first where a link is short.
+        `label` is up to 128 bytes of UTF-8, such as a request's id, for `stile transfers`.
         """
         to = to_address(peer)
-        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=False)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, label, pull=False)
 
     def pull(
         self,
@@ -148,10 +165,45 @@ class Node(Parent):
         deadline: float = 2,
         after: object = None,
         priority: Priority = "normal",
+        label: str = "",
     ) -> Transfer:
         """As `push()`, but it fills each `local` from its `remote`."""
         to = to_address(peer)
-        return _transfer.start(self, to, pages, notify, deadline, after, priority, pull=True)
+        return _transfer.start(self, to, pages, notify, deadline, after, priority, label, pull=True)
+
+    def offer(self, name: str, tensors: Mapping[str, Buffer], *, version: int) -> Offer:
+        """Lets peers fetch `tensors`, which must not change until the offer is closed.
+
+        Nothing is copied. A node holds one version of a name, so this closes its last offer or
+        fetch of that name.
+        """
+        return _weights.offer(self, self._open_weights(), name, tensors, version)
+
+    def fetch(
+        self,
+        name: str,
+        seeds: Address | str | Iterable[Address | str],
+        *,
+        into: Mapping[str, Buffer],
+        version: int,
+        timeout: float = 30,
+    ) -> Fetch:
+        """Starts to fill `into`, whose names and sizes must be the offer's. Returns at once.
+
+        A seed is any node that offers or fetches that version, or soon will. It fails after
+        `timeout` seconds with no progress. It serves other receivers meanwhile and afterwards, so
+        the tensors must not change until it is closed, as the next offer or fetch of `name` does.
+        """
+        return _weights.fetch(self, self._open_weights(), name, seeds, into, version, timeout)
+
+    def _open_weights(self) -> _weights.NodeWeights:
+        if self.closed:  # In a forked child, the lock may be held.
+            raise Closed("the node has been closed, or belongs to the process that forked this one")
+        with self._opening_weights:
+            if (weights := self._weights) is None:
+                weights = self._weights = _weights.NodeWeights(self)
+                self._adopt(weights)
+        return weights
 
     def publish(self, name: str, value: str | RegionHandle) -> None:
         """Posts a short text for peers to look up; "" withdraws it. All entries share 16 KiB."""
@@ -203,6 +255,18 @@ class Node(Parent):
         Connections made with any other are closed, and their work is sent again on new ones.
         """
         self._core.set_keys([_config.key_to_core(key) for key in keys])
+
+    def set_lane_enabled(self, lane: int, enabled: bool) -> None:
+        """A disabled lane is down, and its work moves. The last that is up cannot be disabled."""
+        self._core.set_lane_enabled(lane, expect(bool, enabled))
+
+    def drain(self, timeout: float | None = 30) -> None:
+        """Prepares to stop, for good, and sleeps until the work that it and its peers have is done.
+
+        New work raises Closed here. At peers, new work for this process raises PeerRestarted. After
+        `timeout` seconds this raises Timeout, which says for whom it waits. Another call goes on.
+        """
+        await_drain(self._core, timeout)
 
     def clear_faults(self) -> None:
         """Ends every injected fault."""
