@@ -148,9 +148,10 @@ void OutboundConnection::note_connected() {
   const Duration took = now - channel_.dial.began_at();
   const lanes::Socket& socket = link_->stream().socket();
   const Duration round_trip = took < protocol::kFabricGrace ? took : socket.round_trip();
-  origin.note_connected(dialled_, took, round_trip, now);
+  const bool is_remote = leaves_the_machine();
+  if (is_remote) origin.note_connected(dialled_, took, round_trip, now);
   // The kernel may have no measure of a dial that it had to repeat.
-  if (round_trip > Duration() && leaves_the_machine()) {
+  if (round_trip > Duration() && is_remote) {
     const Address& peer = origin.peer_lanes().address();
     const unsigned lane = origin.peer_lanes().number(channel_.lane);
     context_.delays.observe_connect(peer, lane, round_trip, now,

@@ -8,10 +8,11 @@ namespace {
 
 /// A delay that shows a long queue.
 constexpr Duration kLate = kLapse / 2;
-/// A queue that has grown too long to be measured has not gone.
-constexpr Duration kQueueLasts = 8s;
-/// Among thousands of peers, a node meets each machine only every few seconds.
-constexpr Duration kMachineRemembered = 30s;
+/// TCP goes on backing off for so long after the losses have ended.
+constexpr Duration kLossesLast = 8s;
+/// Until a prompt answer shows otherwise. A queue may have grown too long to be measured, and among
+/// thousands of peers a node meets each machine only every few seconds.
+constexpr Duration kQueueLasts = 30s;
 /// For so long beyond its last word a process may only have been unlucky, while its machine answers
 /// from behind a queue that loses packets. It is time for TCP to retransmit four times.
 constexpr Duration kUnluckyFor = 10s;
@@ -43,19 +44,18 @@ Admission::Congestion Admission::congestion(PeerKey machine, Instant now) {
   const std::lock_guard lock(mutex_);
   const MachineSigns::Signs signs = signs_.of(machine);
   // One prompt answer may have come between two bursts.
-  const bool is_slow = signs.delay >= kLapse && now - signs.late_at < kMachineRemembered &&
+  const bool is_slow = signs.delay >= kLapse && now - signs.late_at < kQueueLasts &&
                        signs.answered_at - signs.late_at < kStableAfter;
   if (is_slow || queued_machines_.are_all_slow(now - kQueueLasts)) return Congestion::on_the_way;
   const auto is_limited = [](const Intake& each) { return each.window.is_limited(); };
-  return now < lossy_until_ || std::ranges::any_of(intakes_, is_limited) ? Congestion::somewhere
-                                                                         : Congestion::none;
+  return loses_dials(now) || std::ranges::any_of(intakes_, is_limited) ? Congestion::somewhere
+                                                                       : Congestion::none;
 }
 
 Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now) {
   if (!has_seen_a_queue(now)) return {};
   const std::lock_guard lock(mutex_);
-  // TCP goes on backing off after the losses have ended.
-  const bool is_lossy = lossy_until_ != Instant{} && now < lossy_until_ + kQueueLasts;
+  const bool is_lossy = lossy_until_ != Instant{} && now < lossy_until_ + kLossesLast;
   const MachineSigns::Signs signs = signs_.of(machine);
   Instant until{};
   if (now - signs.late_at < Witnesses::kBelievedFor && (is_lossy || signs.delay >= kLapse)) {

@@ -92,6 +92,7 @@ void Turn::follow_machine(Instant now) {
   if (since != kNever && deadline_.peer_heard_at() <= since) {
     if (asking_since_ == kNever) asking_since_ = origin_.silent_since();
     origin_.share_silence(std::max(since, held_at_), now);
+    deadline_.backdate();
   } else if (asking_since_ != kNever) {
     origin_.handle_siblings_proof(std::exchange(asking_since_, kNever));
   }

@@ -72,6 +72,13 @@ void SharedDeadline::Member::retract_question(Instant now) {
   peer_->drop_asker(false, now);
 }
 
+void SharedDeadline::Member::backdate() {
+  if (fails_at_ == kNever || fails_at_ <= origin_.fails_at()) return;
+  const std::lock_guard lock(peer_->mutex_);
+  fails_at_ = origin_.fails_at();
+  peer_->since_ = std::min(peer_->since_, fails_at_ - kPeerDeadline);
+}
+
 // Whatever puts an asker's own deadline off, such as a stop of this process, puts off the peer's.
 void SharedDeadline::Member::confer(Instant now) {
   const bool was_asking = fails_at_ != kNever;

@@ -58,6 +58,8 @@ class SharedDeadline::Member {
   void begin_hold(Instant now);
   /// It has no answer only because its node is overloaded, so nobody need ask in its place.
   void retract_question(Instant now);
+  /// Its origin's silence has turned out to be older than it had reported.
+  void backdate();
   /// After each Origin::handle_timeout() that found it at work.
   void confer(Instant now);
   /// When woken, it has to ask though it is held, or its two seconds are over.
