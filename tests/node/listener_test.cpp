@@ -37,5 +37,14 @@ TEST(Listener, OneTurnChallengesEveryoneInALongQueue) {
   }
 }
 
+// Linux would repeat it five times for a dialler that has long gone.
+TEST(Listener, RepeatsItsAnswerToADialOnlyOnce) {
+  const auto socket = lanes::Socket::listen(*SocketAddress::resolve("127.0.0.1:0"));
+  int retries = 0;
+  socklen_t size = sizeof retries;
+  ASSERT_EQ(getsockopt(socket->fd(), IPPROTO_TCP, TCP_SYNCNT, &retries, &size), 0);
+  EXPECT_EQ(retries, 1);
+}
+
 }  // namespace
 }  // namespace stile::node

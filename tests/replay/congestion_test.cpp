@@ -42,6 +42,13 @@ TEST_F(CongestionRateTimed, ABusyLinkRecoversFromAPartition) {
   EXPECT_TRUE(figures["drained_after_s"].is_number()) << figures;
 }
 
+TEST_F(CongestionRateTimed, OnlyWorkForTheDeadFailsWhenAQuarterOfTheRanksRestart) {
+  const json figures =
+      play("restart --ranks 4 --link-packets 500 --capacity 90 --load 0.5 --down 3 --seconds 5");
+  EXPECT_GT(figures["failed"], 0) << figures;
+  EXPECT_EQ(figures["failed_for_the_living"], 0) << figures;
+}
+
 TEST_F(CongestionRateTimed, ShortTransfersBesideBulkSendersAllSucceed) {
   const json figures = play("mix --ranks 4 --link-mbit 200 --seconds 6");
   EXPECT_EQ(figures["failed"], 0) << figures;

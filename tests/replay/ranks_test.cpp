@@ -61,7 +61,9 @@ class RankReceiver : public testing::Test {
   [[nodiscard]] std::span<std::byte> slot(std::uint64_t block) const {
     return receiver.memory().subspan(fleet::slot_offset(kTrain, block), kTrain.block_bytes);
   }
-  void put(std::uint64_t block) const { Pattern{}.fill(slot(block), rank.seed_of(1, 0, block)); }
+  void put(std::uint64_t block) const {
+    Pattern{}.fill(slot(block), fleet::Rank::seed_of(rank.entry().handle, 0, block));
+  }
   void announce(std::uint64_t count) {
     std::memcpy(receiver.memory().data(), &count, sizeof count);
     receiver.step();

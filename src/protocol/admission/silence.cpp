@@ -19,6 +19,8 @@ constexpr Duration kUnluckyFor = 10s;
 /// The same, if only other machines answer.
 constexpr Duration kUnluckyMachineFor = 3s;
 
+constexpr auto kIsLimited = [](const auto& intake) { return intake.window.is_limited(); };
+
 }  // namespace
 
 void Admission::note_sign(PeerKey machine, Duration delay, Instant now) {
@@ -43,13 +45,12 @@ Admission::Congestion Admission::congestion(PeerKey machine, Instant now) {
   if (!has_seen_a_queue(now)) return Congestion::none;
   const std::lock_guard lock(mutex_);
   const MachineSigns::Signs signs = signs_.of(machine);
+  const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   // One prompt answer may have come between two bursts.
   const bool is_slow = signs.delay >= kLapse && now - signs.late_at < kQueueLasts &&
                        signs.answered_at - signs.late_at < kStableAfter;
   if (is_slow || queued_machines_.are_all_slow(now - kQueueLasts)) return Congestion::on_the_way;
-  const auto is_limited = [](const Intake& each) { return each.window.is_limited(); };
-  return loses_dials(now) || std::ranges::any_of(intakes_, is_limited) ? Congestion::somewhere
-                                                                       : Congestion::none;
+  return loses_dials(now) || has_a_limit ? Congestion::somewhere : Congestion::none;
 }
 
 Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now) {
@@ -57,12 +58,15 @@ Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now
   const std::lock_guard lock(mutex_);
   const bool is_lossy = lossy_until_ != Instant{} && now < lossy_until_ + kLossesLast;
   const MachineSigns::Signs signs = signs_.of(machine);
+  const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   Instant until{};
-  if (now - signs.late_at < Witnesses::kBelievedFor && (is_lossy || signs.delay >= kLapse)) {
-    const Duration allowed = is_lossy ? kUnluckyFor : Window::kRoundTripsPerTimeout * signs.delay;
-    until = std::min(signs.answered_at, spoke_at + allowed);
+  if (now - signs.late_at < Witnesses::kBelievedFor) {
+    // A lane that has failed loses dials too, and bulk keeps a short queue on a healthy link.
+    Duration allowed = signs.delay >= kLapse ? Window::kRoundTripsPerTimeout * signs.delay : 0ns;
+    if (is_lossy && (has_a_limit || signs.delay >= kLongestDoubt)) allowed = kUnluckyFor;
+    if (allowed > 0ns) until = std::min(signs.answered_at, spoke_at + allowed);
   }
-  if (is_lossy && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
+  if (is_lossy && has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
     until = std::max(until, std::min(late_answer_at_, spoke_at + kUnluckyMachineFor));
   return until;
 }
