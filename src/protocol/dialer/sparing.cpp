@@ -5,7 +5,6 @@
 // asking it in vain costs about what an answer would. So few dials go, none is given up while TCP
 // is still trying, and each lane has one last call.
 #include "protocol/dialer/dialer.hpp"
-#include "protocol/markers.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -77,7 +76,6 @@ Instant Dialer::tend_sparingly(Instant now) {
       paths_.hang_up(*channel);
   }
   if (now >= due) {
-    STILE_RARE("lanes: a sparing search dials");
     // A lane that was only left untried has not come back, and earns no overtime.
     if (stepped_at > clock_.since()) note_dials(*next).reached_at = now;
     OriginChannel* const channel = dial(*next, now);
