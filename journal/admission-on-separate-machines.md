@@ -9,5 +9,65 @@ One machine has the cores for an eighth of the rate, and 64 were half full at ha
 **Do 4,096 nodes at 320,000 handoffs of 4 KiB a second recover from a split of 3 s, where d1fd20d7 on the same machines does not? When a quarter of them restart at once, does only work for the dead fail, and how soon?**
 
 The runs say nothing of bandwidth.
+The machines are virtual, and their traffic goes through tunnels in user space, which take some of their cores. Each cluster had other machines, of uneven speed, so only runs on one cluster compare. Ports failed throughout, and no block was wrong in any run.
 
-The first run left a second question for the same cluster: **does a sparing search keep the slow machines from jamming?** No imitated machine has shown that jam.
+## The first cluster
+
+One run each, of 30 s, with the halves split for 3.5 s after 10 s.
+
+| | Handoffs failed | Failing in the last second of load | Machines that failed over half of theirs |
+|---|---|---|---|
+| d1fd20d7 | 39% | 54%, and rising | 29 |
+| With admission (dbb6e115) | 24% | 26%, and rising | 18 |
+
+**The split was not the cause.** Both had begun to fail in their third second. The slowest machines jammed, one after another, and never came back. The run with a restart never began, since it followed d1fd20d7's at once and most hosts could not read the others' directories.
+
+TCP's counters on a jammed machine said why. For 18,750 trains it had made 311,000 dials, and repeated a SYN or its answer 1.2 million times. A sound machine made 131,000 dials, most of them to the jammed ones.
+
+**No window can cure that.** A node has a train for any one machine every six seconds, so it seldom has even one contact there. The machine gets 625 a second all the same, and once it is slow to answer, each becomes some 25 dials.
+A budget for retries would not either. While one machine in 128 is silent, every node is well within any budget.
+
+So the second question for such a cluster was: **does a sparing search keep the slow machines from jamming?** No imitated machine has shown that jam.
+
+## What was changed
+
+[Overload](../docs/internals/overload.md#a-sparing-search) has the rules.
+
+- **A sparing search** makes 6 dials in a silence, and 11 if they are refused.
+- **A listener repeats its answer to a SYN once,** and not five times.
+- **Behind a full queue the clock is the machine's.** Nearly all messages that failed at five times a link's packets had used up their two extra tries, while their machine was answering others all the time. TCP's back-off alone outlasts those.
+- **A refused endpoint gives up its place at once.**
+- **A silent machine's held work makes only its last calls.** This replaces a rule that released all messages once nobody had answered for one timeout. With a window of one, a single lost packet did that.
+
+They were built and measured together, so what each gains alone is not known. On one machine, with four scenes at a time on four cores that were also compiling:
+
+| Links of 1,500 packets a second | Before | After |
+|---|---|---|
+| Warm, at five times the link: live work failed, of 24,944; goodput | 3,318 and 4,000; 157% and 151% | None in three runs, and 22 before the last fix below; 308 to 408% |
+| Cold, at five times: the same, of 13,868 | 0 and 1; 103 to 107% | None in four runs; 105 to 107% |
+| A quarter restart at 100% of the link, and are down for 3 s: live work failed; the slowest failure for the dead | 4; over 13 s | None in four runs; 13 to 15 s |
+| The same, warm, at twice the link | None; 5.6 s | None; 5.8 to 6.5 s |
+| Cut at twice the link: the slowest failure | 7.8 s | 3.9 s, and 2.0 s at the median |
+| A split of 3 s at 80%: the last failure after the heal; drained after | 1.9 s; 12.1 s | 0.7 s; 9.7 s |
+| A split of 1.2 s at 50%: failed | 7 | 0 or 1, in four runs |
+
+What failed on the way:
+
+- **Releasing only the next round of the line for a silent machine.** A peer whose first waiter had left out of turn was in no such round.
+- **Backdating only those who were released for that reason.** One that got an ordinary place a moment earlier had its whole two seconds, and its peer's other work with it.
+- **Excusing a silence only while dials were being lost.** The window ends the losses, but not TCP's back-off: 22 messages failed.
+- **A lane's last call counted as its return,** since it had not been tried for a second, and so a path that passes only handshakes earned overtime.
+
+## The second cluster
+
+One run of the same scene, of the changed code alone. These machines may have been better ones.
+
+One machine jammed, which needed over twice the CPU of any other, and 1.2% of handoffs went on failing with it. Among the other 127, 13 trains of 2.4 million failed that had not met the split. The fleet was back at its rate in the second after the heal.
+
+That machine still made 14 dials a train. By its log it kept losing sight of its queue. Its own ranks answer each other promptly, which it could take for the end of the queue on its link, and it forgot that queue after 12 s with no answer. Now only dials that leave the machine count, and a queue is remembered for 30 s.
+
+## What is left
+
+- **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which [a full link does not have](../docs/internals/overload.md#the-two-seconds). Work for a process that has a successor waits for a turn like any other.
+- **A paused process behind a full queue fails up to 10 s late.** Its kernel connects and acknowledges, just as that of one whose answers are being lost.
+- **A machine that cannot carry even the first contacts that come to it stays jammed.** That would take a window of less than one, or credits for contacts.
