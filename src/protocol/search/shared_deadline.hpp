@@ -58,10 +58,13 @@ class SharedDeadline::Member {
   void begin_hold(Instant now);
   /// It has no answer only because its node is overloaded, so nobody need ask in its place.
   void retract_question(Instant now);
+  /// Its origin's silence has turned out to be older than it had reported.
+  void backdate();
   /// After each Origin::handle_timeout() that found it at work.
   void confer(Instant now);
   /// When woken, it has to ask though it is held, or its two seconds are over.
   [[nodiscard]] Order order() const { return order_.load(std::memory_order_acquire); }
+  [[nodiscard]] Instant peer_heard_at() const { return peer_->liveness_.heard_at(); }
   /// After every call of the origin's: true if leave_if_done() has something to do.
   [[nodiscard]] bool is_done() const;
   void leave_if_done(Instant now);
