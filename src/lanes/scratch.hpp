@@ -4,6 +4,9 @@
 // buffer for all connections, and no other thread touches its bytes. It is owned by those that
 // have used it since they were last idle, so an idle node has none. It is not of the heap,
 // which would keep it resident after that, and for that reason hold on to more besides.
+//
+// To fault it in again costs more than a block does. So a thread whose work comes in bursts owns it
+// too, until they stop.
 #pragma once
 
 #include <atomic>
@@ -13,6 +16,7 @@
 
 #include "lanes/record.hpp"
 #include "os/pages.hpp"
+#include "values/time.hpp"
 
 namespace stile::lanes {
 
@@ -73,12 +77,24 @@ class Scratch {
     Shared& operator=(const Shared&) = delete;
     ~Shared();
 
+    /// Buffers that are needed again within this time are kept, until unused for as long.
+    static constexpr std::chrono::seconds kKeptFor{4};
+
+    /// Before the thread sleeps. If true, it must do so for no longer than kKeptFor.
+    [[nodiscard]] bool keep_or_release(Instant now);
+
    private:
     friend class Scratch;
     friend class Shelf;
 
     std::weak_ptr<Buffer> buffer_;
     std::weak_ptr<Shelf::Store> shelf_;
+    std::shared_ptr<Buffer> kept_buffer_;
+    std::shared_ptr<Shelf::Store> kept_shelf_;
+    Instant used_at_ = Instant::min();
+    // Since keep_or_release().
+    bool used_ = false;
+    bool made_ = false;
   };
 
   /// Two batches' worth, from the start of a cache line.

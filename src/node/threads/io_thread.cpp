@@ -54,6 +54,7 @@ struct Figures {
   Survey survey{};
   WorkLog work_log{};
   Pinning pinning;
+  lanes::Scratch::Shared scratch{};
 };
 thread_local Figures* figures = nullptr;
 
@@ -61,6 +62,14 @@ Duration thread_cpu_time() {
   timespec clock{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
   return std::chrono::seconds(clock.tv_sec) + Duration(clock.tv_nsec);
+}
+
+// A thread that holds a core or memory must wake to give it back.
+int longest_sleep_ms(Instant now) {
+  constexpr std::chrono::milliseconds kBuffersLast = lanes::Scratch::Shared::kKeptFor;
+  const bool keeps_buffers = figures->scratch.keep_or_release(now);
+  if (figures->pinning.excludes_others()) return Pinning::kTrainLasts.count();
+  return keeps_buffers ? kBuffersLast.count() : -1;
 }
 
 }  // namespace
@@ -165,7 +174,6 @@ void IoThread::work() {
   system_id_ = ::gettid();
   pthread_setname_np(pthread_self(), "stile-io");
   if (!cores_.empty()) cores_.confine_this_thread();
-  const lanes::Scratch::Shared scratch;
   Figures own{.pinning{scheduler_.home_count_, *scheduler_.spare_cores_, core_wait_}};
   figures = &own;
   worked_at_ = clock_now();
@@ -420,8 +428,8 @@ void IoThread::wait_for_work() {
 
 void IoThread::poll(bool block) {
   std::array<epoll_event, 64> events;
-  const int sleep_ms = figures->pinning.excludes_others() ? Pinning::kTrainLasts.count() : -1;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), block ? sleep_ms : 0);
+  const int sleep_ms = block ? longest_sleep_ms(std::max(polled_at_, worked_at_)) : 0;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), sleep_ms);
   if (block && count == 0) figures->pinning.note_pause();
   polled_at_ = clock_now();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
