@@ -26,7 +26,8 @@ void Target::observe_link(TargetChannel& channel, std::size_t count, bool ran_dr
   link.scheduler->observe_bytes(count, link.is_meterable, now);
   if (ran_dry && link.is_meterable &&
       link.scheduler->is_trickle(now - channel.bundle_opened_at, channel.round_trip)) {
-    link.scheduler->handle_trickle(metered(*link.scheduler, channel).member, channel.priority, now);
+    link.scheduler->handle_trickle(metered(*link.scheduler, channel).member, channel.priority, now,
+                                   link.sends_to_many);
   }
 }
 

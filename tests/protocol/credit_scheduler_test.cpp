@@ -66,6 +66,7 @@ class ContestedLink : public testing::Test {
   [[nodiscard]] bool is_metering() const { return schedulers[0].is_metering(now); }
 
   Rate link = kGigabit;
+  bool sends_to_many = false;
   Instant now{1h};
   Duration longest_queue{};
   std::array<CreditScheduler, 4> schedulers;
@@ -113,7 +114,7 @@ class ContestedLink : public testing::Test {
       return scheduler.handle_demand(sender.member, *packet.demand, sender.priority, {[](void*) {}},
                                      now);
     }
-    scheduler.handle_trickle(sender.member, sender.priority, now);
+    scheduler.handle_trickle(sender.member, sender.priority, now, sends_to_many);
     sender.meter.handle_credit(scheduler.credit_of(nullptr, now));
   }
 
@@ -126,6 +127,16 @@ TEST_F(ContestedLink, IsLeftToTcpWhileFewShareIt) {
   add_endless(7);
   run(2s);
   EXPECT_FALSE(is_metering());
+}
+
+TEST_F(ContestedLink, IsLeftToTcpInAnAllToAllUnlessPrioritiesDiffer) {
+  sends_to_many = true;
+  add_endless(32);
+  run(2s);
+  EXPECT_FALSE(is_metering());
+  add(kEndless, Priority::urgent);
+  run(1s);
+  EXPECT_TRUE(is_metering());
 }
 
 TEST_F(ContestedLink, StaysFullWithAShortQueueAndEqualShares) {

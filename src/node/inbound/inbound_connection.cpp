@@ -81,7 +81,8 @@ protocol::CreditLink InboundConnection::credit_link() {
   if (!has_a_link_ || !context_.gives_credits) return {};
   return {.scheduler = &context_.credits,
           .waker = {wake_task, static_cast<Task*>(this)},
-          .is_meterable = (link_->features() & lanes::kCredits) != 0};
+          .is_meterable = (link_->features() & lanes::kCredits) != 0,
+          .sends_to_many = context_.trains.load(std::memory_order_relaxed) >= 2};
 }
 
 bool InboundConnection::challenge() {

@@ -14,7 +14,8 @@ struct Waker {
 struct CreditLink {
   CreditScheduler* scheduler = nullptr;  ///< Null within one machine, where there is no link.
   Waker waker{};
-  bool is_meterable = true;  ///< Its sender will keep to its credit.
+  bool is_meterable = true;    ///< Its sender will keep to its credit.
+  bool sends_to_many = false;  ///< This node has trains of its own, as in an all-to-all.
 };
 
 }  // namespace stile::protocol

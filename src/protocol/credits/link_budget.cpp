@@ -61,14 +61,16 @@ void LinkBudget::follow_slack(std::uint64_t delivered_bytes, Duration elapsed, b
   slack_bytes_ = std::max(slack_bytes_ + missed / 2, -static_cast<std::int64_t>(base_bytes() / 2));
 }
 
-void LinkBudget::handle_trickle(std::size_t priority_index, Instant now) {
+// If this node sends to many, its senders most likely do too. A metered train would then lose to
+// their others in their own queues, so only a difference of priority is worth credits.
+void LinkBudget::handle_trickle(std::size_t priority_index, bool sends_to_many, Instant now) {
   if (!is_awake()) {
     if (now < backs_off_until_) return;
     state_ = State::watching;
     is_first_sample_ = true;
     begin_sample(now);
   }
-  ++sample_.trickling;
+  if (!sends_to_many) ++sample_.trickling;
   sample_.priorities |= 1U << priority_index;
 }
 

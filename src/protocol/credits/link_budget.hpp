@@ -50,7 +50,7 @@ class LinkBudget {
   /// been waiting for credit since the last call.
   void advance(Arrived arrived, std::size_t contenders, bool is_short, Instant now);
   /// Once in a sample() for each endpoint, after advance().
-  void handle_trickle(std::size_t priority_index, Instant now);
+  void handle_trickle(std::size_t priority_index, bool sends_to_many, Instant now);
 
   [[nodiscard]] bool is_awake() const { return state_ != State::asleep; }
   [[nodiscard]] bool is_metering() const { return state_ == State::metering; }

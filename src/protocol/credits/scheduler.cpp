@@ -30,11 +30,12 @@ void CreditScheduler::observe_bytes(std::size_t count, bool meterable, Instant n
   if (!meterable) unmetered_bytes_.fetch_add(count, std::memory_order_relaxed);
 }
 
-void CreditScheduler::handle_trickle(Member& member, Priority priority, Instant now) {
+void CreditScheduler::handle_trickle(Member& member, Priority priority, Instant now,
+                                     bool sends_to_many) {
   const std::lock_guard lock(mutex_);
   advance(now);
   if (budget_.is_awake() && member.trickled_in_ == budget_.sample()) return;
-  budget_.handle_trickle(index_of(priority), now);
+  budget_.handle_trickle(index_of(priority), sends_to_many, now);
   member.trickled_in_ = budget_.sample();
   if (budget_.is_awake()) awake_until_ = now + LinkBudget::kMemory;
 }

@@ -65,7 +65,8 @@ class CreditScheduler {
   }
   [[nodiscard]] std::size_t piece_bytes() const { return tuning_.piece_bytes; }
 
-  void handle_trickle(Member& member, Priority priority, Instant now);
+  /// `sends_to_many` is as in CreditLink.
+  void handle_trickle(Member& member, Priority priority, Instant now, bool sends_to_many = false);
   /// `demand.sent` have arrived, or begun to. Until its next call, or its end, the member's
   /// `waker` is called whenever it has news.
   void handle_demand(Member& member, const wire::Demand& demand, Priority priority, Waker waker,
