@@ -86,6 +86,14 @@ extern "C" std::size_t stand_in_ranges_issued(int device) {
   return usage(device).ranges_issued;
 }
 
+extern "C" std::size_t stand_in_pointer_queries(int device) {
+  return usage(device).pointer_queries;
+}
+
+extern "C" Address stand_in_map_in_pieces(int device, const char* layout, std::size_t piece_bytes) {
+  return map_in_pieces(device, layout, piece_bytes);
+}
+
 extern "C" Address stand_in_map(std::byte* contents, std::size_t size) {
   return map_over(0, contents, size);
 }

@@ -47,8 +47,13 @@ void free_what_is_safe() {
 
 }  // namespace
 
+// A pool may have thousands of mappings, and a call use one page. Whatever is used is checked then,
+// so the whole is looked at only to say what is wrong with it.
 Memory Memory::located() const {
-  const auto found = device_of(bytes);
+  const std::size_t one = std::min<std::size_t>(bytes.size(), 1);
+  auto found = device_of(bytes.first(one));
+  if (found && *found && device_of(bytes.last(one)).value_or(std::nullopt) != *found)
+    found = device_of(bytes);
   if (!found) throw Failure(found.error());
   const std::optional<int> ordinal = *found;
   if (!ordinal) return *this;
