@@ -2,9 +2,9 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <bit>
 #include <thread>
-#include <utility>
 
 namespace stile::test::stand_in {
 
@@ -18,29 +18,31 @@ std::byte* Mapping::bytes_at(Address address) {
 namespace {
 
 std::mutex starting;
-Machine* the_machine = nullptr;
+std::atomic<Machine*> the_machine{nullptr};
 
 }  // namespace
 
 Machine& Machine::get() {
+  if (Machine* const running = the_machine) return *running;
   const std::lock_guard lock(starting);
   if (the_machine == nullptr) {
-    the_machine = new Machine;
-    the_machine->worker = std::thread(&Machine::work, the_machine);
+    auto* const made = new Machine;
+    made->worker = std::thread(&Machine::work, made);
+    the_machine = made;
   }
   return *the_machine;
 }
 
 void shut_down() {
-  const std::lock_guard lock(starting);
-  const std::unique_ptr<Machine> machine(std::exchange(the_machine, nullptr));
+  const std::unique_ptr<Machine> machine(the_machine);
   if (!machine) return;
   {
-    const std::lock_guard its_lock(machine->mutex);
+    const std::lock_guard lock(machine->mutex);
     machine->is_stopping = true;
   }
   machine->changed.notify_all();
   machine->worker.join();
+  the_machine = nullptr;
   ThisThread::get() = {};
 }
 
