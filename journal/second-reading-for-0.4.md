@@ -44,7 +44,7 @@ Another independent model read the later changes, and ran nothing. No limit, see
 | The new tests of priority ask for three urgent blocks to one, not five, and for no order under a sanitizer | Not known. They try for a minute, and none requires that they fail without credits |
 | Held work may fail 2 s after its hold, not its release | No. That is the new promise. Its lateness is bounded only while a sibling asks, and not in `crush` |
 | A NIXL read may fail before its deadline | No. Two rules with forgeries judge it, though a history need have no such read |
-| The four tests of a hang-up went with their rule | No, the issue is listed. But the standstill for which [the rule was undone](a-hang-up-ends-the-lease.md#why-it-was-undone) had [another cause](bugs/work-waits-for-dead-fabric-lanes.md) too |
+| The four tests of a hang-up went with their rule | No, the issue is listed. But the standstill for which [the rule was undone](a-hang-up-ends-the-lease.md#undone-and-restored) had [another cause](bugs/work-waits-for-dead-fabric-lanes.md) too |
 | The planted bug `streams-outlive-their-lane` is gone | No. It was new, and `FailOverWithNothingStagedAndOneVerdictForTheLane` requires that the streams close |
 
 The Mooncake tests keep their moments and verdicts. Two no longer show that their scene came about: that a name was forgotten, and that no thread could start.

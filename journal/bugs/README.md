@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 91 fixed in part and 688 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 92 fixed in part and 687 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -30,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Admission starved first contacts with a block, and left slow links idle](admission-starves-cold-trains.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [A sender whose clock stood still wrote into a later buffer](mooncake-stopped-clock-takes-later-registration.md)
 - [A queue that others keep holds work for healthy and dead peers](foreign-queue-holds-work.md)
@@ -127,7 +128,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 ## Fixed
 
 - [An empty get's reply makes a rejected batch `cancelled`](empty-reply-makes-a-rejection-cancelled.md)
-- [Admission starved first contacts with a block, and left slow links idle](admission-starves-cold-trains.md)
 - [A same-host peer's stuck page hung a get, its reset and its close](peers-stuck-page-hangs-a-get.md)
 - [An engine with another cluster key took the HTTP name of one that lived](http-name-taken-from-a-live-engine.md)
 - [After a partition healed, a cluster of first contacts never recovered](x13-healed-split-never-recovers.md)
