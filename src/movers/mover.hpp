@@ -29,6 +29,21 @@ struct EndedPull {
   bool ok = false;  ///< If not, any part of it may have been written.
 };
 
+/// A mover that copies by way of a private buffer can fill one before a pull's turn has come.
+class EarlyReader {
+ public:
+  /// Their destinations lie back to back from `buffer` on. It goes by Owner::wait_for_peer(), so
+  /// the buffer must be the stack's. M3 holds of what it has read, if it gives true.
+  [[nodiscard]] virtual bool read_early(std::span<const Read> reads, std::byte* buffer) = 0;
+  /// As Mover::start(), for a pull whose bytes it has read so. They stay valid until that has
+  /// ended.
+  virtual void start_with(Bytes bytes, PullId id, std::span<const Read> reads,
+                          Duration expires) = 0;
+
+ protected:
+  ~EarlyReader() = default;
+};
+
 class Mover {
  public:
   enum class Stage : std::uint8_t {
@@ -40,6 +55,8 @@ class Mover {
   };
 
   virtual ~Mover() = default;
+
+  [[nodiscard]] virtual EarlyReader* early_reader() { return nullptr; }
 
   [[nodiscard]] virtual Stage stage() const = 0;
 
@@ -58,6 +75,10 @@ class Mover {
   virtual void start(PullId id, std::span<const Read> reads, Duration expires) = 0;
   /// Gives how many pulls have ended, in any order. A mover that copies by itself does so here.
   [[nodiscard]] virtual std::size_t poll(std::span<EndedPull> ended) = 0;
+
+  /// For a mover whose lender makes the copies, from any thread: it is still at a source, though
+  /// one end has closed, so that source must not be freed. It then closes, and wakes its owner.
+  [[nodiscard]] virtual bool is_reading_in_vain() const { return false; }
 
   /// It goes on to `closed` with no other call. poll() need not tell of the pulls that this ends.
   virtual void close() noexcept = 0;

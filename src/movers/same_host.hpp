@@ -5,6 +5,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/un.h>
 
 #include <atomic>
 #include <cstdint>
@@ -15,8 +16,11 @@
 
 namespace stile::movers {
 
+/// An abstract socket's, which only that connection's two ends can work out.
+[[nodiscard]] sockaddr_un socket_name(const Binding& binding, Role owner);
+
 /// If either end cannot read the other, the dialler stays `joining`, and so keeps to bytes.
-class SameHostMover final : public Mover {
+class SameHostMover final : public Mover, private EarlyReader {
  public:
   /// The dialler's has its first message at once.
   SameHostMover(Role role, const Binding& binding, Owner& owner);
@@ -24,6 +28,7 @@ class SameHostMover final : public Mover {
   SameHostMover& operator=(const SameHostMover&) = delete;
   ~SameHostMover() override;
 
+  [[nodiscard]] EarlyReader* early_reader() override { return this; }
   [[nodiscard]] Stage stage() const override;
   [[nodiscard]] Bytes take_message() override;
   [[nodiscard]] Status handle_message(Bytes message) override;
@@ -32,6 +37,9 @@ class SameHostMover final : public Mover {
   void start(PullId id, std::span<const Read> reads, Duration expires) override;
   [[nodiscard]] std::size_t poll(std::span<EndedPull> ended) override;
   void close() noexcept override;
+
+  /// Once it is open.
+  [[nodiscard]] pid_t peer() const { return peer_; }
 
  private:
   /// All zeros says that its sender has no more use for the receiver's socket.
@@ -43,9 +51,13 @@ class SameHostMover final : public Mover {
     PullId id{};
     std::span<const Read> reads;
     Duration expires{};
+    Bytes early{};  ///< All its bytes, if they have been read already.
   };
   class Batch;
 
+  [[nodiscard]] bool read_early(std::span<const Read> reads, std::byte* buffer) override;
+  void start_with(Bytes bytes, PullId id, std::span<const Read> reads, Duration expires) override;
+  [[nodiscard]] bool run(const Job& job);
   void offer();
   void drop_socket();
   [[nodiscard]] bool meet(const Guard& peers);

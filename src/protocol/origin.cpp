@@ -34,7 +34,7 @@ void Origin::issue(const Request& request) {
   if (request.release && !failure_) fence_timer_.note(queue_.tail());
   make_room_for_completion(request.tagged);
   const Sequence first = queue_.tail();
-  queue_.push(request);
+  request.is_list() && !keeps_whole(request) ? queue_.push_apart(request) : queue_.push(request);
   if (!failure_) note_owner(Incarnation{request.at.owner}, first);
   if (!failure_ && wire::is_call(request.opcode)) note_call(first);
   completions_owed_ += request.tagged ? 1 : 0;
@@ -372,8 +372,10 @@ Sequence Origin::in_use() const {
   Sequence oldest = Sequence::none;
   for (const auto& each : paths_.channels()) {
     oldest = std::min(oldest, each->in_use.oldest());
-    if (each->references && !each->references->is_stuck)
-      oldest = std::min(oldest, each->references->in_use());
+    if (!each->references || each->references->is_stuck) continue;
+    oldest = std::min(oldest, each->references->in_use());
+    if (each->references->lent.has_any_from(queue_.head()) && each->lender->is_reading_in_vain())
+      oldest = queue_.head();
   }
   return oldest;
 }

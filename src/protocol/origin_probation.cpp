@@ -18,7 +18,9 @@ void Origin::choose_bench(Instant now) {
 
 // Some that have left, and whose turn has come. An early one would only be parked.
 Range Origin::puts_to_copy(std::size_t most_bytes) const {
-  constexpr std::size_t kMostPuts = 256;
+  constexpr std::size_t kMostPuts =
+      (wire::kMaxBodyBytes - sizeof(wire::Bundle)) /
+      (sizeof(wire::Descriptor) + wire::kMaxListedPages * sizeof(std::uint64_t));
   const Sequence last = std::min({unsent_, rejected_, queue_.floor() + kMostPuts});
   const auto will_do = [&](Sequence at) {
     return queue_[at].is_bulk() && queue_[at].barrier <= queue_.floor() &&
@@ -43,7 +45,7 @@ bool Origin::compose_trial(OriginChannel& channel, Instant now) {
   Range puts = puts_to_copy(probation().trial_bytes(channel));
   if (puts.empty() || !find_source(channel, puts.begin)) return false;
   STILE_RARE("probation: a lane is tried with copies");
-  channel.output.begin_bundle(/*retransmit=*/true, /*lend=*/false);
+  channel.output.begin_bundle(/*retransmit=*/true);
   ByteQueue& frames = channel.output.frames();
   wire::append_frame(frames, wire::FrameType::bundle,
                      wire::Bundle{puts.begin, queue_.floor(), lease_.grant(now)});

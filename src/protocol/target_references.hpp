@@ -19,11 +19,6 @@ namespace stile::protocol {
 /// They leave in the order of their barriers, since a retransmission may come behind what needs it.
 class WaitingPuts {
  public:
-  struct Put {
-    wire::Arrival arrival;
-    Reference source;
-  };
-
   explicit WaitingPuts(HeldOperations& account) : account_(account) {}
   WaitingPuts(const WaitingPuts&) = delete;
   WaitingPuts& operator=(const WaitingPuts&) = delete;
@@ -33,14 +28,17 @@ class WaitingPuts {
   /// come must go on without any, so one run that `is_due` may wait free of charge.
   [[nodiscard]] bool push(std::span<const wire::Arrival> puts, bool is_due);
   /// The first of those with the lowest barrier, or null.
-  [[nodiscard]] const Put* next() const;
+  [[nodiscard]] const wire::Arrival* next() const;
+  /// That one, and those that follow it in its bundle with the same barrier.
+  [[nodiscard]] std::span<const wire::Arrival> next_run() const;
   void pop() noexcept;
   /// That they refer to.
   [[nodiscard]] std::uint64_t payload_bytes() const { return payload_bytes_; }
 
  private:
   struct Run {
-    std::vector<Put> puts;
+    std::vector<wire::Arrival> puts;
+    std::vector<std::byte> operands;  ///< Their offsets and sources, which they point into.
     std::size_t taken = 0;
     std::size_t charged_bytes = 0;
   };
@@ -59,9 +57,6 @@ class Loans {
   [[nodiscard]] bool is_full() const { return loans_.size() >= kMost; }
   void add(Sequence get, RegionPin pin);
   void release_below(Sequence confirmed) noexcept;
-  /// Beyond the last get that has a loan of it, or zero.
-  [[nodiscard]] Sequence end_of(const RegionView& region) const;
-  [[nodiscard]] bool has_any_below(Sequence end) const;
 
  private:
   static constexpr std::size_t kMost = 1024;
@@ -86,8 +81,6 @@ class TargetReferences {
 
   /// A duplicate waits for this put, which is being pulled. True if that is news.
   [[nodiscard]] bool contest(Sequence put);
-  /// True if anything here pins it. That has until `by` to end.
-  [[nodiscard]] bool recall(const RegionView& region, Instant by);
   /// When the channel is to be closed, unless something ends first.
   [[nodiscard]] Instant due(Duration round_trip) const;
 
@@ -97,12 +90,8 @@ class TargetReferences {
   bool is_stuck = false;  ///< Its mover cannot close, and nothing waits for that any longer.
 
  private:
-  [[nodiscard]] bool owes_recalled() const;
-
   std::uint64_t settled_bytes_ = 0;
   Sequence contested_ = Sequence::none;
-  Sequence recalled_end_{};
-  Instant recalled_by_ = kNever;
 };
 
 }  // namespace stile::protocol

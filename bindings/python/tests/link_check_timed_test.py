@@ -65,7 +65,8 @@ def ping(isolated: bool, tmp_path: Path) -> Iterator[list[str]]:
 def run(command: list[str]) -> tuple[int, list[str], str]:
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     print(done.stdout, done.stderr)
-    return done.returncode, re.findall(r"(?m)^lane \d +\S+ +fabric +(\w+)", done.stdout), done.stdout
+    verdicts = re.findall(r"(?m)^lane \d +\S+ +fabric +(\w+)", done.stdout)
+    return done.returncode, verdicts, done.stdout
 
 
 def test_sound_links_pass_and_their_own_rate_is_measured(ping: list[str]) -> None:
@@ -76,6 +77,12 @@ def test_sound_links_pass_and_their_own_rate_is_measured(ping: list[str]) -> Non
     # Both ends are on one kernel, where the same-host mover would be many times as fast.
     assert [float(rate) < 65 for rate in re.findall(r"([\d.]+) MB/s", text)] == [True] * 6
     assert run([*ping, "--min-rate", "400"])[:2] == (1, ["faulty"] * 3)
+
+
+def test_it_ends_on_links_that_are_faster_than_its_window() -> None:
+    with stile.Node(stile.Config(lanes=[stile.Lane("127.0.0.1:0")])) as peer:
+        text = run([COMMAND, "ping", "--bandwidth", peer.address.lanes[0]])[2]
+    assert re.search(r"out [\d.]+ MB/s.* in [\d.]+ MB/s", text)
 
 
 @pytest.mark.parametrize("fault", FAULTS)

@@ -13,6 +13,7 @@
 #include "lanes/link.hpp"
 #include "lanes/scratch.hpp"
 #include "node/context.hpp"
+#include "node/movers/read_ahead.hpp"
 #include "node/regions/mover_pins.hpp"
 #include "protocol/pulls.hpp"
 
@@ -50,6 +51,10 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   /// Without the lock: joins, starts the pulls that are listed, and collects those that have ended.
   /// Gives how many bytes they brought. False from is_sound() after this ends the connection.
   std::size_t work();
+  /// After that, at a target, for the puts that are next. It may forget what it had of others.
+  [[nodiscard]] bool would_read_ahead(ReadAhead::Run puts);
+  /// If it would, and they cannot be pulled yet. Gives how many bytes it has read.
+  std::size_t read_ahead(ReadAhead::Run puts) { return ahead_.read(*mover_->early_reader(), puts); }
   [[nodiscard]] bool is_sound() const { return !is_over_; }
   /// Ahead of each run. True if the last never came back from the peer's memory, and has been left
   /// behind there (runner.hpp). That ends the connection.
@@ -67,11 +72,17 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   [[nodiscard]] Stage close() noexcept;
   /// For a dialler whose connection has ended while work waited.
   void back_off(Instant now) const noexcept;
-  void trim() { scratch_.trim(); }
+  void trim() {
+    scratch_.trim();
+    ahead_.trim();
+  }
 
   [[nodiscard]] std::optional<Reference> lend(const Place& source) override;
   [[nodiscard]] bool will_pull(const Place& destination) override;
   [[nodiscard]] bool is_open() const override { return has_opened_; }
+  [[nodiscard]] bool is_reading_in_vain() const override {
+    return has_lent_.load(std::memory_order_acquire) && mover_->is_reading_in_vain();
+  }
   [[nodiscard]] Bytes take_message() override;
   [[nodiscard]] bool handle_message(Bytes message) override;
   [[nodiscard]] protocol::RegionPin keep(protocol::RegionPin pin) override;
@@ -113,7 +124,8 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   bool is_waiting_for_peer_ = false;
   bool is_taken_ = false;  // The outbox.
   std::atomic<bool> awaits_thread_{false};
-  Instant joins_at_{};  // When it began to, or else the soonest that it may.
+  std::atomic<bool> has_lent_{false};  // `mover_` then stays as it is.
+  Instant joins_at_{};                 // When it began to, or else the soonest that it may.
   std::string_view failure_;
   std::shared_ptr<movers::Mover> mover_;
   std::shared_ptr<MoverPins> pins_;  // A listener's, which is the target's.
@@ -124,6 +136,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   std::size_t started_ = 0;
   std::vector<Ended> ended_;
   lanes::Scratch scratch_;
+  ReadAhead ahead_;
 };
 
 }  // namespace stile::node

@@ -26,9 +26,6 @@ stile::Node start_node(const Options& options) {
   config.io_threads = options.io_threads();
   config.streams = options.streams();
   config.queue_depth = options.queue_depth();
-  // One node that lives through the run and one that is killed, with one queue of each depth.
-  if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
-  if (options.node == 1) config.zero_copy = stile::ZeroCopy::automatic;
   auto node = stile::Node::start(config);
   if (!node) give_up(node.error().message());
   introduce(*node, options.neighbour ? kNeighbour : options.node);
@@ -121,7 +118,7 @@ void run(const Options& options) {
   }
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
-  servers.emplace_back(run_arena, std::ref(client));
+  if (!options.direct) servers.emplace_back(run_arena, std::ref(client));
   servers.emplace_back(run_stirrer, std::ref(client));
   if (options.congested) {
     servers.emplace_back(run_convoys, std::ref(client));
@@ -129,7 +126,7 @@ void run(const Options& options) {
     servers.emplace_back(run_width_watch, std::ref(client));
   } else if (options.crowd > 0) {
     if (options.node != kSaturatedNode) servers.emplace_back(run_crowd_target, std::ref(client));
-  } else {
+  } else if (!options.direct) {
     origins.emplace_back(run_inquirer, std::ref(client));
     if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
   }
