@@ -64,9 +64,8 @@ bool Origin::is_refused() const {
   int balance = 0;
   for (const Path& lane : paths_.lanes()) {
     if (lane.gone) continue;
-    const bool is_reached =
-        lane.is_up() || (lane.current != nullptr && lane.current->has_connected());
-    balance += lane.redials.have_failed() && !is_reached ? 1 : -1;
+    if (lane.current != nullptr && lane.current->has_connected()) return false;
+    balance += lane.redials.have_failed() ? 1 : -1;
   }
   return balance > 0;
 }

@@ -146,8 +146,8 @@ TEST_F(ContestedLink, GivesAShortTrainMostOfItself) {
 // The scene of `stile-bench scenario mix`, with its targets.
 TEST_F(ContestedLink, LetsShortWorkPassThirtyTwoSendersOfLongTrains) {
   constexpr std::uint64_t kTrain = 8 * kBlock;
-  std::vector<Sender*> bulk;
-  for (int count = 0; count < 32; ++count) bulk.push_back(&add(kTrain));
+  std::array<Sender*, 32> bulk{};
+  for (Sender*& sender : bulk) sender = &add(kTrain);
   std::list<std::pair<const Sender*, Instant>> waiting;
   double used = 0;
   for (Duration at{}; at < 12s; at += 1ms) {

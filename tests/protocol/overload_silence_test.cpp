@@ -97,6 +97,19 @@ TEST_F(ASilentPeerOfAnOverloadedNode, IsNotFailedForMessagesThatAJamLoses) {
   expect_success();
 }
 
+TEST_F(ASilentPeerOfAnOverloadedNode, NorIfAllItsOtherLanesRefuse) {
+  jam();
+  begin_message();
+  for (const Instant until = now + 5s; now < until && !rig.from.origin.failure();) {
+    for (std::size_t at = 0; at < rig.from.ends.size(); ++at) {
+      OriginEnd& end = rig.from.ends[at];
+      if (!end.is_closed() && end.lane != 0) rig.from.kill(end);
+    }
+    wait(5ms, {kCard});
+  }
+  EXPECT_FALSE(rig.from.origin.failure());
+}
+
 TEST_F(ASilentPeerOfAnOverloadedNode, NorForDials) {
   jam();
   begin_contact();
