@@ -322,6 +322,7 @@ class OriginNode::Outbound final : public Task {
   }
 
   void end_read(std::size_t count, Instant returned_at) {
+    channel_.takes_lists = takes_lists(world_.scenario, raw(far_end_.process));
     if (count > 0) trace("has read {}", count);
     // The handshake's last message comes just before the welcome.
     if (count > 0 && !std::exchange(met_, true) && !channel_.is_closed()) node_.learn_lanes();
@@ -451,9 +452,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_, in_throng_ ? &machine.heard : nullptr),
       timer_(std::make_unique<Timer>(*this)) {
-  // It changes how lanes share a block. Seals themselves are below the protocol.
-  using Lending = protocol::Origin::Lending;
-  origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
+  std::ignore = world.random.below(3);  // The seeds that tests name were found with this draw.
   origin_.set_ration(world.scenario.ration);
   if (world.scenario.soft) origin_.make_soft();
   if (in_throng_) machine.descriptors.enrol(*this);
@@ -463,7 +462,7 @@ OriginNode::~OriginNode() = default;
 
 // What throws is issued again, and then fails, as it does in the node.
 void OriginNode::issue(const protocol::Request& request) {
-  const protocol::Request issued = ledger.issue(request);
+  const protocol::Request issued = ledger.issue(request, origin_.keeps_whole(request));
   if (!attempt([&] { origin_.issue(issued); })) origin_.issue(issued);
 }
 
@@ -606,8 +605,10 @@ void OriginNode::handle_timeout() {
   const Instant moved_at =
       std::max({progress_at_, ledger.moved_at(), ledger.withheld_until(), stalled_until_});
   deadline_checker_.waiting_for_the_link(moved_at);
-  // To wait in line for a link is no fault of a lane's. The check above bounds that.
-  if (world_.scenario.links && origin_.awaits_bulk_credit()) awaited_credit_at_ = world_.now();
+  // To wait in line for a link is no fault of a lane's, for as long as a fair turn may take.
+  if (world_.scenario.links && origin_.awaits_bulk_credit()) {
+    awaited_credit_at_ = std::min(world_.now(), deadline_checker_.turn_due_by(moved_at));
+  }
   deadline_checker_.standing_still(std::max(moved_at, awaited_credit_at_));
   // Only there is a link's queue made to be so deep that TCP's word counts.
   if (world_.scenario.weather == Weather::creep) {
@@ -659,7 +660,7 @@ void OriginNode::follow_up() {
   follow_hold();
   if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));
-  const std::uint64_t calls = ledger.calls() - origin_.retired();
+  const std::uint64_t calls = ledger.entries() - origin_.retired();
   world_.require(origin_.failure() ||
                      origin_.unsent_pieces() <= calls + world_.scenario.tuning.cut_ahead_pieces,
                  Checker::isolation, "{} calls are kept as {} unsent pieces", calls,

@@ -14,7 +14,9 @@
 #include "doctor.hpp"
 #include "etcd_settings.hpp"
 #include "ping.hpp"
+#include "qualify.hpp"
 #include "show.hpp"
+#include "slow_transfers.hpp"
 #include "status.hpp"
 #include "stile/config.hpp"
 #include "stile/control.hpp"
@@ -44,8 +46,13 @@ struct Flags {
   std::uint64_t interval_us = 1'000'000;
   std::optional<std::uint64_t> frames;
   std::string peer;
-  unsigned pings = 10;
+  PingFlags ping;
+  TransfersFlags transfers;
+  std::string lane_action;
+  unsigned lane = 0;
+  std::uint64_t drain_us = 30'000'000;
   ClusterSize cluster;
+  QualifyFlags qualify;
 };
 
 constexpr const char* kKeyFileHelp = "The cluster key; by default $STILE_KEY_FILE";
@@ -158,9 +165,46 @@ void add_ping_flags(CLI::App& command, Flags& flags) {
   command.add_option("-c,--config", flags.agent.config_file, "Use this node's key and cards")
       ->type_name("FILE");
   command.add_option("--key-file", flags.agent.key_file, kKeyFileHelp)->type_name("FILE");
-  command.add_option("-n,--count", flags.pings, "Round trips on each lane")
+  command.add_option("-n,--count", flags.ping.count, "Round trips on each lane")
       ->capture_default_str()
       ->check(CLI::Range(1, 1'000'000).description(""));
+  CLI::Option* bandwidth =
+      command.add_flag("--bandwidth", flags.ping.bandwidth,
+                       "Load each lane for three seconds, and check its rate, loss and MTU");
+  command
+      .add_option("--min-rate", flags.ping.least_megabytes_per_second,
+                  "What each fabric lane must carry, each way")
+      ->type_name("MB/s")
+      ->needs(bandwidth)
+      ->check(CLI::Range(0.001, 1e6).description(""));
+}
+
+/// Gives the commands, each of which needs a control socket.
+std::vector<CLI::App*> add_operator_commands(CLI::App& app, Flags& flags) {
+  CLI::App* transfers =
+      app.add_subcommand("transfers", "Show where the time of a node's running transfers goes");
+  transfers->add_flag("--slowest", flags.transfers.slowest, "Those of the last five minutes too");
+  transfers->add_option("-n,--count", flags.transfers.count, "The most to show")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 64).description(""));
+  transfers->add_flag("--json", flags.json, "Print JSON");
+
+  CLI::App* lane = app.add_subcommand("lane", "Take a running node's lane out of use, or back");
+  lane->add_option("action", flags.lane_action)
+      ->required()
+      ->check(CLI::IsMember({"disable", "enable"}));
+  lane->add_option("lane", flags.lane, "Its number, as in stile status")
+      ->required()
+      ->check(CLI::Range(0, static_cast<int>(kMaxLanes) - 1).description(""));
+
+  CLI::App* drain = app.add_subcommand(
+      "drain", "Stop new work to and from a running node, for good, and wait for the rest");
+  drain->add_option("--for", flags.drain_us, "How long to wait")
+      ->type_name("TIME")
+      ->default_str("30s")
+      ->transform(as_microseconds())
+      ->check(CLI::Range(std::uint64_t{0}, std::uint64_t{86'400'000'000}).description(""));
+  return {transfers, lane, drain};
 }
 
 void add_doctor_flags(CLI::App& command, Flags& flags) {
@@ -174,6 +218,23 @@ void add_doctor_flags(CLI::App& command, Flags& flags) {
   command.add_option("--ranks", flags.cluster.ranks, "How many nodes each host runs")
       ->capture_default_str()
       ->check(CLI::Range(1, 1024).description(""));
+}
+
+void add_qualify_flags(CLI::App& command, Flags& flags) {
+  QualifyFlags& own = flags.qualify;
+  command.add_option("peer", own.peer, "The HOST:PORT that --serve printed; by default, itself");
+  command.add_option("-c,--config", flags.agent.config_file, "Use this node's key and cards")
+      ->type_name("FILE");
+  command.add_option("--key-file", flags.agent.key_file, kKeyFileHelp)->type_name("FILE");
+  command.add_flag("--serve", own.serve, "Be the other end, until interrupted")->excludes("peer");
+  command.add_option("--gpu", own.gpu, "Use the memory of this CUDA device")
+      ->check(CLI::Range(0, 254).description(""));
+  command.add_option("--block-kib", own.block_kib, "Of each of eight blocks; the server's counts")
+      ->capture_default_str()
+      ->check(CLI::Range(64, 32 << 10).description(""));
+  command.add_option("--seconds", own.seconds, "For each trial")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 3600.0).description(""));
 }
 
 void add_fault_flags(CLI::App& command, FaultFlags& flags) {
@@ -197,8 +258,9 @@ void make_numbers_decimal(CLI::App& command) {
     while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
     return text;
   };
-  for (const char* flag : {"--for", "--after-bytes", "--interval", "--count", "--io-threads",
-                           "--busy-poll-us", "--hosts", "--ranks"}) {
+  for (const char* flag :
+       {"--for", "--after-bytes", "--interval", "--count", "--io-threads", "--busy-poll-us",
+        "--hosts", "--ranks", "lane", "--gpu", "--block-kib"}) {
     if (CLI::Option* option = command.get_option_no_throw(flag)) {
       option->transform(without_leading_zeros);
     }
@@ -228,10 +290,15 @@ void add_commands(CLI::App& app, Flags& flags) {
   add_doctor_flags(
       *app.add_subcommand("doctor", "Check this machine, and say what mends each fault"), flags);
 
+  add_qualify_flags(*app.add_subcommand("qualify", "Test and time direct RDMA on real cards"),
+                    flags);
+
   CLI::App* fault = app.add_subcommand("fault", "Stall, drop or kill a running node's lanes");
   add_fault_flags(*fault, flags.fault);
 
-  for (CLI::App* command : {status, top, fault}) {
+  std::vector<CLI::App*> controlling = add_operator_commands(app, flags);
+  controlling.insert(controlling.end(), {status, top, fault});
+  for (CLI::App* command : controlling) {
     command->add_option("-s,--control-socket", flags.control_socket, "The node's control socket")
         ->type_name("FILE")
         ->capture_default_str();
@@ -301,9 +368,14 @@ Status run(std::string_view command, const Flags& flags) {
             : Config::from_environment();
     return config.and_then([&](const Config& node) { return run_doctor(node, flags.cluster); });
   }
+  if (command == "qualify") {
+    return settle(flags.agent).and_then([&](const AgentSettings& settings) {
+      return run_qualify(settings.node, flags.qualify);
+    });
+  }
   if (command == "ping") {
     return settle(flags.agent).and_then([&](const AgentSettings& settings) {
-      return run_ping(settings.node, flags.peer, flags.pings);
+      return run_ping(settings.node, flags.peer, flags.ping);
     });
   }
   const std::filesystem::path socket = find_control_socket(flags.control_socket);
@@ -314,6 +386,9 @@ Status run(std::string_view command, const Flags& flags) {
                             flags.control_socket));
   }
   const ControlClient node(socket);
+  if (command == "transfers") return print_transfers(node, flags.transfers, flags.json);
+  if (command == "lane") return node.set_lane_enabled(flags.lane, flags.lane_action == "enable");
+  if (command == "drain") return node.drain(std::chrono::microseconds(flags.drain_us));
   if (command == "top")
     return run_top(node, {std::chrono::microseconds(flags.interval_us), flags.frames});
   return command == "status" ? print_status(node, flags.json) : run_fault(node, flags.fault);

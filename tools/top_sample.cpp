@@ -4,6 +4,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace stile::tools {
 namespace {
@@ -73,8 +74,9 @@ Result<Sample> parse_sample(std::string_view status) {
     sample.notifications = json.at("notifications");
     sample.started_at_ns = json.at("started_at_ns");
     const auto read = [&](const char* key, auto& numbers, const auto& fields) {
+      // An older node lacks some.
       for (const auto& [field, member] : fields)
-        numbers.*member = json.at(key).at(std::string(field));
+        numbers.*member = json.at(key).value(std::string(field), numbers.*member);
     };
     read("counters", sample.counters, kCounterFields);
     read("transfers", sample.transfers, kTransferFields);
@@ -85,8 +87,12 @@ Result<Sample> parse_sample(std::string_view status) {
       sample.lanes.push_back({lane.at("sent_bytes"), lane.at("received_bytes")});
     }
     for (const Json& port : json.at("ports")) sample.ports.push_back(parse_port(port));
-    for (const Json& peer : json.at("endpoints")) sample.peers.push_back(parse_peer(peer, false));
-    for (const Json& peer : json.at("origins")) sample.peers.push_back(parse_peer(peer, true));
+    const auto departed = json.value("departed_endpoints", std::set<std::uint64_t>());
+    for (const Json& peer : json.at("endpoints"))
+      sample.peers.emplace_back(parse_peer(peer, false)).departed =
+          departed.contains(peer.at("id"));
+    for (const Json& peer : json.at("origins"))
+      sample.peers.emplace_back(parse_peer(peer, true)).departed = peer.at("connections") == 0;
   } catch (const Json::exception& error) {
     return fail(Errc::system,
                 fmt::format("the node runs another version of Stile ({})", error.what()));

@@ -82,8 +82,6 @@ Workload workload_from(const Arguments& arguments) {
           "--release needs --via stile, and puts to release");
   require(!workload.release || (workload.fence && !workload.blocking_flush),
           "--release excludes --no-fence and --blocking-flush");
-  require(workload.settings.zero_copy == Config().zero_copy || arguments.via == "stile",
-          "--zero-copy needs --via stile");
   require(!workload.settings.encrypt || arguments.via == "stile" || arguments.via == "provider",
           "--encrypt needs --via stile or --via provider");
   require(!workload.fabric.rdma || arguments.via == "stile" || arguments.via == "inbox",
@@ -93,10 +91,8 @@ Workload workload_from(const Arguments& arguments) {
               workload.threads <= (workload.op == Op::handoff ? kMostRails : 1),
           "UCX and libfabric take up to 16 threads for handoffs, and one otherwise");
   require(!workload.cold || workload.depth == 1, "--cold compares single operations, at --depth 1");
-  const bool stages =
-      arguments.via == "stile" || arguments.via == "inbox" || arguments.via == "sockets";
-  require(!workload.on_device || (stages && workload.op == Op::handoff),
-          "--memory cuda needs --op handoff, and --via stile, inbox or sockets");
+  require(!workload.on_device || (!peer && workload.op == Op::handoff),
+          "--memory cuda needs --op handoff, and --via stile, transfers, inbox or sockets");
   settle_pages(workload, arguments.via);
   return workload;
 }

@@ -8,6 +8,7 @@
 
 #include "handoff/event_waits.hpp"
 #include "handoff/feeder.hpp"
+#include "node/drain/leaving.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
@@ -24,7 +25,7 @@ struct Extras {
 /// One lock covers every feeder and job. A caller issues the start of its own transfer, and the
 /// thread does the rest as completions come. But whoever waits for a transfer takes the
 /// completions in its place, which saves a wake-up.
-class Dispatcher {
+class Dispatcher final : public node::Worker {
  public:
   Dispatcher(Node& node, Doorbell* doorbell)
       : node_(node),
@@ -44,6 +45,11 @@ class Dispatcher {
   void let_go(std::uint64_t process);
   void close();
 
+  // dispatcher_report.cpp.
+  [[nodiscard]] TransferStats stats(const Job& job);
+  [[nodiscard]] bool may_have_work_for(std::uint64_t process) override;
+  void list_running(std::vector<TransferStats>& into) override;
+
  private:
   /// By process, which is 0 for typed addresses. Each process has an endpoint of its own, so that a
   /// stale handle fails nobody else. And by whether it is a second one, for urgent pulls.
@@ -51,6 +57,7 @@ class Dispatcher {
 
   [[nodiscard]] static std::uint64_t first_writer(const Node& node);
   [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
+  [[nodiscard]] static std::weak_ptr<const node::Leaving> leaving_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
@@ -60,6 +67,7 @@ class Dispatcher {
 
   Node& node_;
   const std::shared_ptr<node::Tally> tally_ = node::Tally::of(node_);
+  const std::weak_ptr<const node::Leaving> leaving_ = leaving_of(node_);
   Doorbell doorbell_;
   Doorbell drivers_doorbell_;
   const CompletionQueue completions_;  // They ring one of those two.

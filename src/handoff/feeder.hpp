@@ -54,6 +54,11 @@ class Feeder {
   /// It is one writer, since its own pushes are kept apart by its resets.
   [[nodiscard]] std::unique_ptr<Ticketing> tickets_for(const Job& job);
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
+  [[nodiscard]] bool has_work_for(std::uint64_t process) const {
+    return process == process_ && (has_transfers() || expected_ > 0);
+  }
+  /// The oldest first.
+  [[nodiscard]] const JobList<MemberHook>& transfers() const { return jobs_; }
   /// The same process is at that address now. peer() stays as it is.
   void redirect(const Address& peer);
   /// Whose completion this is.
@@ -126,7 +131,8 @@ class Feeder {
   void handle_answer(const Issued& issued, const Completion& completion, Instant now) noexcept;
   void handle_pages(const Issued& issued, Errc status, Instant now) noexcept;
   void handle_no_answer(const Issued& issued) noexcept;
-  void handle_greeted() noexcept;
+  void handle_device_failure(Job& job, Instant now) noexcept;
+  void handle_greeted(bool devices_are_quiet) noexcept;
   void handle_error(const Issued& issued, Errc code) noexcept;
   void handle_failure(Instant now) noexcept;
   void shorten_deadlines() noexcept;
@@ -149,6 +155,7 @@ class Feeder {
   [[nodiscard]] Error explain(Errc code, std::string_view detail = {}) const noexcept;
 
   Endpoint endpoint_;
+  const node::LaneMeter& meter_ = node::LaneMeter::of(endpoint_);
   std::optional<Address> redirected_;
   const bool pinned_;
   std::uint64_t process_;  // Unless it is pinned, whoever last answered a greeting.
@@ -157,6 +164,7 @@ class Feeder {
   State state_ = State::fresh;
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
+  bool needs_reset_ = false;  // For a job that has outlasted a device's pause.
 
   JobList<MemberHook> jobs_;
   std::array<std::size_t, kPriorities> jobs_by_priority_{};

@@ -58,8 +58,15 @@ Result<Driver> Driver::load(const char* library) {
   need("cuDevicePrimaryCtxRelease_v2", driver.release_context);
   need("cuDevicePrimaryCtxGetState", driver.context_state);
   need("cuDevicePrimaryCtxSetFlags_v2", driver.set_context_flags);
+  need("cuCtxGetCurrent", driver.get_context);
   need("cuCtxSetCurrent", driver.set_context);
   need("cuCtxGetDevice", driver.context_device);
+  need("cuMemAlloc_v2", driver.allocate);
+  need("cuMemFree_v2", driver.free);
+  need("cuIpcGetMemHandle", driver.export_memory);
+  if (!find(handle, "cuIpcOpenMemHandle_v2", driver.import_memory))
+    need("cuIpcOpenMemHandle", driver.import_memory);
+  need("cuIpcCloseMemHandle", driver.close_import);
   need("cuMemHostRegister_v2", driver.pin);
   need("cuMemHostUnregister", driver.unpin);
   need("cuCtxGetStreamPriorityRange", driver.stream_priorities);
@@ -73,6 +80,8 @@ Result<Driver> Driver::load(const char* library) {
   need("cuEventQuery", driver.query_event);
   need("cuEventDestroy_v2", driver.destroy_event);
   need("cuMemcpyAsync", driver.copy);
+  need("cuMemcpy2DAsync_v2", driver.copy_strided);
+  find(handle, "cuMemGetHandleForAddressRange", driver.range_handle);
   // A symbol keeps its signature for ever. It is the toolkit's header that points the name at _v2.
   find(handle, "cuMemcpyBatchAsync", driver.copy_batch_12);
   find(handle, "cuMemcpyBatchAsync_v2", driver.copy_batch_13);
@@ -110,6 +119,18 @@ void Driver::look_for_gpus() {
     if (::access(sign, F_OK) == 0) is_expected = true;
   }
   std::ignore = of_process();
+}
+
+// Where pinned memory has other addresses on the device, single copies translate them. A batch
+// would fault, and break the application's context too.
+cuda::Code Driver::keep_to_what_works_on(int device) {
+  int uses_host_addresses = 0;
+  const cuda::Code code = device_attribute(&uses_host_addresses, cuda::kUsesHostAddresses, device);
+  if (uses_host_addresses == 0) {
+    copy_batch_12 = nullptr;
+    copy_batch_13 = nullptr;
+  }
+  return code;
 }
 
 const char* Driver::name_of(cuda::Code code) const {

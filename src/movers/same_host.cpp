@@ -1,6 +1,7 @@
 #include "movers/same_host.hpp"
 
 #include <sodium.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -25,19 +26,6 @@ constexpr std::size_t kLeastSliceBytes = 32 << 10;
 std::atomic<unsigned> open_sockets{0};
 constexpr unsigned kMostSocketsForADialler = 8;
 constexpr unsigned kMostSocketsForAListener = 48;
-
-// A pid that came by the wire could be any process's. So each end has an abstract socket, whose
-// name only this connection's two ends can have, and the other asks the kernel who owns it.
-sockaddr_un socket_name(const Binding& binding, Role owner) {
-  constexpr std::string_view kPrefix = "stile-mover-";
-  std::array<std::uint8_t, 16> digest{};
-  const auto role = static_cast<std::uint8_t>(owner);
-  crypto_generichash(digest.data(), digest.size(), &role, 1, binding.data(), binding.size());
-  sockaddr_un name{.sun_family = AF_UNIX};
-  char* const digits = std::ranges::copy(kPrefix, name.sun_path + 1).out;
-  sodium_bin2hex(digits, 2 * digest.size() + 1, digest.data(), digest.size());
-  return name;
-}
 
 os::File make_socket() {
   return os::File::closed_on_fork(
@@ -74,11 +62,31 @@ bool land(Duration expires, Bytes from, std::byte* to) {
 
 }  // namespace
 
+// A pid that came by the wire could be any process's. So each end has an abstract socket, whose
+// name only this connection's two ends can have, and the other asks the kernel who owns it.
+sockaddr_un socket_name(const Binding& binding, Role owner) {
+  constexpr std::string_view kPrefix = "stile-mover-";
+  std::array<std::uint8_t, 16> digest{};
+  const auto role = static_cast<std::uint8_t>(owner);
+  crypto_generichash(digest.data(), digest.size(), &role, 1, binding.data(), binding.size());
+  sockaddr_un name{.sun_family = AF_UNIX};
+  char* const digits = std::ranges::copy(kPrefix, name.sun_path + 1).out;
+  sodium_bin2hex(digits, 2 * digest.size() + 1, digest.data(), digest.size());
+  return name;
+}
+
 /// What one system call reads.
 class SameHostMover::Batch {
  public:
-  Batch(SameHostMover& mover, Duration expires, std::byte* scratch)
-      : mover_(mover), expires_(expires), scratch_(scratch) {}
+  /// With only one step, the buffer has room for all that is added, and not for one batch.
+  enum class Steps : std::uint8_t { both, fetch, land };
+
+  Batch(SameHostMover& mover, Duration expires, std::byte* scratch, Steps steps = Steps::both)
+      : mover_(mover), expires_(expires), steps_(steps), scratch_(scratch) {}
+
+  [[nodiscard]] bool run(std::span<const Read> reads) {
+    return std::ranges::all_of(reads, [&](const Read& each) { return add(each); }) && flush();
+  }
 
   /// False if this, or anything before it, has failed.
   [[nodiscard]] bool add(const Read& read) {
@@ -100,7 +108,8 @@ class SameHostMover::Batch {
 
   /// With nothing added, it only looks at the guard.
   [[nodiscard]] bool flush() {
-    const bool ok = fetch() && land_all();
+    const bool ok = (steps_ == Steps::land || fetch()) && (steps_ == Steps::fetch || land_all());
+    if (steps_ != Steps::both) scratch_ += size_bytes_;
     sources_.count = destinations_.count = size_bytes_ = 0;
     return ok;
   }
@@ -155,7 +164,8 @@ class SameHostMover::Batch {
 
   SameHostMover& mover_;
   const Duration expires_;
-  std::byte* const scratch_;
+  const Steps steps_;
+  std::byte* scratch_;
   Slices sources_{};
   Slices destinations_{};
   std::size_t size_bytes_ = 0;
@@ -241,13 +251,26 @@ void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expir
   jobs_.push_back({id, reads, expires});
 }
 
+bool SameHostMover::read_early(std::span<const Read> reads, std::byte* buffer) {
+  return stage() == Stage::open && Batch(*this, {}, buffer, Batch::Steps::fetch).run(reads);
+}
+
+void SameHostMover::start_with(Bytes bytes, PullId id, std::span<const Read> reads,
+                               Duration expires) {
+  jobs_.push_back({id, reads, expires, bytes});
+}
+
+bool SameHostMover::run(const Job& job) {
+  if (job.early.empty()) return Batch(*this, job.expires, owner_.scratch().data()).run(job.reads);
+  auto* const bytes = const_cast<std::byte*>(job.early.data());  // A landing only reads them.
+  return Batch(*this, job.expires, bytes, Batch::Steps::land).run(job.reads);
+}
+
 std::size_t SameHostMover::poll(std::span<EndedPull> ended) {
   std::size_t count = 0;
   for (; count < ended.size() && !jobs_.empty(); jobs_.erase(jobs_.begin())) {
     const Job& job = jobs_.front();
-    Batch batch(*this, job.expires, owner_.scratch().data());
-    const auto add = [&](const Read& each) { return batch.add(each); };
-    ended[count++] = {job.id, guard_ != 0 && std::ranges::all_of(job.reads, add) && batch.flush()};
+    ended[count++] = {job.id, guard_ != 0 && run(job)};
   }
   return count;
 }
@@ -257,10 +280,12 @@ void SameHostMover::close() noexcept {
 }
 
 bool SameHost::suits(const Place& place) const {
-  return (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;
+  return place.device == 0 &&
+         (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
+  if (!trusts_filters_ && ::prctl(PR_GET_SECCOMP) > 0) return nullptr;
   const bool dials = setting.role == Role::dialler;
   if (open_sockets >= (dials ? kMostSocketsForADialler : kMostSocketsForAListener)) return nullptr;
   return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner);

@@ -12,6 +12,7 @@
 #include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
 #include "node/devices/devices.hpp"
+#include "node/drain/leaving.hpp"
 #include "node/editions.hpp"
 #include "node/inbound/staging_area.hpp"
 #include "node/inbound/sweeper.hpp"
@@ -42,7 +43,6 @@ struct Context {
   // Fixed once the node has started.
   protocol::Incarnation incarnation{};
   protocol::Tuning tuning;
-  ZeroCopy zero_copy{};
   Dscp dscp;
   /// Off by STILE_CREDITS=0, to compare with TCP's own sharing (journal/bulk-credits.md).
   bool gives_credits = true;
@@ -53,6 +53,7 @@ struct Context {
   lanes::ClaimedNames claimed;
   lanes::Keyring keyring;
   std::optional<lanes::LocalUsers> local_users;  ///< Who is admitted, if there is no key to tell.
+  Leaving leaving;
   Editions editions;
   PortTable ports;
   RdmaPorts rdma;

@@ -19,10 +19,9 @@ using protocol::wire::Opcode;
 // Inline puts are copied under a lock at each end, which is quickest for a few and keeps the lanes
 // waiting for each other if there are many. So those of a long batch go as bulk.
 bool is_page(const Request& request, std::size_t batch_size) {
-  constexpr std::size_t kLeastPages = 16;
-  constexpr std::size_t kLeastPageBytes = 64;
-  return request.opcode == Opcode::put && batch_size >= kLeastPages &&
-         request.length >= kLeastPageBytes && request.length <= protocol::wire::kMaxInlineBytes;
+  return request.opcode == Opcode::put && batch_size >= node::PageLists::kLeastEntries &&
+         request.length >= protocol::wire::kLeastPageBytes &&
+         request.length <= protocol::wire::kMaxInlineBytes;
 }
 
 Request tagged(Request request, OptionalTag tag) {
@@ -53,11 +52,42 @@ const memory::Driver* driver_for(const detail::ProcessLocal<node::Outbound>& out
   return memory::Driver::of_process();
 }
 
+// Transfers and outboxes, whose endpoints are soft, must finish what they have accepted. And a
+// peer's directory is read to find its successor.
+Status judge_drain(node::Outbound& outbound, RemoteAddress at) {
+  if (outbound.submissions().is_soft() || at.key == node::Directory::kKey) return {};
+  const node::Leaving& leaving = outbound.context().leaving;
+  const std::uint64_t named = outbound.peer().incarnation;
+  const bool goes_by_address = at.owner == 0 && leaving.has(named);
+  const std::uint64_t met = goes_by_address ? raw(outbound.last_met()) : 0;
+  return leaving.admit(goes_by_address ? (met != 0 ? met : named) : at.owner, outbound.peer());
+}
+
+Status admit(node::Outbound& outbound, RemoteAddress at) {
+  return outbound.context().leaving.any() ? judge_drain(outbound, at) : Status();
+}
+
 Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
               const Request& request, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
+  if (kind == Kind::request) {
+    if (Status open = admit(*outbound, request.at); !open) return open;
+  }
   return outbound->submit(kind, tag.has_value(), 1,
                           [&](std::size_t) { return tagged(request, tag); });
+}
+
+/// For the entries of one batch.
+template <typename Make>
+Status submit_entries(node::Outbound& outbound, bool is_tagged, std::size_t count, const Make& make,
+                      node::RequestCopies::Copy* copy = nullptr) {
+  if (!node::PageLists::would_have_any(count, make))
+    return outbound.submit(Kind::request, is_tagged, count, make, {copy});
+  if (Status room = outbound.submissions().check_room(count); !room) return room;
+  node::PageLists lists(count, make);
+  const std::span<const Request> requests = lists.requests();
+  return outbound.submit(Kind::request, is_tagged, requests.size(),
+                         [&](std::size_t at) { return requests[at]; }, {copy, &lists});
 }
 
 template <typename Transfer>
@@ -65,9 +95,10 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
                     std::span<const Transfer> batch, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
+  if (Status open = admit(*outbound, request_for(batch.front()).at); !open) return open;
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
     Request request = request_for(batch[at]);
     request.device = devices[at];
     request.batch_continues = at + 1 < batch.size();
@@ -86,6 +117,7 @@ Status submit_one(const detail::ProcessLocal<node::Outbound>& outbound, const Tr
 Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opcode opcode,
                       std::span<const StridedCopy> batch, OptionalTag tag) {
   if (outbound.inherited() || batch.empty()) return submit_batch<Put>(outbound, {}, tag);
+  if (Status open = admit(*outbound, batch.front().remote); !open) return open;
   for (const StridedCopy& copy : batch) {
     for (const Stride stride : {copy.local_stride, copy.remote_stride}) {
       if (!stride || stride.suits(copy.size_bytes)) continue;
@@ -98,7 +130,7 @@ Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opco
   }
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return outbound->submit(Kind::request, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
     const StridedCopy& copy = batch[at];
     Request request{
         .opcode = opcode, .at = copy.remote, .length = copy.size_bytes, .local = copy.local};
@@ -119,6 +151,8 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
                    std::span<const Transfer> batch, Opcode opcode, const Call& call,
                    OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
+  const RemoteAddress first = batch.empty() ? RemoteAddress() : request_for(batch.front()).at;
+  if (Status open = admit(*outbound, first); !open) return open;
   const bool notifies = call.service == Service::notifications;
   if (const std::size_t most = notifies ? kMaxNotificationBytes : kMaxCallBytes;
       call.request.size() > most) {
@@ -144,7 +178,7 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
     request.page = is_page(request, batch.size());
     return request;
   };
-  return outbound->submit(Kind::request, tag.has_value(), batch.size() + 1, make, &copy);
+  return submit_entries(*outbound, tag.has_value(), batch.size() + 1, make, &copy);
 }
 
 Status refuse_release() {
@@ -277,6 +311,10 @@ std::uint64_t Endpoint::peer_incarnation() const {
 
 node::FailureReport node::FailureReport::of(const Endpoint& endpoint) {
   return endpoint.outbound_.usable() ? endpoint.outbound_->failure_report() : FailureReport();
+}
+
+const node::LaneMeter& node::LaneMeter::of(const Endpoint& endpoint) {
+  return endpoint.outbound_->meter();
 }
 
 Status Endpoint::reset(OptionalTag tag) {

@@ -102,6 +102,8 @@ class Origin {
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
   void issue(const Request& request);
+  /// Otherwise issue() would make an operation of each of its pages.
+  [[nodiscard]] bool keeps_whole(const Request& list) const;
   void fence() {
     if (queue_.fence() && !failure_) fence_timer_.note(queue_.tail());
   }
@@ -170,6 +172,8 @@ class Origin {
   [[nodiscard]] Sequence in_use() const;
   /// These gets had their replies, and fail all the same.
   void handle_unlanded(Range gets, Errc reason) noexcept;
+  /// A lane needed the bytes of these puts, and the device will not give them.
+  void handle_unstaged(Range puts) noexcept;
   /// A get has failed, and its device may yet finish the copy. Say so until it has caught up.
   void handle_hung_get() noexcept;
   /// After any of that.
@@ -282,9 +286,6 @@ class Origin {
 
   /// More waits to be sent than a lane takes at once.
   [[nodiscard]] bool has_backlog() const { return !failure_ && has_bulk() && unsent_ < held_from_; }
-  /// Which bulk puts the driver would rather lend than copy.
-  enum class Lending : std::uint8_t { none, trains, all };
-  void set_lending(Lending lending) { lending_ = lending; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
   /// That of the thread which is calling, as in wire::Ack.
@@ -425,7 +426,7 @@ class Origin {
     std::size_t bytes = 0;
     std::size_t left_bytes = 0;
     PathSet::Mask takers{};
-    bool lend = false;
+    bool by_reference = false;
     bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
   };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
@@ -465,6 +466,12 @@ class Origin {
 
   // origin_pulls.cpp: payload by reference.
   [[nodiscard]] OriginReferences& references(OriginChannel& channel);
+  /// False if the channel cannot carry it. Otherwise append_operation() must follow.
+  [[nodiscard]] bool find_source(OriginChannel& channel, Sequence sequence) {
+    return queue_[sequence].device == 0 || find_source_on_device(channel, sequence);
+  }
+  [[nodiscard]] bool find_source_on_device(OriginChannel& channel, Sequence sequence);
+  [[nodiscard]] Layout destination_of(Sequence get) const;
   [[nodiscard]] bool append_reference(OriginChannel& channel, Sequence sequence,
                                       std::size_t descriptor_at);
   [[nodiscard]] bool compose_mover_message(OriginChannel& channel);
@@ -515,7 +522,6 @@ class Origin {
   [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
   Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
   LaneId last_lane_{};
-  Lending lending_ = Lending::none;
   std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
   SlowLaneAlarm alarm_;
   std::vector<Completion> completions_;  // It has room for those that are owed.
@@ -535,7 +541,8 @@ class Origin {
   Era era_ = Era::none;
   bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
   bool has_work_ = false;          // Since the last reset.
-  bool successor_answered_ = false;
+  bool successor_answered_ : 1 = false;
+  bool last_met_takes_lists_ : 1 = false;
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;

@@ -2,6 +2,7 @@
 // remedy: the channel is closed, and the buffers that its mover had stay in use until it has gone.
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
@@ -9,13 +10,11 @@
 namespace stile::protocol {
 namespace {
 
-/// A read costs more than a copy of a short slice.
-bool is_worth_a_reference(const Operation& operation) {
-  const auto is_long = [](Stride stride) {
-    return !stride || stride.slice_bytes >= wire::kMaxInlineBytes;
-  };
-  return operation.payload_bytes() >= wire::kMaxInlineBytes &&
-         is_long(operation.local_place().stride) && is_long(operation.remote_stride());
+bool will_pull(Lender& lender, const Layout& destination) {
+  for (std::size_t at = 0; at < destination.places(); ++at) {
+    if (!lender.will_pull(destination.place(at))) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -25,20 +24,43 @@ OriginReferences& Origin::references(OriginChannel& channel) {
   return *channel.references;
 }
 
+// A mover is preferred even for a put that has been staged, since it spares both CPUs a copy.
+bool Origin::find_source_on_device(OriginChannel& channel, Sequence sequence) {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(sequence);
+  if (piece == nullptr || !queue_[sequence].is_bulk()) return true;
+  const auto source = channel.lender != nullptr ? channel.lender->lend(piece->place) : std::nullopt;
+  if (source) {
+    references(channel).next_source = source;
+  } else {
+    queue_.need_bytes(sequence);
+  }
+  return source || piece->staged != nullptr;
+}
+
+Layout Origin::destination_of(Sequence get) const {
+  const EndpointQueue::DevicePiece* const piece = queue_.device_piece(get);
+  return piece != nullptr ? piece->place : queue_[get].local_layout();
+}
+
 // For an operation whose descriptor is at `descriptor_at`, and whose operands have been appended.
 // True if it has no payload for the stream.
 bool Origin::append_reference(OriginChannel& channel, Sequence sequence,
                               std::size_t descriptor_at) {
   const Operation& operation = queue_[sequence];
-  if (!is_worth_a_reference(operation)) return false;
+  if (!operation.is_worth_a_reference()) return false;
   ByteQueue& frames = channel.output.frames();
   if (operation.is_bulk()) {
-    const std::optional<Reference> source = channel.lender->lend(operation.local_place());
-    if (!source) return false;
+    Sources sources;
+    if (channel.references && channel.references->next_source) {
+      sources.add(*std::exchange(channel.references->next_source, std::nullopt));
+    } else if (!sources.lend(*channel.lender, operation.local_layout())) {
+      return false;
+    }
     references(channel).lent.add(sequence, operation.length);
-    frames.append_value(*source);
+    frames.append(sources.bytes());
+    stripe_.by_reference = true;
   } else if (operation.opcode != wire::Opcode::get ||
-             !channel.lender->will_pull(operation.local_place())) {
+             !will_pull(*channel.lender, destination_of(sequence))) {
     return false;
   }
   frames.overwrite(descriptor_at + offsetof(wire::Descriptor, atomic), wire::kByReference);
@@ -56,17 +78,23 @@ bool Origin::compose_mover_message(OriginChannel& channel) {
 }
 
 bool Origin::handle_loan(OriginChannel& channel, const wire::Reply& reply, Bytes body) {
-  const auto source = wire::exactly<Reference>(body);
-  if (!source || !channel.lender->is_open() || reply.code != Errc::ok) return false;
+  const std::size_t places = body.size() / sizeof(Reference);
+  if (places == 0 || body.size() % sizeof(Reference) != 0 || !channel.lender->is_open() ||
+      reply.code != Errc::ok)
+    return false;
   BorrowedReplies& replies = references(channel).replies;
   replies.note_loan();
   const Operation* const get = queue_.awaiting(reply.sequence);
   if (get == nullptr) return true;
-  if (get->opcode != wire::Opcode::get || !source->suits(get->length) ||
+  if (get->opcode != wire::Opcode::get || places != get->entries() ||
       replies.size() >= wire::kWindowOperations) {
     return false;
   }
-  replies.push({reply.sequence, *source});
+  Bytes rest = body;
+  for (Reference source; wire::take(rest, source);) {
+    if (!source.suits(get->length / places)) return false;
+  }
+  replies.push(reply.sequence, body);
   return true;
 }
 
@@ -89,13 +117,15 @@ Pull* Origin::poll_pull(OriginChannel& channel, std::size_t most_bytes, Instant 
 
   Pull* pull = nullptr;
   for (; replies.next() != nullptr; replies.pop()) {
-    const auto& [sequence, source] = *replies.next();
+    const Sequence sequence = replies.next()->get;
     Operation* const get = queue_.awaiting(sequence);
     STILE_RARE_IF(get != nullptr && get->landing, "origin: a loan finds its duplicate landing");
     if (get == nullptr || get->landing || sequence >= rejected_) continue;
     if (pull == nullptr) pull = &pulls.begin(sequence);
     if (sequence != pull->operations.end || pull->size_bytes >= most_bytes) break;
-    pull->add(source, get->local_place());
+    const Layout into = destination_of(sequence);
+    if (!pull->reads.empty() && into.place(0).device != pull->reads.back().to.device) break;
+    pull->add(replies.next_sources(), into);
     get->landing = true;
   }
   return pull;
@@ -110,9 +140,16 @@ void Origin::end_pull(OriginChannel& channel, Pull& pull, bool ok, Instant now) 
   channel.replies.note_read(pull.size_bytes);
   channel.delivery.note_reply(now);
   channel.suspicion.clear();
+  // As for replies in the stream: a pull that was quick shows that its lane is not what is slow.
+  const Duration took = now - std::min(now, channel.references->pulls.moved_at());
+  const bool was_quick = took <= (kFastestLane / 4).time_for(pull.size_bytes);
+  detector_.handle_replies_read(channel, was_quick ? pull.size_bytes : 0, took);
   channel.references->pulls.end(pull, now);
   for (Sequence at = gets.begin; at < gets.end; ++at) {
-    if (Operation* const get = queue_.awaiting(at)) get->awaits_result = false;
+    Operation* const get = queue_.awaiting(at);
+    if (get == nullptr) continue;
+    get->awaits_result = false;
+    if (EndpointQueue::DevicePiece* const piece = queue_.device_piece(at)) piece->was_pulled = true;
   }
   if (gets.end > queue_.floor()) queue_.acknowledge(gets);  // Or else the endpoint has failed.
   take_frames(channel, now);
@@ -134,7 +171,8 @@ void Origin::handle_stuck(OriginChannel& channel) {
   if (!channel.references) return;
   OriginReferences& references = *channel.references;
   const bool has_work = references.lent.has_any_from(queue_.floor()) || !references.pulls.empty();
-  if (!has_work && references.in_use() == Sequence::none) return;
+  if (!has_work && references.in_use() == Sequence::none && !channel.lender->is_reading_in_vain())
+    return;
   queue_.blame_device_from(references.in_use());
   if ((queue_.spoil_resets() || has_work) && !failure_)
     fail({.code = Errc::device_failed}, Errc::device_failed);

@@ -15,6 +15,30 @@ using wire::Opcode;
 constexpr std::size_t kFullTableBytes =
     wire::kMaxBodyBytes - sizeof(wire::Descriptor) - kMaxCallBytes;
 
+static_assert(wire::kMaxListedPages * (sizeof(std::uint64_t) + sizeof(Reference)) <= kMaxCallBytes);
+
+/// All but its barrier. Its opcode is the one on the wire.
+wire::Descriptor describe_for_wire(const Operation& operation, bool opens_bundle) {
+  wire::Descriptor descriptor{.opcode = operation.page ? Opcode::put_page : operation.opcode,
+                              .atomic = operation.atomic,
+                              .length = static_cast<std::uint32_t>(operation.length),
+                              .key = operation.at.key,
+                              .offset = operation.at.offset};
+  const bool get = operation.opcode == Opcode::get;
+  // A get's first piece in a bundle speaks for those behind it.
+  const bool has_parts = get ? opens_bundle || operation.expected == 0 || operation.length == 0
+                             : operation.opcode == Opcode::put;
+  if (operation.is_list()) {
+    descriptor.opcode = get ? Opcode::get_list : Opcode::put_list;
+    descriptor.offset = operation.length / operation.entries();
+  } else if (operation.remote_stride()) {
+    descriptor.opcode = get ? Opcode::get_strided : Opcode::put_strided;
+  } else if (has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0)) {
+    descriptor.opcode = get ? Opcode::get_part : Opcode::put_part;
+  }
+  return descriptor;
+}
+
 /// It is the small operation right behind a bulk put that is on its way, as a block's add is.
 bool announces_a_block(const EndpointQueue& queue, Sequence sequence) {
   if (sequence <= queue.floor()) return false;
@@ -32,7 +56,7 @@ bool Origin::may_leave(Sequence sequence, const OriginChannel& channel) const {
       !credit_.covers(operation.length))
     return false;
   if (meters_ && credit_for(sequence) == 0) return false;
-  if (queue_.unlanded().get < operation.barrier) return false;
+  if (queue_.unlanded().get < operation.barrier || queue_.awaits_bytes(sequence)) return false;
   if (!paths_.extra_streams().empty() && would_clog(sequence, channel)) return false;
   // The flush is over: nothing before the fence is unacknowledged.
   if (operation.barrier <= queue_.floor()) return true;
@@ -109,7 +133,8 @@ void Origin::begin_stripe(Range run, Instant now) {
 
 void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const Range run = channel.is_up() && paths_.carries(paths_[channel]) ? next_run() : Range{};
-  if (run.empty() || !takers_of(run.begin)[paths_.place(channel)]) {
+  if (run.empty() || !takers_of(run.begin)[paths_.place(channel)] ||
+      !find_source(channel, run.begin)) {
     channel.invited = false;
     return;
   }
@@ -117,10 +142,7 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
   const bool retransmit = run.begin < unsent_;
-  // Pages that queue may be hedged, and changed by the caller, which costs the connection.
-  const bool lend =
-      stripe_.lend && !retransmit && (lending_ == Lending::all || !paths_[channel][way_].queues());
-  channel.output.begin_bundle(retransmit, lend);
+  channel.output.begin_bundle(retransmit);
   STILE_RARE_IF(retransmit && paths_[channel.lane].fallback, "origin: retransmit on the fallback");
   ByteQueue& frames = channel.output.frames();
   const std::size_t demand_at = frames.size();
@@ -149,7 +171,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
     // The add behind a block's last put should not need a bundle of its own, however late it came.
   } while (frames.size() - frame_at < kFullTableBytes && more() &&
            (stripe_.range.empty() || end < stripe_.range.end || announces_a_block(queue_, end)) &&
-           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes));
+           (queue_[end].payload_bytes() == 0 || payload_bytes < most_bytes) &&
+           find_source(channel, end));
 
   // The flush rides on the data. One acknowledgement, on whichever lane finishes
   // last, answers for all the lanes that carried the epoch.
@@ -193,33 +216,20 @@ void Origin::append_operation(OriginChannel& channel, Sequence sequence, bool op
   // What is below the floor is applied, so the barrier loses nothing by this.
   const Sequence barrier = std::max(operation.barrier, queue_.floor());
   const bool get = operation.opcode == Opcode::get;
-  // A get's first piece in a bundle speaks for those behind it.
-  const bool has_parts = get ? opens_bundle || operation.expected == 0 || operation.length == 0
-                             : operation.opcode == Opcode::put;
-  const bool part =
-      has_parts && !operation.strided && (!operation.last_piece || operation.expected > 0);
-  const Opcode as_part = get ? Opcode::get_part : Opcode::put_part;
-  Opcode whole = operation.page ? Opcode::put_page : operation.opcode;
-  const Stride stride = operation.remote_stride();
-  if (stride) whole = get ? Opcode::get_strided : Opcode::put_strided;
+  wire::Descriptor descriptor = describe_for_wire(operation, opens_bundle);
+  descriptor.barrier_distance = static_cast<std::uint16_t>(sequence - barrier);
   ByteQueue& frames = channel.output.frames();
   const std::size_t descriptor_at = frames.size();
-  frames.append_value(
-      wire::Descriptor{.opcode = part ? as_part : whole,
-                       .atomic = operation.atomic,
-                       .barrier_distance = static_cast<std::uint16_t>(sequence - barrier),
-                       .length = static_cast<std::uint32_t>(operation.length),
-                       .key = operation.at.key,
-                       .offset = operation.at.offset});
-  if (part) frames.append_value(std::array{operation.operand, operation.expected});
-  if (stride) frames.append_value(stride);
+  frames.append_value(descriptor);
+  if (descriptor.opcode == Opcode::get_part || descriptor.opcode == Opcode::put_part)
+    frames.append_value(std::array{operation.operand, operation.expected});
+  if (const Stride stride = operation.remote_stride()) frames.append_value(stride);
+  if (operation.is_list()) frames.append(std::as_bytes(operation.remote_offsets()));
   if (channel.lender != nullptr && append_reference(channel, sequence, descriptor_at)) return;
   if (operation.is_bulk()) {
-    operation.local_place().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
+    operation.local_layout().for_each_slice(0, [&](Bytes slice, std::size_t /*position*/) {
       channel.output.add_payload(sequence, slice);
     });
-    // A short page costs more to pin than to copy.
-    if (operation.page) channel.output.stop_lending();
   } else if (operation.opcode == Opcode::put) {
     frames.append({operation.local, operation.length});
   } else if (wire::is_call(operation.opcode)) {
@@ -247,7 +257,6 @@ void Origin::launch(OriginChannel& channel, const Flight& flight, std::size_t pa
     STILE_CHECK(flight.range.begin == unsent_);
     unsent_ = flight.range.end;
     counters_.payload_bytes += payload_bytes;
-    if (channel.output.lendable_slices() > 0) counters_.lent_bytes += payload_bytes;
   }
 }
 

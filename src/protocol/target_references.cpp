@@ -13,14 +13,25 @@ WaitingPuts::~WaitingPuts() {
 
 bool WaitingPuts::push(std::span<const wire::Arrival> puts, bool is_due) {
   constexpr std::size_t kNodeBytes = 48;
-  const std::size_t cost_bytes = sizeof(Run) + kNodeBytes + puts.size() * sizeof(Put);
+  std::size_t operand_bytes = 0;
+  for (const wire::Arrival& put : puts)
+    operand_bytes += put.offset_bytes().size() + put.source_bytes().size();
+  const std::size_t cost_bytes = sizeof(Run) + kNodeBytes + puts.size_bytes() + operand_bytes;
   const bool charged = account_.charge(cost_bytes);
   if (!charged && (!is_due || has_free_run_)) return false;
   STILE_RARE_IF(!charged, "target: references wait free of charge");
   try {
-    Run run{.charged_bytes = charged ? cost_bytes : 0};
-    run.puts.reserve(puts.size());
-    for (const wire::Arrival& put : puts) run.puts.push_back({put, put.source()});
+    Run run{.puts = {puts.begin(), puts.end()},
+            .operands = std::vector<std::byte>(operand_bytes),
+            .charged_bytes = charged ? cost_bytes : 0};
+    std::byte* room = run.operands.data();
+    const auto keep = [&](Bytes bytes) {
+      return std::exchange(room, std::copy(bytes.begin(), bytes.end(), room));
+    };
+    for (wire::Arrival& put : run.puts) {
+      if (put.is_list()) put.offsets = keep(put.offset_bytes());
+      put.data = keep(put.source_bytes());
+    }
     runs_.emplace(puts.front().barrier, std::move(run));
   } catch (...) {
     account_.refund(charged ? cost_bytes : 0);
@@ -31,15 +42,21 @@ bool WaitingPuts::push(std::span<const wire::Arrival> puts, bool is_due) {
   return true;
 }
 
-const WaitingPuts::Put* WaitingPuts::next() const {
+const wire::Arrival* WaitingPuts::next() const {
   if (runs_.empty()) return nullptr;
   const Run& run = runs_.begin()->second;
   return &run.puts[run.taken];
 }
 
+std::span<const wire::Arrival> WaitingPuts::next_run() const {
+  if (runs_.empty()) return {};
+  const Run& run = runs_.begin()->second;
+  return std::span(run.puts).subspan(run.taken);
+}
+
 void WaitingPuts::pop() noexcept {
   Run& run = runs_.begin()->second;
-  payload_bytes_ -= run.puts[run.taken].arrival.descriptor.length;
+  payload_bytes_ -= run.puts[run.taken].descriptor.length;
   if (++run.taken < run.puts.size()) return;
   has_free_run_ &= run.charged_bytes > 0;
   account_.refund(run.charged_bytes);
@@ -57,45 +74,15 @@ void Loans::release_below(Sequence confirmed) noexcept {
   while (!empty() && loans_.front().gets.end <= confirmed) loans_.pop_front();
 }
 
-Sequence Loans::end_of(const RegionView& region) const {
-  Sequence end{};
-  for (const Loan& each : loans_) {
-    if (each.pin.get() == &region) end = std::max(end, each.gets.end);
-  }
-  return end;
-}
-
-bool Loans::has_any_below(Sequence end) const {
-  return std::ranges::any_of(loans_, [&](const Loan& each) { return each.gets.begin < end; });
-}
-
 bool TargetReferences::contest(Sequence put) {
   if (pulls.contains(contested_)) return false;
   contested_ = put;
   return true;
 }
 
-bool TargetReferences::recall(const RegionView& region, Instant by) {
-  Sequence end = loans.end_of(region);
-  for (const Pull& pull : pulls.all()) {
-    const auto is_its = [&](const RegionPin& pin) { return pin.get() == &region; };
-    if (std::ranges::any_of(pull.pins, is_its)) end = std::max(end, pull.operations.end);
-  }
-  if (end == Sequence{}) return false;
-  if (!owes_recalled()) recalled_by_ = by;
-  recalled_end_ = std::max(recalled_end_, end);
-  return true;
-}
-
-bool TargetReferences::owes_recalled() const {
-  return recalled_by_ != kNever &&
-         (pulls.oldest() < recalled_end_ || loans.has_any_below(recalled_end_));
-}
-
 Instant TargetReferences::due(Duration round_trip) const {
   const Duration timeout = pulls.contains(contested_) ? kContestedPullTimeout : kPullTimeout;
-  return std::min(pulls.overdue_at(timeout + 2 * round_trip),
-                  owes_recalled() ? recalled_by_ : kNever);
+  return pulls.overdue_at(timeout + 2 * round_trip);
 }
 
 }  // namespace stile::protocol

@@ -102,6 +102,64 @@ TEST_F(Expiry, ADebtSparesASessionThatHasSaidHelloSince) {
   EXPECT_FALSE(end.is_closed());
 }
 
+/// One connection of two has closed, and the other is about to bring a write from before that.
+class HangUp : public Expiry {
+ protected:
+  HangUp() {
+    grantor_.handle_clock(in(0s), now);
+    const Duration deadline = grantor_.grant(now);
+    survivor_ = &connect_until(0, deadline);
+    write_ = forge::bundle(1_s, {forge::put(slot(0), 'a'), forge::add()}, {.deadline = deadline});
+    kill(use_until(1, deadline));
+  }
+
+  TargetEnd& use_until(unsigned lane, Duration deadline) {
+    TargetEnd& end = connect_until(lane, deadline);
+    tell(end, forge::frame(wire::FrameType::probe, bytes_of(wire::Probe{1_s, deadline})));
+    return end;
+  }
+
+  LeaseGrantor grantor_;
+  TargetEnd* survivor_;
+  Buffer write_;
+};
+
+TEST_F(Expiry, IsNotHastenedByTheEndOfAConnectionThatBroughtNothing) {
+  const Duration deadline = in(1s);
+  TargetEnd& survivor = connect_until(0, deadline);
+  kill(connect_until(1, deadline));
+  now += 900ms;
+  tell(survivor, forge::bundle(1_s, {forge::put(slot(0), 'a')}, {.deadline = deadline}));
+  EXPECT_TRUE(holds(0, 'a'));
+}
+
+TEST_F(HangUp, HoldsUpNoWorkOfAFailover) {
+  now += 199ms;
+  tell(*survivor_, write_);
+  EXPECT_TRUE(holds(0, 'a'));
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(HangUp, SoonEndsTheLeaseUntilTheOriginShowsThatItHasLivedSince) {
+  now += 200ms;
+  tell(*survivor_, write_);
+  EXPECT_TRUE(untouched(0));
+  EXPECT_EQ(counter(), 0U);
+
+  const wire::Probe probe{1_s, grantor_.grant(now)};
+  tell(*survivor_, forge::frame(wire::FrameType::probe, bytes_of(probe)));
+  EXPECT_TRUE(holds(0, 'a'));
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(HangUp, OfAnotherConnectionDoesNotReviveIt) {
+  TargetEnd& third = use_until(2, in(1s));
+  now += 200ms;
+  kill(third);
+  tell(*survivor_, write_);
+  EXPECT_TRUE(untouched(0));
+}
+
 TEST(Lease, IsRenewedInTimeThoughEveryConnectionIsSecondsDeepInPayload) {
   NetworkRig rig;
   rig.set_rates(Rate(10'000));

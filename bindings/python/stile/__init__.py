@@ -38,6 +38,7 @@ from ._errors import (
     TryAgain,
     UnreleasedBlock,
 )
+from ._exposure import Exposure
 from ._grant import Grant
 from ._inbox import Block, Inbox
 from ._memory import memory_at
@@ -58,8 +59,9 @@ from ._snapshot import (
     RdmaSnapshot,
     Snapshot,
 )
-from ._transfer import Transfer, TransferState
+from ._transfer import Transfer, TransferState, TransferStats
 from ._values import Address, RegionHandle, RemoteAddress, Rights
+from ._weights import Fetch, FetchProgress, Offer
 
 __version__: str = _core.VERSION
 
@@ -68,12 +70,13 @@ __all__ = [
     "Node", "Endpoint", "Operation", "AtomicOp", "Region", "SharedRegion", "Grant",
     "Address", "RegionHandle", "RemoteAddress", "Rights", "memory_at",
     "Notification", "Notifications",
-    "Transfer", "TransferState", "PagePool", "Pages",
+    "Transfer", "TransferState", "TransferStats", "PagePool", "Pages",
     "Inbox", "Block", "InboxStatus", "Outbox", "Delivery",
+    "Offer", "Fetch", "FetchProgress",
     "Config", "Lane", "ClusterKey", "ZeroCopy",
     "Fault", "Direction", "Snapshot", "EndpointSnapshot", "LaneSnapshot", "OriginSnapshot",
     "PortSnapshot",
-    "RdmaSnapshot",
+    "RdmaSnapshot", "Exposure",
     "Registry", "NameClaim",
     "ControlServer", "MetricsServer", "LaneLog", "LaneWatch", "LaneChange",
     "Error", "TryAgain", "InvalidArgument", "NotHostMemory", "Closed", "NotFound", "SystemFailure",

@@ -5,20 +5,47 @@
 #include <new>
 #include <string_view>
 
+#include "movers/cuda/ipc.hpp"
 #include "movers/same_host.hpp"
 
 namespace stile::node {
 
 void Movers::start(const Config& config) {
   const char* const variable = ::secure_getenv("STILE_MOVERS");
-  if (!config.movers || (variable != nullptr && std::string_view(variable) == "0")) return;
-  add(std::make_unique<movers::SameHost>());
+  const std::string_view choice = variable != nullptr ? variable : "";
+  if (!config.movers || choice == "0") return;
+  const bool trusts_filters = choice == "1";
+  // It keeps payload between the GPUs of one host off the host's memory and the lanes. It is off
+  // because it has run only on a stand-in driver. Turn it on, in every process of the host, once
+  // `./dev gpu` has passed there and found it faster (journal/cuda-ipc.md).
+  const char* const ipc = ::secure_getenv("STILE_CUDA_IPC");
+  if (ipc != nullptr && std::string_view(ipc) == "1") {
+    add(std::make_unique<movers::cuda::Ipc>(trusts_filters));
+  } else {
+    add(std::make_unique<movers::SameHost>(trusts_filters));
+  }
 }
 
 const movers::Kind* Movers::kind_for(unsigned lane, bool may_share_host) const {
   const auto found = std::ranges::find_if(
       kinds_, [&](const auto& each) { return each->reaches(lane, may_share_host); });
   return found != kinds_.end() ? found->get() : nullptr;
+}
+
+Result<Exposure> Movers::expose(MutableBytes memory, bool readable) const {
+  Exposed exposed;
+  for (const auto& kind : kinds_) {
+    auto part = kind->expose(memory, readable);
+    if (!part) return tl::unexpected(part.error());
+    if (*part) exposed.parts.push_back(std::move(*part));
+  }
+  if (exposed.parts.empty()) return Exposure();
+  return Exposure(std::make_shared<Exposed>(std::move(exposed)));
+}
+
+bool Movers::may_reach(const Place& on_device) const {
+  return std::ranges::any_of(
+      kinds_, [&](const auto& each) { return each->reaches_devices() && each->suits(on_device); });
 }
 
 Instant Movers::may_join_at(const Route& route) const {

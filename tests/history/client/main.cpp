@@ -16,18 +16,16 @@ namespace {
 stile::Node start_node(const Options& options) {
   stile::Config config;
   config.lanes.clear();
+  const char* const rdma = options.direct ? "auto,direct" : "auto";
   for (const auto& lane : options.addresses.at(options.node).lanes) {
     config.lanes.push_back({.listen = lane.socket.to_string(),
                             .fallback = lane.fallback,
-                            .rdma = options.rdma && !lane.fallback ? "auto" : ""});
+                            .rdma = options.rdma && !lane.fallback ? rdma : ""});
   }
   config.key.emplace().bytes.fill(static_cast<std::uint8_t>(options.seed));
   config.io_threads = options.io_threads();
   config.streams = options.streams();
   config.queue_depth = options.queue_depth();
-  // One node that lives through the run and one that is killed, with one queue of each depth.
-  if (options.node == 0 || options.node == 3) config.zero_copy = stile::ZeroCopy::always;
-  if (options.node == 1) config.zero_copy = stile::ZeroCopy::automatic;
   auto node = stile::Node::start(config);
   if (!node) give_up(node.error().message());
   introduce(*node, options.neighbour ? kNeighbour : options.node);
@@ -48,14 +46,17 @@ unsigned lanes_that(bool (*are_so)(stile::LaneState), const Peers& peers) {
 
 void add_bytes_received(Record& record, const stile::Snapshot& snapshot) {
   std::uint64_t by_rdma = 0;
+  std::uint64_t copied = 0;
   std::uint64_t fabric = 0;
   std::uint64_t fallback = 0;
   for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
     const auto& rdma = snapshot.ports[lane].rdma;
     (rdma ? fabric : fallback) += snapshot.lanes[lane].received_bytes;
     by_rdma += rdma ? rdma->received_bytes : 0;
+    copied += rdma ? rdma->copied_bytes : 0;
   }
   record.with("bytes_by_rdma", by_rdma)
+      .with("bytes_copied_from_rdma", copied)
       .with("bytes_on_the_fabric", fabric)
       .with("bytes_on_the_fallback", fallback);
 }
@@ -117,7 +118,7 @@ void run(const Options& options) {
   }
   std::vector<std::jthread> servers;
   std::vector<std::jthread> origins;
-  servers.emplace_back(run_arena, std::ref(client));
+  if (!options.direct) servers.emplace_back(run_arena, std::ref(client));
   servers.emplace_back(run_stirrer, std::ref(client));
   if (options.congested) {
     servers.emplace_back(run_convoys, std::ref(client));
@@ -125,7 +126,7 @@ void run(const Options& options) {
     servers.emplace_back(run_width_watch, std::ref(client));
   } else if (options.crowd > 0) {
     if (options.node != kSaturatedNode) servers.emplace_back(run_crowd_target, std::ref(client));
-  } else {
+  } else if (!options.direct) {
     origins.emplace_back(run_inquirer, std::ref(client));
     if (options.node == 0) origins.emplace_back(run_hoarder, std::ref(client));
   }
@@ -168,6 +169,7 @@ int main(int argc, char** argv) {
   app.add_flag("--congested", options.congested);
   app.add_flag("--wide", options.wide);
   app.add_flag("--rdma", options.rdma);
+  app.add_flag("--direct", options.direct);
   app.add_flag("--neighbour", options.neighbour);
   app.add_option("addresses", addresses)->required()->expected(2, history::kMaxNodes);
   CLI11_PARSE(app, argc, argv);
