@@ -10,7 +10,8 @@
 
 A device that has been given up refuses all work until it has caught up. So a transfer sends one batch every 50 ms, from its first failed batch on, until one succeeds or its deadline has passed. An outbox resumes its stream.
 
-**A wrong first guess:** that a batch which succeeds proves the old copy to be over. It does for a GPU, but a card that cannot close gives `device_failed` too, and the same bytes may then go by another lane. So a transfer that has got through ends with a reset, which fails while anything may yet land.
+**A wrong first guess:** that a batch which succeeds proves the old copy to be over. It does for a GPU, but a card that cannot close gives `device_failed` too, and the same bytes may then go by another lane. So a transfer that has got through ends with a reset, which fails while anything may yet land, and is repeated until the deadline.
+A mover that a device keeps from closing fails the whole endpoint, and at first that still ended every transfer. An independent model that tested pulls by CUDA IPC found it. The endpoint is now reset, and they go on.
 
 **The cost.** A GPU that has failed for good is reported after the deadline, and no longer at once. The wire has one code for both, and a peer cannot tell them apart.
 

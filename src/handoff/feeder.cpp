@@ -26,6 +26,9 @@ constexpr std::uint64_t kMostByStandingTicket = 8 << 20;
 /// For a pull into bytes that a peer's write is being copied to.
 constexpr Duration kBarredPause = 1ms;
 constexpr Duration kLongestBarred = 30s;
+/// Between resets that ask whether a device has caught up. Each cuts other transfers' batches
+/// short.
+constexpr Duration kQuietPause = 500ms;
 
 /// How often a peer is asked whether it is there, while transfers wait at their gates.
 constexpr Duration kProbeInterval = 100ms;
@@ -181,7 +184,9 @@ void Feeder::feed(Instant now) noexcept {
   const auto ping = [this](Tag tag) { return endpoint_.ping(tag); };
   if (state_ == State::fresh) issue({}, ping);
   if (must_probe() && now >= probe_at_) issue({Kind::probe}, ping);
-  if (state_ == State::broken) issue_reset();
+  if (state_ != State::broken || (reset_at_ != kNever && now < reset_at_)) return;
+  reset_at_ = kNever;
+  issue_reset();
 }
 
 /// False if the endpoint will take nothing more for now.
@@ -337,7 +342,7 @@ void Feeder::end_pauses(Instant now) noexcept {
       paused_until_ = std::min(paused_until_, job.resume_at);
     } else {
       Backlog::remove(job);
-      backlog_.add(job);
+      job.device_failed&& job.has_landed() ? advance(job) : backlog_.add(job);
     }
   }
 }
@@ -391,7 +396,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   } else if (issued.kind == Kind::renewal) {
     standing_.handle_renewal(now);
   } else if (issued.job == nullptr) {
-    handle_greeted(completion.ok());
+    handle_greeted(completion.ok(), now);
   } else {
     handle_answer(issued, completion, now);
   }
@@ -449,7 +454,7 @@ void Feeder::handle_no_answer(const Issued& issued) noexcept {
 
 // A ping or a reset has succeeded. Work follows only a pinned endpoint's ping, which no other
 // process answers. So no job that ends here has anything in flight.
-void Feeder::handle_greeted(bool devices_are_quiet) noexcept {
+void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
   needs_reset_ = false;
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
@@ -471,6 +476,9 @@ void Feeder::handle_greeted(bool devices_are_quiet) noexcept {
     if (job.device_failed && job.has_landed()) {
       job.device_failed = !devices_are_quiet;
       job.in_doubt = false;
+      Backlog::remove(job);
+      if (job.device_failed && !job.error && job.device_outage.handle_failure(job.deadline, now))
+        return pause(job, now + kQuietPause);
       if (job.device_failed) job.error = explain(Errc::device_failed);
     } else if (std::exchange(job.in_doubt, false)) {
       if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);
@@ -503,6 +511,7 @@ void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
 void Feeder::handle_failure(Instant now) noexcept {
   state_ = State::broken;
   outage_at_ = kNever;
+  if (last_failure_.code == Errc::device_failed) return outlast_device(now);
   if (last_failure_.code != Errc::peer_failed) return fail_all(failure_);
   try {
     if (last_failure_.starts_afresh) std::ignore = endpoint_.redirect(endpoint_.peer());
@@ -512,6 +521,19 @@ void Feeder::handle_failure(Instant now) noexcept {
   if (shared_.gives_up_on_absent_peers && node::FailureReport::of(endpoint_).is_absent)
     shorten_deadlines();
   if (!recovery_.is_in_outage()) begin_outage(now);
+}
+
+// A device fails the whole endpoint when it keeps a mover from closing.
+void Feeder::outlast_device(Instant now) noexcept {
+  reset_at_ = now + DeviceOutage::kRetryEvery;
+  for_each(jobs_, [&](Job& job) {
+    if (!job.error && job.device_outage.handle_failure(job.deadline, now)) {
+      if (!job.is_gated) job.state = TransferState::retrying;
+      return;
+    }
+    job.error = failure_;
+    finish(job);
+  });
 }
 
 void Feeder::shorten_deadlines() noexcept {
@@ -597,7 +619,9 @@ Instant Feeder::deadline() const {
     return recovery_.counted_to() + (has_expired_job() ? kExpiryInterval : Recovery::kTick);
   // With anything issued, a completion comes first, and may be what the endpoint needs for room.
   const bool may_announce = state_ == State::sound && issued_.empty();
-  return std::min({paused_until_, expiring_until_, outage_at_, must_probe() ? probe_at_ : kNever,
+  const bool will_reset = state_ == State::broken && !(jobs_.empty() && expiring_.empty());
+  return std::min({will_reset ? reset_at_ : kNever, paused_until_, expiring_until_, outage_at_,
+                   must_probe() ? probe_at_ : kNever,
                    may_announce ? announcer_.deadline() : kNever});
 }
 

@@ -132,7 +132,8 @@ class Feeder {
   void handle_pages(const Issued& issued, Errc status, Instant now) noexcept;
   void handle_no_answer(const Issued& issued) noexcept;
   void handle_device_failure(Job& job, Instant now) noexcept;
-  void handle_greeted(bool devices_are_quiet) noexcept;
+  void handle_greeted(bool devices_are_quiet, Instant now) noexcept;
+  void outlast_device(Instant now) noexcept;
   void handle_error(const Issued& issued, Errc code) noexcept;
   void handle_failure(Instant now) noexcept;
   void shorten_deadlines() noexcept;
@@ -164,7 +165,8 @@ class Feeder {
   State state_ = State::fresh;
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
-  bool needs_reset_ = false;  // For a job that has outlasted a device's pause.
+  Instant reset_at_ = kNever;  // If a device has broken it. Otherwise it resets at once.
+  bool needs_reset_ = false;   // For a job that has outlasted a device's pause.
 
   JobList<MemberHook> jobs_;
   std::array<std::size_t, kPriorities> jobs_by_priority_{};

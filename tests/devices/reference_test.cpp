@@ -128,6 +128,27 @@ TEST_F(ByReference, OneThatCannotBeStagedThenFails) {
   EXPECT_EQ(count(), 0);
 }
 
+TEST_F(ByReference, ATransferOutlastsAMoverThatIsStuckButIsNotDoneBeforeItCloses) {
+  Transfers transfers{origin};
+  const RemoteAddress from_at = start_of(from);
+  origins_card.hold(true);
+  origins_card.close_to(Card::Stage::stuck);
+  std::optional<Transfer> pull;
+  while (!origins_card.has_held_a_read()) {
+    pull =
+        must(transfers.pull(target.address(), {from_at, kBytes}, Pages(to), {.deadline = 10min}));
+    await("it is held, or done", [&] { return origins_card.has_held_a_read() || pull->done(); });
+  }
+  targets_card.lend(false);
+  await("it has landed, or is done",
+        [&] { return pull->landed_bytes() == kBytes || pull->done(); });
+  EXPECT_EQ(code_of(pull->wait(200ms)), Errc::try_again);
+
+  origins_card.close_to(Card::Stage::closed);
+  EXPECT_THAT(pull->wait(kPatience), Succeeds());
+  EXPECT_TRUE(holds(to, 1));
+}
+
 // Otherwise the old copy would land over a put that had completed.
 TEST_F(ByReference, NoMoverWritesToADeviceThatMayYetFinishAnOldCopy) {
   warm_up();

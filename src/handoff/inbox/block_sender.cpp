@@ -302,7 +302,9 @@ void BlockSender::handle_failure(Errc code, Instant now) {
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
   failure_ = explain(failure.code, failure.detail.empty() ? story : failure.detail);
   // After peer_restarted a reset shows who is there.
-  if (code != Errc::peer_failed && code != Errc::peer_restarted) verdict_ = failure_;
+  const bool may_pass =
+      code == Errc::device_failed && device_outage_.handle_failure(deadline_, now);
+  if (code != Errc::peer_failed && code != Errc::peer_restarted && !may_pass) verdict_ = failure_;
   try {
     if (failure.starts_afresh) endpoint_.start_afresh();
   } catch (const std::bad_alloc&) {
