@@ -51,7 +51,7 @@ struct TransferOptions {
   /// A CUevent or cudaEvent_t, for a transfer with pages on a GPU. It starts once that has fired,
   /// and so does its deadline. The event must have been recorded, outside any graph's capture, and
   /// must last until the transfer is done. To record it again, on any stream, can only put the
-  /// start off. The call waits for a thread to see to that, for up to two seconds if the driver is
+  /// start off. The call waits for a thread to see to that, for up to a deadline if the driver is
   /// stuck.
   void* after = nullptr;
   /// The stream on which it was recorded. If that is capturing, the call is refused, and the graph

@@ -82,7 +82,7 @@ class Ends {
   Ends(const Ends&) = delete;
   Ends& operator=(const Ends&) = delete;
   /// No thread is left for the next fork.
-  ~Ends() {
+  ~Ends() {  // NOLINT(bugprone-exception-escape): a thread that never ends does end the test.
     kind_.reset();
     test::await("the movers' threads end", [] { return !has_a_movers_thread(); });
     EXPECT_EQ(stand_in::take_misuses(), std::vector<std::string>());

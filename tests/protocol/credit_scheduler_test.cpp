@@ -66,6 +66,7 @@ class ContestedLink : public testing::Test {
   [[nodiscard]] bool is_metering() const { return schedulers[0].is_metering(now); }
 
   Rate link = kGigabit;
+  bool sends_to_many = false;
   Instant now{1h};
   Duration longest_queue{};
   std::array<CreditScheduler, 4> schedulers;
@@ -113,7 +114,7 @@ class ContestedLink : public testing::Test {
       return scheduler.handle_demand(sender.member, *packet.demand, sender.priority, {[](void*) {}},
                                      now);
     }
-    scheduler.handle_trickle(sender.member, sender.priority, now);
+    scheduler.handle_trickle(sender.member, sender.priority, now, sends_to_many);
     sender.meter.handle_credit(scheduler.credit_of(nullptr, now));
   }
 
@@ -126,6 +127,16 @@ TEST_F(ContestedLink, IsLeftToTcpWhileFewShareIt) {
   add_endless(7);
   run(2s);
   EXPECT_FALSE(is_metering());
+}
+
+TEST_F(ContestedLink, IsLeftToTcpInAnAllToAllUnlessPrioritiesDiffer) {
+  sends_to_many = true;
+  add_endless(32);
+  run(2s);
+  EXPECT_FALSE(is_metering());
+  add(kEndless, Priority::urgent);
+  run(1s);
+  EXPECT_TRUE(is_metering());
 }
 
 TEST_F(ContestedLink, StaysFullWithAShortQueueAndEqualShares) {
@@ -141,6 +152,33 @@ TEST_F(ContestedLink, GivesAShortTrainMostOfItself) {
   add_endless(32);
   run(1s);
   EXPECT_LT(time_of(add(kBlock)), kGigabit.time_for(kBlock) * 3 / 2);
+}
+
+// The scene of `stile-bench scenario mix`, with its targets.
+TEST_F(ContestedLink, LetsShortWorkPassThirtyTwoSendersOfLongTrains) {
+  constexpr std::uint64_t kTrain = 8 * kBlock;
+  std::vector<Sender*> bulk;
+  for (int count = 0; count < 32; ++count) bulk.push_back(&add(kTrain));
+  std::list<std::pair<const Sender*, Instant>> waiting;
+  double used = 0;
+  for (Duration at{}; at < 12s; at += 1ms) {
+    const bool is_warm = at >= 2s && at < 10s;
+    if (is_warm && at % 20ms == 0ms) waiting.emplace_back(&add(32 << 10), now);
+    if (is_warm && at % 200ms == 10ms) waiting.emplace_back(&add(kBlock), now);
+    used += run(1ms) / 12'000;
+    std::erase_if(waiting,
+                  [](const auto& each) { return each.first->arrived == each.first->wanted; });
+    for (const auto& [sender, since] : waiting)
+      ASSERT_LT(now - since, sender->wanted == kBlock ? 60ms : 20ms) << "at " << at / 1ms << " ms";
+    for (Sender* const sender : bulk) {
+      if (sender->arrived < sender->wanted) continue;
+      sender->wanted += kTrain;
+      sender->meter.begin_train(sender->sent);
+    }
+  }
+  EXPECT_GT(used, 0.95);
+  const auto [least, most] = std::ranges::minmax(bulk, {}, &Sender::arrived);
+  EXPECT_LT(most->arrived, least->arrived * 13 / 10);
 }
 
 TEST_F(ContestedLink, ServesAnUrgentTrainBeforeAShorterOne) {
