@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 /// How often a peer is asked whether it is there, while transfers wait at their gates.
 constexpr Duration kProbeInterval = 100ms;
+/// Between resets that ask whether a device has caught up. Each cuts others' batches short.
+constexpr Duration kQuietPause = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -66,7 +68,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
   } else if (issued.kind == Kind::renewal) {
     standing_.handle_renewal(now);
   } else if (issued.job == nullptr) {
-    handle_greeted(completion.ok());
+    handle_greeted(completion.ok(), now);
   } else {
     handle_answer(issued, completion, now);
   }
@@ -124,7 +126,7 @@ void Feeder::handle_no_answer(const Issued& issued) noexcept {
 
 // A ping or a reset has succeeded. Work follows only a pinned endpoint's ping, which no other
 // process answers. So no job that ends here has anything in flight.
-void Feeder::handle_greeted(bool devices_are_quiet) noexcept {
+void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
   needs_reset_ = false;
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
@@ -146,6 +148,9 @@ void Feeder::handle_greeted(bool devices_are_quiet) noexcept {
     if (job.device_failed && job.has_landed()) {
       job.device_failed = !devices_are_quiet;
       job.in_doubt = false;
+      Backlog::remove(job);
+      if (job.device_failed && !job.error && job.device_outage.handle_failure(job.deadline, now))
+        return pause(job, now + kQuietPause);
       if (job.device_failed) job.error = explain(Errc::device_failed);
     } else if (std::exchange(job.in_doubt, false)) {
       if (job.fed_bytes != job.landed_bytes) Backlog::remove(job);

@@ -49,7 +49,9 @@ void Feeder::feed(Instant now) noexcept {
   const auto ping = [this](Tag tag) { return endpoint_.ping(tag); };
   if (state_ == State::fresh) issue({}, ping);
   if (must_probe() && now >= probe_at_) issue({Kind::probe}, ping);
-  if (state_ == State::broken) issue_reset();
+  if (state_ != State::broken || (reset_at_ != kNever && now < reset_at_)) return;
+  reset_at_ = kNever;
+  issue_reset();
 }
 
 /// False if the endpoint will take nothing more for now.
@@ -205,7 +207,7 @@ void Feeder::end_pauses(Instant now) noexcept {
       paused_until_ = std::min(paused_until_, job.resume_at);
     } else {
       Backlog::remove(job);
-      backlog_.add(job);
+      job.device_failed&& job.has_landed() ? advance(job) : backlog_.add(job);
     }
   }
 }

@@ -44,6 +44,7 @@ void Feeder::handle_error(const Issued& issued, Errc code) noexcept {
 void Feeder::handle_failure(Instant now) noexcept {
   state_ = State::broken;
   outage_at_ = kNever;
+  if (last_failure_.code == Errc::device_failed) return outlast_device(now);
   if (last_failure_.code != Errc::peer_failed) return fail_all(failure_);
   try {
     if (last_failure_.starts_afresh) std::ignore = endpoint_.redirect(endpoint_.peer());
@@ -53,6 +54,19 @@ void Feeder::handle_failure(Instant now) noexcept {
   if (shared_.gives_up_on_absent_peers && node::FailureReport::of(endpoint_).is_absent)
     shorten_deadlines();
   if (!recovery_.is_in_outage()) begin_outage(now);
+}
+
+// A device fails the whole endpoint when it keeps a mover from closing.
+void Feeder::outlast_device(Instant now) noexcept {
+  reset_at_ = now + DeviceOutage::kRetryEvery;
+  for_each(jobs_, [&](Job& job) {
+    if (!job.error && job.device_outage.handle_failure(job.deadline, now)) {
+      if (!job.is_gated) job.state = TransferState::retrying;
+      return;
+    }
+    job.error = failure_;
+    finish(job);
+  });
 }
 
 void Feeder::shorten_deadlines() noexcept {
@@ -138,7 +152,9 @@ Instant Feeder::deadline() const {
     return recovery_.counted_to() + (has_expired_job() ? kExpiryInterval : Recovery::kTick);
   // With anything issued, a completion comes first, and may be what the endpoint needs for room.
   const bool may_announce = state_ == State::sound && issued_.empty();
-  return std::min({paused_until_, expiring_until_, outage_at_, must_probe() ? probe_at_ : kNever,
+  const bool will_reset = state_ == State::broken && !(jobs_.empty() && expiring_.empty());
+  return std::min({will_reset ? reset_at_ : kNever, paused_until_, expiring_until_, outage_at_,
+                   must_probe() ? probe_at_ : kNever,
                    may_announce ? announcer_.deadline() : kNever});
 }
 
