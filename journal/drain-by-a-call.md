@@ -14,6 +14,8 @@ Only the last was built. The check and the queueing of an operation are not one 
 
 **What failed.** The first drain never ended in the last node of a cluster: the application kept calling `resolve` on its dead peers, and those questions counted as its own work. They no longer do.
 
+**Work in several steps.** An independent model that tested drains found three layers whose accepted work was in no transfer or endpoint yet. The drain succeeded and refused their next steps: a fetch of weights timed out half written, 9 of 10 queued NIXL notifications were lost, and Mooncake batches that had ids gave -1. Each now takes a `Commitment` when it accepts work, which a drain waits for, and issues its steps under an `AcceptedStep`. That mark is the thread's, since the steps go by public calls, and an option on each of those would let any caller pass. Soft endpoints pass too, but would change what a failed read means to a fetch. A fetch cannot know which members it will need, so it holds up every peer whose farewell comes while it runs. Later fetches do not, or a fleet that always has one running could never be drained. Transfers and endpoints pay nothing until a drain, and a Mooncake call or a NIXL message takes a lock and an allocation or two more (not timed).
+
 **Lanes.** A disabled lane is a port that is down, so the dialler did not change. Connections that cross no card (loopback, wildcards) used to ignore their port, and now heed this one state.
 
 Three processes that push, pull and hand off to each other without a pause, restarted in turn, fail no accepted work (`maintenance_test.py`).

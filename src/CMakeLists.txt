@@ -48,7 +48,8 @@ set_source_files_properties(node/calls/version_handler.cpp
 stile_layer(registry stile_node PkgConfig::curl ${CMAKE_DL_LIBS})
 stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgConfig::prometheus)
 
-# What stile.nixl and the NIXL plugin share. It uses the public API and handoff/gated_transfers.hpp.
+# What stile.nixl and the NIXL plugin share. It uses the public API, handoff/gated_transfers.hpp
+# and node/drain/commitments.hpp.
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
 add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})

@@ -10,7 +10,11 @@ Call::Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std:
       intent_{.is_write = is_write,
               .ordered_at = steady_now(),
               .began_at = unslewed_time(transport.tuning),
-              .known = peer_->process()} {
+              .known = peer_->process()},
+      commitment_(intent_.known
+                      ? transport.commitments->accept(intent_.known->found.address.incarnation,
+                                                      intent_.known->found.address)
+                      : transport.commitments->accept(node::Commitments::kAnyProcess)) {
   if (!intent_.known) return;
   intent_.awaited_probe = intent_.known->awaits_probe;
   intent_.known_clock = intent_.known->clock();

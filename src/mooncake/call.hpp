@@ -41,6 +41,8 @@ class Call {
   const std::uint32_t serial_;
   SharedRequest request_;
   Intent intent_;
+  /// Until its transfer has started for good. Or else a drain's refusal.
+  Result<node::Commitment> commitment_;
   std::optional<std::string> notification_;
   Pages local_;  // While it is deferred.
   std::optional<Result<Binding>> binding_;

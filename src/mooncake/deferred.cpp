@@ -54,7 +54,11 @@ void Deferred::tend() {
     calls.splice(calls.end(), added_);
     lock.unlock();
     const Instant began_at = steady_now();
-    calls.remove_if([](const std::shared_ptr<Call>& call) { return advance(*call); });
+    calls.remove_if([](const std::shared_ptr<Call>& call) {
+      if (!advance(*call)) return false;
+      call->commitment_->reset();
+      return true;
+    });
     const Duration pause = kPauseForWork * (steady_now() - began_at);
     lock.lock();
     changed_.wait_for(lock, std::clamp(pause, kShortestPause, kLongestPause),

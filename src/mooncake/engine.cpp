@@ -151,6 +151,8 @@ Result<std::shared_ptr<Call>> Engine::begin(std::string_view name, bool is_write
 }
 
 Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& interrupted) {
+  // It outlasts submit(), since a wrong guess is sent again.
+  const Result<node::Commitment> commitment = call->commitment_;
   const auto send = [&] {
     return submit(call)
         .and_then([&] {
@@ -187,6 +189,7 @@ Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interr
 }
 
 Status Engine::submit(const std::shared_ptr<Call>& call) {
+  if (!call->commitment_) return tl::unexpected(call->commitment_.error());
   const SharedRequest request = call->request();
   std::unique_lock lock(mutex_);
   Result<Pages> local = admit(*call);
@@ -195,6 +198,7 @@ Status Engine::submit(const std::shared_ptr<Call>& call) {
   try {
     if (call->binding_ && !(*call->binding_)->is_guess) {
       call->start(std::move(*local));
+      call->commitment_->reset();
     } else {
       call->local_ = std::move(*local);
       if (call->binding_) {

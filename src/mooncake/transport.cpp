@@ -28,6 +28,7 @@ tl::unexpected<Error> stopped() {
 Transport::Transport(Node& node, Duration its_timeout, Tuning its_tuning)
     : timeout(its_timeout),
       tuning(std::move(its_tuning)),
+      commitments(node::Commitments::of(node)),
       records_(tuning.copy_life),
       transfers_(node) {
   transfers_.make_failures_final();  // The peer has no grant to revoke.
@@ -83,6 +84,9 @@ void Transport::issue(Request& request, Binding binding, Pages local, TransferOp
   const auto send = [&](const Address& peer) -> Result<Transfer> {
     const std::shared_lock lock(issuing_);
     if (is_closed_) return stopped();
+    // A call that a drain has refused may get its questions through too, but is not submitted.
+    std::optional<node::AcceptedStep> step;
+    if (commitments->cover(peer.incarnation)) step.emplace();
     return request.kind == Request::Kind::write
                ? transfers_.push(peer, std::move(local), std::move(binding.remote), options)
                : transfers_.pull(peer, std::move(binding.remote), std::move(local), options);

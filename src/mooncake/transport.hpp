@@ -10,6 +10,7 @@
 #include "mooncake/request.hpp"
 #include "mooncake/steps.hpp"
 #include "mooncake/tuning.hpp"
+#include "node/drain/commitments.hpp"
 
 namespace stile::mooncake {
 
@@ -77,6 +78,7 @@ class Transport {
 
   const Duration timeout;
   const Tuning tuning;
+  const std::shared_ptr<node::Commitments> commitments;
 
  private:
   void issue(Request& request, Binding binding, Pages local, TransferOptions options);

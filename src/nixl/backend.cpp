@@ -98,7 +98,7 @@ Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline
       tickets_(Tickets::serve(node).value()),
       transfers_(node, doorbell_.get()),
       sequencer_(transfers_, *doorbell_, self_->address_space, deadline),
-      messenger_(self_->name, transfers_, *doorbell_, deadline),
+      messenger_(node, self_->name, transfers_, *doorbell_, deadline),
       dead_peers_(std::make_shared<DeadPeers>(self_->name, transfers_)),
       notifications_(node.notifications().set_aside(kMessageMagic)) {
   transfers_.make_failures_final();

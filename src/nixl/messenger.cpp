@@ -17,15 +17,17 @@ constexpr std::chrono::milliseconds kProbeInterval{50};
 }  // namespace
 
 void Messenger::Message::end(const Status& outcome) {
+  const node::Commitment until_told = std::move(commitment);
   if (std::exchange(has_ended, true) || !receipt) return;
   receipt->outcome = outcome;
   receipt->done = true;
   if (receipt->doorbell != nullptr) receipt->doorbell->ring();
 }
 
-Messenger::Messenger(std::string sender, Transfers& transfers, Doorbell& doorbell,
+Messenger::Messenger(const Node& node, std::string sender, Transfers& transfers, Doorbell& doorbell,
                      std::chrono::nanoseconds deadline, std::chrono::nanoseconds lone_deadline)
-    : sender_(std::move(sender)),
+    : commitments_(node::Commitments::of(node)),
+      sender_(std::move(sender)),
       transfers_(transfers),
       doorbell_(doorbell),
       deadline_(deadline),
@@ -37,6 +39,9 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
   const std::lock_guard lock(mutex_);
   if (closed_) return fail(Errc::closed, "the agent has been closed");
   if (auto loss = losses_.extract(peer->name)) return tl::unexpected(loss.mapped());
+  auto commitment = commitments_->accept(peer->address.incarnation, peer->address);
+  if (!commitment) return tl::unexpected(commitment.error());
+  message.commitment = std::move(*commitment);
   if (Status whole = give_up_predecessors(*peer); !whole) return whole;
   Queue& queue = queue_for(peer);
   queue.peer = peer;  // It may have been added again, by another address.
@@ -55,7 +60,8 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
 
 void Messenger::send_after(Transfer transfer, const std::shared_ptr<const Peer>& peer,
                            std::string_view text, std::shared_ptr<Receipt> receipt) {
-  Message message{peer, std::string(text), std::move(receipt), std::move(transfer)};
+  Message message{peer, std::string(text), std::move(receipt), std::move(transfer),
+                  commitments_->extend(peer->address.incarnation)};
   const std::lock_guard lock(mutex_);
   if (closed_) return message.end(fail(Errc::cancelled, "the agent has been closed"));
   message.serial = ++last_serial_;
@@ -275,6 +281,7 @@ Result<Transfer> Messenger::notify(Queue& queue, const MessageWriter& writer,
   queue.probe_at = std::chrono::steady_clock::now() + kProbeInterval;
   const TransferOptions options{.notify = std::as_bytes(std::span(writer.bytes())),
                                 .deadline = deadline};
+  const node::AcceptedStep step;
   return transfers_.push(queue.peer->address, {}, {}, options);
 }
 

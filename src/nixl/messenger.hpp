@@ -12,6 +12,7 @@
 
 #include "nixl/messages.hpp"
 #include "nixl/peer.hpp"
+#include "node/drain/commitments.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -33,7 +34,7 @@ class Messenger {
   };
 
   /// `transfers` rings `doorbell`. Throws std::system_error if no thread can be started.
-  Messenger(std::string sender, Transfers& transfers, Doorbell& doorbell,
+  Messenger(const Node& node, std::string sender, Transfers& transfers, Doorbell& doorbell,
             std::chrono::nanoseconds deadline,
             std::chrono::nanoseconds lone_deadline = kLoneDeadline);
   ~Messenger() { close(); }
@@ -67,9 +68,10 @@ class Messenger {
     std::string text;
     std::shared_ptr<Receipt> receipt{};
     std::optional<Transfer> after{};
-    std::uint64_t serial = 0;  ///< Among those to all peers.
-    bool has_ended = false;    ///< Then it only waits to reach the front of its queue.
-    bool is_logged = false;    ///< By log_waiting().
+    node::Commitment commitment{};  ///< Until it has ended.
+    std::uint64_t serial = 0;       ///< Among those to all peers.
+    bool has_ended = false;         ///< Then it only waits to reach the front of its queue.
+    bool is_logged = false;         ///< By log_waiting().
 
     [[nodiscard]] std::size_t cost_bytes() const { return sizeof(Message) + text.size(); }
     void end(const Status& outcome);
@@ -119,6 +121,7 @@ class Messenger {
   static void end_messages(Queue& queue, bool lone, std::uint64_t end, const Status& outcome);
   void lose_lone_messages(Queue& queue, const Error& error);
 
+  const std::shared_ptr<node::Commitments> commitments_;
   const std::string sender_;
   Transfers& transfers_;
   Doorbell& doorbell_;

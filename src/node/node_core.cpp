@@ -203,8 +203,9 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
 }
 
 NodeCore::NodeCore()
-    : farewells_(std::make_shared<Farewells>(*context, tally)),
-      drainer_(std::make_unique<Drainer>()) {}
+    : drainer_(std::make_unique<Drainer>(std::shared_ptr<Leaving>(context, &context->leaving))) {
+  farewells_ = std::make_shared<Farewells>(*context, tally, drainer_->commitments);
+}
 
 NodeCore::~NodeCore() {
   const os::Uncancellable uncancellable;

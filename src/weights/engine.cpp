@@ -39,6 +39,11 @@ Result<std::shared_ptr<Record>> Engine::add(Holding::Request request) {
   const std::lock_guard changing(changing_);
   if (!serving_) return fail(Errc::closed, "these weights, or their node, have been closed");
   const bool writes = !request.seeds.empty();
+  if (writes) {
+    auto commitment = commitments_->accept(node::Commitments::kAnyProcess);
+    if (!commitment) return tl::unexpected(commitment.error());
+    request.commitment = std::move(*commitment);
+  }
   Result<Shelf> shelf = Shelf::open(node_, request.layout, writes);
   if (!shelf) return tl::unexpected(shelf.error());
   const Error reason(Errc::cancelled,
@@ -46,9 +51,9 @@ Result<std::shared_ptr<Record>> Engine::add(Holding::Request request) {
                                  request.version, request.name));
   const std::lock_guard lock(mutex_);
   const Instant now = clock_now();
-  auto holding =
-      std::make_unique<Holding>(Holding::Shared{node_, doorbell_, callers_doorbell_, mail_},
-                                std::move(request), std::move(*shelf), now);
+  auto holding = std::make_unique<Holding>(
+      Holding::Shared{node_, doorbell_, callers_doorbell_, mail_, *commitments_},
+      std::move(request), std::move(*shelf), now);
   const Holding::Request& ours = holding->request();
   Status quiet;
   for (auto& [name, other] : holdings_) {

@@ -39,6 +39,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private CallHa
 
   Node& node_;
   Doorbell* const callers_doorbell_;
+  const std::shared_ptr<node::Commitments> commitments_ = node::Commitments::of(node_);
   Doorbell doorbell_;
 
   std::mutex arrivals_mutex_;

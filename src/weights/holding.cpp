@@ -44,11 +44,19 @@ void Holding::join(OfferId offer, Instant now) {
   }
 }
 
+// A node's drain waits only for the fetches that had begun. To later ones it is as if dead.
+bool Holding::may_follow(const Address& member) const {
+  return !request_.commitment ||
+         shared_.commitments.cover(member.incarnation, *request_.commitment);
+}
+
 void Holding::handle(const Address& from, const Message& message, Instant now) {
+  if (message.is_answer() && !may_follow(from)) return;
   member_->handle(from, message, now);
 }
 
 void Holding::advance(Instant now) {
+  const node::AcceptedStep step;
   take_reads(now);
   member_->advance(now);
   record_->landed_bytes = member_->stock().have_bytes;
@@ -162,12 +170,16 @@ void Holding::close(const Error& reason, Instant now) {
 void Holding::finish(Status outcome) {
   record_->outcome = std::move(outcome);
   record_->is_done = true;
+  request_.commitment.reset();
   record_->doorbell.ring();
   if (shared_.callers_doorbell != nullptr) shared_.callers_doorbell->ring();
 }
 
 void Holding::send_letters(Instant now) {
-  for (const Letter& letter : member_->take_letters()) shared_.mail.send(letter, now);
+  for (const Letter& letter : member_->take_letters()) {
+    if (letter.message.header.kind != Kind::ask || may_follow(letter.to))
+      shared_.mail.send(letter, now);
+  }
 }
 
 Error Holding::refusal(std::string_view difference) const {

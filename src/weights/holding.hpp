@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/drain/commitments.hpp"
 #include "stile/device.hpp"
 #include "weights/mail.hpp"
 #include "weights/member.hpp"
@@ -21,6 +22,7 @@ class Holding {
     Doorbell& doorbell;
     Doorbell* callers_doorbell;
     Mail& mail;
+    const node::Commitments& commitments;
   };
   struct Request {
     std::string name;
@@ -28,6 +30,7 @@ class Holding {
     Layout layout;
     std::vector<Address> seeds{};  ///< An offer has none.
     Duration timeout{};
+    node::Commitment commitment{};  ///< Of a fetch, until it is done.
   };
 
   /// It reads nothing, and tells no peer, before its first advance().
@@ -48,6 +51,7 @@ class Holding {
   void close(const Error& reason, Instant now);
 
  private:
+  [[nodiscard]] bool may_follow(const Address& member) const;
   void join(OfferId offer, Instant now);
   void take_reads(Instant now);
   void issue_reads(Instant now);

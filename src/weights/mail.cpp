@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "node/drain/commitments.hpp"
 #include "weights/tuning.hpp"
 
 namespace stile::weights {
@@ -33,6 +34,7 @@ void Mail::send(const Letter& letter, Instant now) {
   // Only asks go to a seed by its lanes, and one for each name is enough while it is silent.
   if (route.unconfirmed >= (to.incarnation == 0 ? 1 : kMostUnconfirmed)) return;
   const std::vector<std::byte> request = encode(letter.message);
+  const node::AcceptedStep step;  // Of a fetch at one end or the other.
   if (route.endpoint.call({.service = kService, .request = request}, Tag{})) ++route.unconfirmed;
 }
 

@@ -41,6 +41,25 @@ TEST_F(MooncakeEngine, ThreadsWriteAndReadBackFromFirstContactWhileLanesDie) {
   }
 }
 
+class MooncakeDrain : public MooncakeEngine, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AtTheSender, MooncakeDrain, testing::Bool());
+
+TEST_P(MooncakeDrain, WaitsForACallThatHasYetToLearnItsKeysAndRefusesLaterOnes) {
+  Node& node = GetParam() ? *sender.node : *receiver.node;
+  ASSERT_EQ(sender.write(receiver, 0), Errc::ok);
+  sender.fill(1, 'x');
+  const std::shared_ptr<Call> earlier = sender.begin(receiver, 1);
+  for (Status drained; drained || drained.error().message().ends_with("has not answered");)
+    ASSERT_FALSE(drained = node.drain(500ms));
+  EXPECT_EQ(code_of(sender.engine.submit(sender.begin(receiver, 2))),
+            GetParam() ? Errc::closed : Errc::peer_restarted);
+  ASSERT_TRUE(sender.engine.prepare(*earlier, 0s));
+  ASSERT_TRUE(sender.engine.submit(earlier));
+  ASSERT_TRUE(node.drain(kPatience));
+  EXPECT_EQ(code_of(earlier->request()->outcome().value_or(fail(Errc::try_again))), Errc::ok);
+  EXPECT_TRUE(receiver.has(1, 'x'));
+}
+
 TEST_F(MooncakeEngine, AWriteKeepsToTheRegistrationThatThereWasAtItsCall) {
   ASSERT_EQ(sender.write(receiver, 0), Errc::ok);
   sender.fill(1, 'x');

@@ -155,13 +155,37 @@ TEST_F(NixlAgent, LandsTransfersIntoOnePageInTheirOrderWhicheverAreCancelled) {
   EXPECT_EQ(std::ranges::count(receiver.pool, 'd'), kPageBytes);
 }
 
+class NixlDrain : public NixlAgent, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AtTheSender, NixlDrain, testing::Bool());
+
+// There are more than the receiver has room for, so most wait until the drain has begun.
+TEST_P(NixlDrain, DeliversTheMessagesThatItHasAcceptedAndRefusesMore) {
+  constexpr std::size_t kCount = 32;
+  const std::string text(kMaxMessageBytes, 'n');
+  Node& node = GetParam() ? sender.node : receiver.node;
+  for (std::size_t count = 0; count < kCount; ++count) ASSERT_TRUE(backend.send("receiver", text));
+  const Posting write = backend.post(sender.write_to(receiver, 0), text).value();
+  ASSERT_TRUE(write.transfer.wait());
+  ASSERT_FALSE(node.drain(500ms));
+  Messages heard;
+  while (!node.drain(1ms)) receiver.agent.backend().receive(heard);
+  EXPECT_TRUE(write.outcome().value_or(fail(Errc::try_again)));
+  while (receiver.node.notifications().set_aside(kMessageMagic).size() > 0)
+    receiver.agent.backend().receive(heard);
+  EXPECT_EQ(heard.size(), kCount + 1);
+  const Status more = backend.send("receiver", "more");
+  ASSERT_FALSE(more);
+  EXPECT_EQ(more.error().code(), GetParam() ? Errc::closed : Errc::peer_restarted);
+  EXPECT_TRUE(backend.take_losses());
+}
+
 TEST_F(NixlAgent, CountsADeadPeersSilenceOnceForAllThatWaitAndTellsOfALostMessageOnce) {
   const auto plan = sender.write_to(receiver, 0);
   ASSERT_TRUE(sender.node.inject({.action = FaultAction::kill}));
   Doorbell doorbell;
   Transfers transfers(sender.node, &doorbell);
   Sequencer sequencer(transfers, doorbell, sender.node.incarnation(), 2s);
-  Messenger messenger("sender", transfers, doorbell, 2s, 2s);
+  Messenger messenger(sender.node, "sender", transfers, doorbell, 2s, 2s);
   EXPECT_TRUE(messenger.send(plan->peer, "lost"));
   std::optional<Transfer> last;
   for (int count = 0; count < 100; ++count) last = sequencer.add(plan, {}).value();

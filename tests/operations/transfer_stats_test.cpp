@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "handoff/window.hpp"
 #include "node/transfer_history.hpp"
 #include "stile/metrics.hpp"
 #include "stile/stile.hpp"
@@ -18,11 +19,12 @@ using testing::HasSubstr;
 
 class Stats : public testing::Test {
  protected:
-  Result<Transfer> push(std::size_t bytes, const TransferOptions& options) {
+  Result<Transfer> push(std::size_t bytes, const TransferOptions& options,
+                        std::optional<RemoteAddress> at = {}) {
     Pages from;
     Pages to;
     from.append(std::span(source).first(bytes));
-    to.append(region.handle().at(0), bytes);
+    to.append(at.value_or(region.handle().at(0)), bytes);
     return transfers.push(target.address(), std::move(from), std::move(to), options);
   }
 
@@ -68,9 +70,17 @@ TEST_F(Stats, ShowWhatWasSentAgainWhenALaneStalled) {
 }
 
 TEST_F(Stats, TellWaitingBehindOthersAndAnOutageFromMoving) {
+  // They have no order, so each has a place of its own. No window reaches the last.
+  constexpr std::size_t kCount = 64;
+  constexpr std::size_t kBytes = 2 * handoff::Window::kMost / kCount;
+  std::vector<std::byte> places(kCount * kBytes);
+  const Region wide = must(target.register_region(places));
   must(target.inject({.action = FaultAction::stall}));
   std::vector<Transfer> all;
-  while (all.size() < 64) all.push_back(must(push(8 << 20, {.deadline = 1h, .label = "stuck"})));
+  while (all.size() < kCount) {
+    all.push_back(must(
+        push(kBytes, {.deadline = 1h, .label = "stuck"}, wide.handle().at(all.size() * kBytes))));
+  }
   while (all.back().stats().retrying == 0s) std::ignore = all.back().wait(1ms);
   const std::vector<TransferStats> running = Transfers::slowest(origin);
   ASSERT_EQ(running.size(), TransferHistory::kKept);

@@ -167,6 +167,21 @@ TEST_F(AFetch, NeverTakesAnotherVersion) {
   EXPECT_TRUE(worker.tensors == model(0));
 }
 
+TEST_F(AFetch, HoldsUpItsSeedsDrainOnlyIfItBeganBeforeThat) {
+  const Fetch earlier = worker.fetch(seed);
+  await("the seed knows of it", [&] { return !seed.node.snapshot().origins.empty(); });
+  for (Status drained; drained || !drained.error().message().ends_with("has work for this node");)
+    ASSERT_FALSE(drained = seed.node.drain(10ms));
+  ASSERT_FALSE(seed.node.drain(500ms));
+  const Fetch later = must(worker.weights.fetch("other", {&seed.node.address(), 1}, {}, 1, {1h}));
+  must(seed.weights.offer("other", {}, 1));
+  seed.offer();
+  EXPECT_THAT(seed.node.drain(kPatience), Succeeds());
+  EXPECT_THAT(earlier.wait(0s), Succeeds());
+  EXPECT_TRUE(worker.tensors == seed.tensors);
+  EXPECT_FALSE(later.done());
+}
+
 class APartialFetch : public testing::Test {
  protected:
   // More than the seed's connections could pass before they stall, however many there are.
@@ -210,6 +225,16 @@ TEST_F(APartialFetch, BeginsAgainIfOtherBytesAreOfferedAsItsVersion) {
   seed.offer();
   seed.node.clear_faults();
   EXPECT_THAT(part.wait(), Succeeds());
+  EXPECT_TRUE(worker.tensors == seed.tensors);
+}
+
+TEST_F(APartialFetch, IsFinishedBeforeItsOwnNodeHasDrained) {
+  EXPECT_THAT(worker.node.drain({}), FailsWith(Errc::try_again, "waits"));
+  EXPECT_THAT(worker.weights.fetch("other", {&seed.node.address(), 1}, {}, 1),
+              FailsWith(Errc::closed, "draining"));
+  seed.node.clear_faults();
+  EXPECT_THAT(worker.node.drain(kPatience), Succeeds());
+  EXPECT_THAT(part.wait(0s), Succeeds());
   EXPECT_TRUE(worker.tensors == seed.tensors);
 }
 

@@ -19,7 +19,9 @@ constexpr Duration kBetweenSteps = 20ms;
 /// All that can be known of a sender that cannot be asked is that it has sent nothing for so long.
 constexpr Duration kQuiet = 1s;
 
+// In the order in which work moves, so that none is missed.
 bool has_own_work(const NodeCore& core) {
+  if (!core.drainer().commitments->empty()) return true;
   for (const TransferCounts& work : {core.tally->transfers.read(), core.tally->blocks.read()}) {
     if (work.moving + work.held + work.retrying > 0) return true;
   }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "node/drain/commitments.hpp"
 #include "stile/node.hpp"
 #include "values/time.hpp"
 
@@ -15,8 +16,13 @@ namespace stile::node {
 
 class Drainer {
  public:
+  explicit Drainer(std::weak_ptr<Leaving> leaving)
+      : commitments(std::make_shared<Commitments>(std::move(leaving))) {}
+
   /// As Node::drain(), for any number of threads.
   [[nodiscard]] Status drain(Node& node, Duration timeout);
+
+  const std::shared_ptr<Commitments> commitments;
 
  private:
   enum class Answer : std::uint8_t {

@@ -37,7 +37,7 @@ std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
 
 CallResult Farewells::handle(const Caller& caller, Bytes /*request*/) noexcept try {
   const std::uint64_t process = caller.address.incarnation;
-  context_.leaving.add(process);
+  commitments_->hear_farewell(process);
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
   Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;
@@ -59,6 +59,8 @@ Task::Next Farewells::run(std::uint32_t /*events*/) {
       if (!asker.is_clear && now - asker.first_at >= kSettling) due.push_back(process);
     }
   }
+  // These come first, since one may end by leaving its last step to a worker.
+  std::erase_if(due, [&](std::uint64_t process) { return commitments_->cover(process); });
   if (due.empty()) return {};
   const std::set<std::uint64_t> busy = processes_with_operations(context_.roster);
   const auto workers = tally_->workers();

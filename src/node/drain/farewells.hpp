@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/context.hpp"
+#include "node/drain/commitments.hpp"
 #include "node/tally.hpp"
 #include "stile/calls.hpp"
 
@@ -24,8 +25,9 @@ class Farewells final : public Task, public CallHandler {
   /// A call that was admitted just before the news may take a moment more to reach its queue.
   static constexpr Duration kSettling = std::chrono::milliseconds(100);
 
-  Farewells(Context& context, std::shared_ptr<Tally> tally)
-      : context_(context), tally_(std::move(tally)) {}
+  Farewells(Context& context, std::shared_ptr<Tally> tally,
+            std::shared_ptr<Commitments> commitments)
+      : context_(context), tally_(std::move(tally)), commitments_(std::move(commitments)) {}
 
   CallResult handle(const Caller& caller, Bytes request) noexcept override;
   Next run(std::uint32_t events) override;
@@ -44,6 +46,7 @@ class Farewells final : public Task, public CallHandler {
 
   Context& context_;
   const std::shared_ptr<Tally> tally_;
+  const std::shared_ptr<Commitments> commitments_;
   std::mutex mutex_;
   Instant look_at_{};
   std::map<std::uint64_t, Asker> askers_;  // By process.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "node/drain/commitments.hpp"
+
 namespace stile::node {
 
 // From the front to the back, as entries move, so that none is missed.
@@ -26,6 +28,7 @@ void Leaving::add(std::uint64_t process) {
 }
 
 Status Leaving::judge(std::uint64_t process, const Address& peer) const {
+  if (AcceptedStep::is_under_way()) return {};
   if (is_self()) return fail(Errc::closed, "this node is draining, and takes no new work");
   if (!has(process) || peer.lanes.empty()) return {};
   return fail(Errc::peer_restarted,
