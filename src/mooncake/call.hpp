@@ -35,6 +35,8 @@ class Call {
   [[nodiscard]] bool bind_for(Duration time);
   /// Once it has a binding, which this uses up.
   void start(Pages local);
+  /// A caller may keep a call that has ended, and that must hold up no drain.
+  node::Commitment take_commitment() { return commitment_ ? std::move(*commitment_) : nullptr; }
 
   const std::shared_ptr<Peer> peer_;
   Transport& transport_;

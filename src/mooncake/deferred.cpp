@@ -56,7 +56,7 @@ void Deferred::tend() {
     const Instant began_at = steady_now();
     calls.remove_if([](const std::shared_ptr<Call>& call) {
       if (!advance(*call)) return false;
-      call->commitment_->reset();
+      call->take_commitment();
       return true;
     });
     const Duration pause = kPauseForWork * (steady_now() - began_at);

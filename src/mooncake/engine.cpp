@@ -152,7 +152,7 @@ Result<std::shared_ptr<Call>> Engine::begin(std::string_view name, bool is_write
 
 Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& interrupted) {
   // It outlasts submit(), since a wrong guess is sent again.
-  const Result<node::Commitment> commitment = call->commitment_;
+  const node::Commitment commitment = call->take_commitment();
   const auto send = [&] {
     return submit(call)
         .and_then([&] {
@@ -172,7 +172,9 @@ Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& inter
 Status Engine::prepare(Call& call, Duration prompt, const Interrupted& interrupted) {
   if (call.guess() && deferred_.is_ready()) return {};
   call.binding_.reset();
-  return learn_keys(call, prompt, interrupted);
+  return learn_keys(call, prompt, interrupted).or_else([&](const Error&) {
+    call.take_commitment();
+  });
 }
 
 Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interrupted) {
@@ -190,6 +192,7 @@ Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interr
 
 Status Engine::submit(const std::shared_ptr<Call>& call) {
   if (!call->commitment_) return tl::unexpected(call->commitment_.error());
+  node::Commitment commitment = call->take_commitment();
   const SharedRequest request = call->request();
   std::unique_lock lock(mutex_);
   Result<Pages> local = admit(*call);
@@ -198,7 +201,6 @@ Status Engine::submit(const std::shared_ptr<Call>& call) {
   try {
     if (call->binding_ && !(*call->binding_)->is_guess) {
       call->start(std::move(*local));
-      call->commitment_->reset();
     } else {
       call->local_ = std::move(*local);
       if (call->binding_) {
@@ -206,6 +208,7 @@ Status Engine::submit(const std::shared_ptr<Call>& call) {
       } else {
         call->peer_->is_slow = true;
       }
+      call->commitment_ = std::move(commitment);
       deferred_.add(call);
       return {};
     }

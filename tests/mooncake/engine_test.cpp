@@ -60,6 +60,18 @@ TEST_P(MooncakeDrain, WaitsForACallThatHasYetToLearnItsKeysAndRefusesLaterOnes) 
   EXPECT_TRUE(receiver.has(1, 'x'));
 }
 
+TEST_F(MooncakeEngine, ACallThatHasFailedHoldsUpNoDrainThoughItIsKept) {
+  const auto carried = sender.begin(receiver, 2 * kPages);
+  const auto prepared = sender.begin(receiver, 2 * kPages);
+  const auto submitted = sender.begin(receiver, 0);
+  EXPECT_FALSE(sender.engine.carry(carried));
+  EXPECT_FALSE(sender.engine.prepare(*prepared, Duration::max()));
+  EXPECT_TRUE(sender.engine.prepare(*submitted, Duration::max()));
+  sender.shut();
+  EXPECT_FALSE(sender.engine.submit(submitted));
+  EXPECT_TRUE(sender.node->drain(kPatience));
+}
+
 TEST_F(MooncakeEngine, AWriteKeepsToTheRegistrationThatThereWasAtItsCall) {
   ASSERT_EQ(sender.write(receiver, 0), Errc::ok);
   sender.fill(1, 'x');
