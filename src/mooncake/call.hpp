@@ -35,12 +35,16 @@ class Call {
   [[nodiscard]] bool bind_for(Duration time);
   /// Once it has a binding, which this uses up.
   void start(Pages local);
+  /// A caller may keep a call that has ended, and that must hold up no drain.
+  node::Commitment take_commitment() { return commitment_ ? std::move(*commitment_) : nullptr; }
 
   const std::shared_ptr<Peer> peer_;
   Transport& transport_;
   const std::uint32_t serial_;
   SharedRequest request_;
   Intent intent_;
+  /// Until its transfer has started for good. Or else a drain's refusal.
+  Result<node::Commitment> commitment_;
   std::optional<std::string> notification_;
   Pages local_;  // While it is deferred.
   std::optional<Result<Binding>> binding_;

@@ -151,6 +151,8 @@ Result<std::shared_ptr<Call>> Engine::begin(std::string_view name, bool is_write
 }
 
 Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& interrupted) {
+  // It outlasts submit(), since a wrong guess is sent again.
+  const node::Commitment commitment = call->take_commitment();
   const auto send = [&] {
     return submit(call)
         .and_then([&] {
@@ -170,7 +172,9 @@ Status Engine::carry(const std::shared_ptr<Call>& call, const Interrupted& inter
 Status Engine::prepare(Call& call, Duration prompt, const Interrupted& interrupted) {
   if (call.guess() && deferred_.is_ready()) return {};
   call.binding_.reset();
-  return learn_keys(call, prompt, interrupted);
+  return learn_keys(call, prompt, interrupted).or_else([&](const Error&) {
+    call.take_commitment();
+  });
 }
 
 Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interrupted) {
@@ -187,6 +191,8 @@ Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interr
 }
 
 Status Engine::submit(const std::shared_ptr<Call>& call) {
+  if (!call->commitment_) return tl::unexpected(call->commitment_.error());
+  node::Commitment commitment = call->take_commitment();
   const SharedRequest request = call->request();
   std::unique_lock lock(mutex_);
   Result<Pages> local = admit(*call);
@@ -202,6 +208,7 @@ Status Engine::submit(const std::shared_ptr<Call>& call) {
       } else {
         call->peer_->is_slow = true;
       }
+      call->commitment_ = std::move(commitment);
       deferred_.add(call);
       return {};
     }
