@@ -34,7 +34,7 @@ constexpr Duration kTimeToNotice = 150ms;
 /// What a timer's precision adds to the two round trips that a lane needs when it comes back.
 constexpr Duration kMoment = 10ms;
 
-/// On a ration, one lane may have the only connection for so long,
+/// With few descriptors, one lane may have the only connection for so long,
 constexpr Duration kLongestTurn = 500ms;
 /// one that has connected for so long at each step,
 constexpr Duration kTurn = 250ms;
@@ -56,14 +56,14 @@ Duration longest_overtime(const Scenario& scenario) {
 Duration wait_for_a_turn(const World& world, Instant since) {
   const Scenario& scenario = world.scenario;
   if (scenario.is_a_throng()) return kLongestTurn + scenario.round_trips(2);
-  if (scenario.ration.while_unheard == 0) return 0ns;
+  if (scenario.own_descriptors == 0) return 0ns;
   return kLongestTurn + (world.narrow_until > since ? kTurn * std::ssize(scenario.fallbacks) : 0ms);
 }
 
 // With fewer connections than lanes, each has to wait while the others are tried.
 Duration time_to_come_back(const Scenario& scenario, std::size_t lane) {
   Duration time = 2 * round_trip(scenario, lane) + kMoment;
-  if (scenario.ration.while_unheard == 0) return time;
+  if (scenario.own_descriptors == 0) return time;
   for (std::size_t each = 0; each < scenario.lanes(); ++each)
     time += round_trip(scenario, each) * 5 / 4 + kMoment;
   return time;
@@ -319,12 +319,12 @@ void DeadlineChecker::welcomed(std::size_t lane) {
   measured_since_[lane] = std::min(measured_since_[lane], world_.now());
 }
 
-// On a ration, a lane that is longer than it seems is found only if it has one of the few long
-// turns (docs/internals/descriptors.md).
+// With few descriptors, a lane that is longer than it seems is found only if it has one of the few
+// long turns (docs/internals/descriptors.md).
 Instant DeadlineChecker::findable_since(std::size_t lane) const {
   const Scenario& scenario = world_.scenario;
   const Duration trip = round_trip(scenario, lane);
-  if (scenario.ration.while_unheard == 0 || trip <= kShortestTurn) return known_since_[lane];
+  if (scenario.own_descriptors == 0 || trip <= kShortestTurn) return known_since_[lane];
   const bool shortest = trip <= std::ranges::min(scenario.latencies) * 5 / 2 + kShortestTurn;
   return std::max(known_since_[lane],
                   shortest ? std::ranges::min(measured_since_) : measured_since_[lane]);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/search/unheard.hpp"
 #include "sim/origin_node.hpp"
 
 namespace stile::sim {
@@ -35,25 +34,24 @@ void Descriptors::serve_line() {
   if (free_ > 0 && !line_.empty()) line_.front()->wake();
 }
 
+protocol::Pressure Descriptors::pressure() const {
+  const bool is_full = line_.size() > free_;
+  return {.one_lane = world_.scenario.one_lane || world_.now() < crowded_until_,
+          .is_tight = is_full || 4 * (free_ - line_.size()) < count_,
+          .dials_wait = is_full,
+          .is_full = is_full};
+}
+
 void Descriptors::act() {
-  const std::size_t all = world_.scenario.descriptors;
-  protocol::Unheard unheard;
-  std::size_t taken = 0;
+  if (line_.size() <= free_) return;
+  crowded_until_ = world_.now() + protocol::kStableAfter;
   for (OriginNode* endpoint : endpoints_) {
     const protocol::Usage usage = endpoint->usage();
     const Instant now = endpoint->now();
-    if (usage.unheard_from <= now) {
-      unheard.add(usage);
-      continue;
-    }
-    taken += usage.connections;
     const bool has_had_its_turn = usage.used_at <= now || usage.served_since <= now - kTurn;
-    if (!line_.empty() && usage.connections > 0 && has_had_its_turn) endpoint->yield();
+    if (usage.unheard_from > now && usage.connections > 0 && has_had_its_turn) endpoint->yield();
   }
-  if (!line_.empty()) crowded_at_ = world_.now();
-  ration_ = unheard.ration(std::max(all - std::min(all, taken), all / 4));
-  ration_.one_lane = world_.now() < crowded_at_ + protocol::kStableAfter;
-  if (ration_ != protocol::Ration{}) world_.clock.schedule(*this, world_.now() + kBetweenSweeps);
+  world_.clock.schedule(*this, world_.now() + kBetweenSweeps);
 }
 
 }  // namespace stile::sim

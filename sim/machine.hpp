@@ -17,7 +17,7 @@ struct Machine {
       : index(its_index),
         clock(world),
         credits(world.scenario.credits.value_or(protocol::CreditTuning())),
-        descriptors(world) {}
+        descriptors(world, world.scenario.descriptors) {}
 
   const std::size_t index;
   const LocalClock clock;

@@ -93,9 +93,9 @@ class OriginNode::Outbound final : public Task {
 
  private:
   Routine run() override {
-    while (!channel_.is_closed() && !may_dial()) co_await sleep();
-    if (!channel_.is_closed()) dial();
-    while (!channel_.is_closed() && !socket_->exhausted()) {
+    while (!channel_.is_closed() && !may_dial() && !is_turned_down_) co_await sleep();
+    if (!channel_.is_closed() && !is_turned_down_) dial();
+    while (!channel_.is_closed() && !is_turned_down_ && !socket_->exhausted()) {
       bool again = false;
       bool must_read = false;
       if (world_.scenario.has_full_handshakes() && socket_->established() && !greeted_) {
@@ -185,18 +185,28 @@ class OriginNode::Outbound final : public Task {
   bool may_dial() {
     if (!channel_.dial.is_queued()) {
       node_.deadline_checker_.dialled(node_.now() - std::min(called_at_, node_.now()));
-      if (!node_.in_throng_) {
+      if (node_.descriptors() == nullptr) {
         origin_.handle_dialling(channel_, node_.now());
         return true;
       }
       called_at_ = kNever;
-      const bool goes = node_.seeker().admit(channel_, node_.now());
+      bool goes = true;
+      if (node_.in_throng_) {
+        goes = node_.seeker().admit(channel_, node_.now());
+      } else {
+        origin_.handle_dialling(channel_, node_.now());
+      }
       node_.follow_up();
       if (!goes || channel_.is_closed()) return false;
     }
-    has_descriptor_ = node_.machine_.descriptors.claim(*this);
-    if (has_descriptor_ == channel_.dial.is_queued())
-      channel_.dial.set_queued(!has_descriptor_, node_.now());
+    Descriptors& descriptors = *node_.descriptors();
+    is_turned_down_ = channel_.dial.need() == protocol::Dial::Need::optional &&
+                      !channel_.dial.is_queued() && !descriptors.has_some_to_spare();
+    if (is_turned_down_) return false;
+    has_descriptor_ = origin_.may_claim(channel_) && descriptors.claim(*this);
+    node_.heed_cache();
+    node_.attempt([&] { node_.seeker().handle_claim(channel_, has_descriptor_, node_.now()); });
+    node_.follow_up();
     return has_descriptor_;
   }
 
@@ -379,10 +389,10 @@ class OriginNode::Outbound final : public Task {
     if (channel_.is_silent() && !was_silent) trace("is silenced");
     if (channel_.is_closed() && !was_closed && !origin_.failure() && !may_hedge_a_pull) {
       // An extra stream is closed as soon as it is spent or silent.
-      // So is a lane that a ration does not cover, once the work is done, and a held fallback.
+      // So is a lane that the cache has no room for, once the work is done, and a held fallback.
       const bool spare =
           origin_.is_set_aside() ||
-          ((world_.scenario.ration.one_lane || node_.in_throng_) && !origin_.is_waiting());
+          ((world_.scenario.one_lane || node_.descriptors() != nullptr) && !origin_.is_waiting());
       world_.require(!was_up || channel_.is_extra() || spare, Checker::spurious,
                      "the origin hung up on a connection for what it read there");
       node_.deadline_checker_.perhaps_answered();
@@ -402,7 +412,8 @@ class OriginNode::Outbound final : public Task {
       node_.attempt(close);
     }
     --node_.open_connections_;
-    if (node_.in_throng_) node_.machine_.descriptors.release(*this, has_descriptor_);
+    if (Descriptors* const all = node_.descriptors()) all->release(*this, has_descriptor_);
+    node_.heed_cache();
     node_.follow_up();
     if (socket_ != nullptr && !hung_up_) socket_->close();
   }
@@ -425,6 +436,7 @@ class OriginNode::Outbound final : public Task {
   Instant burst_at_{};
   Instant earlier_burst_at_{};
   bool has_descriptor_ = false;
+  bool is_turned_down_ = false;
   bool given_up_ = false;
   bool gone_ = false;  // And its channel with it.
   bool greeted_ = false;
@@ -454,9 +466,9 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
   // It changes how lanes share a block. Seals themselves are below the protocol.
   using Lending = protocol::Origin::Lending;
   origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
-  origin_.set_ration(world.scenario.ration);
+  origin_.set_pressure({.one_lane = world.scenario.one_lane});
   if (world.scenario.soft) origin_.make_soft();
-  if (in_throng_) machine.descriptors.enrol(*this);
+  if (Descriptors* const all = descriptors()) all->enrol(*this);
 }
 
 OriginNode::~OriginNode() = default;
@@ -495,7 +507,7 @@ void OriginNode::submit() {
     progress_at_ = world_.now();
     if (in_throng_) seeker().begin_to_wait(now());
   }
-  if (in_throng_) seeker().set_ration(machine_.descriptors.ration());
+  heed_cache();
   if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
   heed_queue();
   attempt([&] {
@@ -592,6 +604,7 @@ void OriginNode::follow_gets() {
 }
 
 void OriginNode::handle_timeout() {
+  heed_cache();
   heed_queue();
   const Instant due = origin_.deadline();
   if (clock_.now() < due) return;

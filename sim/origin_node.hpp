@@ -49,7 +49,7 @@ class OriginNode {
 
   // For a throng's Descriptors.
   [[nodiscard]] Instant now() const { return clock_.now(); }
-  [[nodiscard]] protocol::Usage usage() { return seeker().usage(); }
+  [[nodiscard]] protocol::Usage usage() const { return origin_.usage(); }
   void yield();
 
   /// It has work outstanding, or a connection.
@@ -80,6 +80,9 @@ class OriginNode {
   [[nodiscard]] protocol::Seeker seeker();
   void heed_siblings(Duration worked);
   void heed_queue();
+  /// Its machine's, its own, or null if it has plenty.
+  [[nodiscard]] Descriptors* descriptors();
+  void heed_cache();
   [[nodiscard]] Priority priority() const;
   void handle_replies(const protocol::OriginChannel& channel, std::size_t count, Instant at);
   void follow_gets();
@@ -97,6 +100,7 @@ class OriginNode {
   const bool in_throng_ = world_.scenario.is_a_throng();
   protocol::Origin origin_;
   protocol::Seeker::Part part_;
+  Descriptors own_descriptors_{world_, world_.scenario.own_descriptors};
   Shortage shortage_;
   DeadlineChecker deadline_checker_;
   Instant progress_at_{};

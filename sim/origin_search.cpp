@@ -26,9 +26,18 @@ protocol::Seeker OriginNode::seeker() {
   return {origin_, part_, machine_.search, {lanes, 0, port(0)}, origin_.wanted()};
 }
 
+Descriptors* OriginNode::descriptors() {
+  if (in_throng_) return &machine_.descriptors;
+  return world_.scenario.own_descriptors != 0 ? &own_descriptors_ : nullptr;
+}
+
+void OriginNode::heed_cache() {
+  if (descriptors() != nullptr) seeker().set_pressure(descriptors()->pressure(), now());
+}
+
 void OriginNode::heed_siblings(Duration worked) {
-  seeker().set_ration(machine_.descriptors.ration());
   seeker().heed_lag(worked, now());
+  heed_cache();
   if (!origin_.is_in_doubt(now())) return;
   seeker().heed_ports(now());
   seeker().heed_proof();

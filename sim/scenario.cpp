@@ -178,9 +178,9 @@ void plan_takeovers(Scenario& scenario, Random& random) {
   scenario.slow_page_odds = random.pick({0, 5, 20});
 }
 
-protocol::Ration draw_ration(Random& random) {
-  return {.one_lane = !random.one_in(4),
-          .while_unheard = random.pick<std::uint8_t>({0, 1, 1, 2, 5})};
+void draw_cache(Scenario& scenario, Random& random) {
+  scenario.one_lane = !random.one_in(4);
+  scenario.own_descriptors = random.pick<std::uint8_t>({0, 1, 1, 2, 5});
 }
 
 // Nothing else goes wrong, so that the time which a lane needs can be judged closely.
@@ -193,7 +193,7 @@ void plan_eclipse(Scenario& scenario, Random& random) {
     scenario.fallbacks.back() = true;
     scenario.latencies.back() = random.spread(fabric, 125ms);
   }
-  if (random.one_in(3)) scenario.ration = draw_ration(random);
+  if (random.one_in(3)) draw_cache(scenario, random);
   scenario.given_lane.reset();
   scenario.requests = std::min<std::size_t>(scenario.requests, 40);
   scenario.socket_bytes = 1 << 20;
@@ -212,7 +212,8 @@ void plan_throng(Scenario& scenario, Random& random) {
   scenario.latencies.assign(4, random.pick<Duration>({50us, 1ms, 15ms, 50ms, 125ms, 280ms}));
   scenario.origins = random.spread(32, 96);
   scenario.hosts = 1;
-  scenario.ration = {};
+  scenario.one_lane = false;
+  scenario.own_descriptors = 0;
   scenario.descriptors = 32 + scenario.origins * random.pick({1, 2, 4, 256}) / 4;
   if (scenario.weather == Weather::crush) scenario.step_cost = random.pick<Duration>({20us, 200us});
   scenario.longest_transfer_bytes = std::min<std::size_t>(scenario.longest_transfer_bytes, 6000);
@@ -385,7 +386,7 @@ Scenario Scenario::draw(Weather weather, Random& random) {
     draw_faults(scenario, random);
   }
   if (weather == Weather::takeover) plan_takeovers(scenario, random);
-  if (weather == Weather::rationed) scenario.ration = draw_ration(random);
+  if (weather == Weather::rationed) draw_cache(scenario, random);
   if ((weather == Weather::stormy || weather == Weather::rationed) && random.one_in(8))
     plan_blackout(scenario, random);
   // No run idles for as long as a session is really trusted. This draws nothing, so that the other
@@ -438,8 +439,7 @@ std::string Scenario::to_string() const {
              "pieces of {}, cut {} ahead, bundles of {}, window of {} bytes and {} operations\n"
              "held {}, budget {}, unsent replies {}; probe after {}, retransmit after {}\n"
              "send ahead: {}, parking for {}, rooms: {}, opening {}\n"
-             "given {}; {} spare threads, rounds of {}; one lane: {}, {} connections while "
-             "unheard{}",
+             "given {}; {} spare threads, rounds of {}; one lane: {}, {} descriptors{}",
              kWeatherNames.at(protocol::raw(weather)), origins, hosts, requests,
              fmt::join(std::vector<int>(fallbacks.begin(), fallbacks.end()), " "),
              fmt::join(latencies, " "), socket_bytes, tuning.piece_bytes, tuning.cut_ahead_pieces,
@@ -447,8 +447,7 @@ std::string Scenario::to_string() const {
              budget_bytes, tuning.unsent_reply_bytes, tuning.probe_after, tuning.retransmit_after,
              tuning.send_ahead, tuning.park_for, rooms, tuning.opening_bytes,
              given_lane ? fmt::format("lane {}", *given_lane) : "every lane", spare_threads,
-             tuning.round_bytes, ration.one_lane, ration.while_unheard,
-             links ? describe(*links, trains) : "") +
+             tuning.round_bytes, one_lane, own_descriptors, links ? describe(*links, trains) : "") +
          (is_a_throng() ? fmt::format("\n{} descriptors, steps of {}", descriptors, step_cost)
                         : "") +
          (mover_lanes != 0 ? fmt::format("\nmovers on lanes {:06b}", mover_lanes) : "");

@@ -112,10 +112,11 @@ struct Scenario {
   std::optional<std::size_t> given_lane;
   std::size_t socket_bytes = 0;  ///< With links, the receiver's buffer alone.
   std::optional<Links> links;
-  protocol::Ration ration;      ///< Each origin's.
-  std::size_t descriptors = 0;  ///< For all of a throng.
-  Duration step_cost{};         ///< What a throng's one thread needs for each step of a task.
-  std::vector<Rights> regions;  ///< The first allows everything.
+  bool one_lane = false;            ///< Each origin keeps to one, while it is heard.
+  std::size_t own_descriptors = 0;  ///< For each origin, or zero for plenty.
+  std::size_t descriptors = 0;      ///< For all of a throng.
+  Duration step_cost{};             ///< What a throng's one thread needs for each step of a task.
+  std::vector<Rights> regions;      ///< The first allows everything.
   std::size_t region_bytes = 0;
   /// A bit for each region whose puts and gets go by landings. Unlike a GPU's, it takes atomics
   /// too.

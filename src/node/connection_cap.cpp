@@ -11,7 +11,6 @@
 #include "node/inbound/session.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/descriptors.hpp"
-#include "protocol/search/unheard.hpp"
 
 namespace stile::node {
 namespace {
@@ -28,7 +27,7 @@ constexpr Duration kShortTurn = 30ms;
 /// A sweep looks at every peer, so sweeps are spaced, and each frees one in eight.
 constexpr Duration kSweepInterval = 10ms;
 constexpr std::size_t kOneIn = 8;
-/// While a ration is being kept to, a sweep only looks whether it is still needed.
+/// While endpoints keep to one lane, a sweep only looks whether that is still needed.
 constexpr Duration kReviewInterval = 100ms;
 
 // In thirty-seconds of the process's limit. What is left is the application's and the threads'.
@@ -65,7 +64,7 @@ class ConnectionCap::Census {
   Census(const Roster& roster, Instant now) : now_(now) {
     for (const auto& endpoint : roster.endpoints()) {
       try {
-        const Usage usage = endpoint->visit().seeker().usage();
+        const Usage usage = endpoint->visit()->usage();
         add({.usage = usage, .endpoint = endpoint});
       } catch (const HeldUp&) {
         // Nothing of it could be closed.
@@ -100,8 +99,8 @@ class ConnectionCap::Census {
   std::size_t established = 0;
   std::size_t demand = 0;  ///< The lanes of those that have been used lately.
 
-  protocol::Unheard unheard;
-  bool hurried = false;  ///< One of them is kept waiting.
+  std::size_t unheard = 0;  ///< The connections of the rest.
+  bool hurried = false;     ///< One of them is kept waiting.
 
  private:
   struct End {
@@ -116,7 +115,7 @@ class ConnectionCap::Census {
   void add(End end) {
     const Usage& usage = end.usage;
     if (usage.unheard_from <= now_) {
-      unheard.add(usage);
+      unheard += usage.connections;
       hurried |= usage.is_kept_waiting;
       return;
     }
@@ -304,7 +303,7 @@ Task::Next ConnectionCap::run(std::uint32_t /*events*/) {
   }
   serve_waiting();
   const bool over = starved || waiting_ > 0 || count() > std::min(max_connections_, budget());
-  if (!over && ration() == protocol::Ration{}) return {};
+  if (!over && !is_crowded()) return {};
 
   sweep(starved, now);
   next_sweep_ = clock_now() + kSweepInterval;
@@ -320,16 +319,14 @@ void ConnectionCap::sweep(bool starved, Instant now) {
   const std::size_t all =
       now < left_for_members_until_ ? std::min(budget(), left_for_members_) : budget();
   Census census(roster_, now);
-  const bool was_crowded = ration().one_lane;
+  const bool was_crowded = is_crowded();
 
-  // Those that hear nothing share what the others leave.
+  // Those that hear nothing share what the others leave, and give the rest back by themselves.
   const std::size_t spare = std::max(less(all, census.connections), all / kUnheardOneIn);
-  protocol::Ration next = census.unheard.ration(spare);
-  const std::size_t given_back = census.unheard.surplus(spare);
+  const std::size_t given_back = less(census.unheard, spare);
 
   // The ends' own figures include dials that have no socket, and ours those being closed.
-  const std::size_t open =
-      less(std::min(census.connections + census.unheard.connections(), count()), given_back);
+  const std::size_t open = less(std::min(census.connections + census.unheard, count()), given_back);
   const std::size_t cap = std::min(max_connections_, budget());
   std::size_t excess = open > cap ? open - less_a_part(cap) : 0;
   // A crowd that refills the room at once needs more of it for its handshakes.
@@ -340,14 +337,13 @@ void ConnectionCap::sweep(bool starved, Instant now) {
 
   // It ends only once all could have all their lanes again, or it would soon begin anew.
   const bool stuck = starved && excess > 0 && closed == 0;
-  const std::size_t for_unheard = std::min(census.unheard.connections(), all / kUnheardOneIn);
+  const std::size_t for_unheard = std::min(census.unheard, all / kUnheardOneIn);
   if (stuck || thronged ||
       less(std::min(census.connections, count()), closed) + for_unheard > budget()) {
     crowded_at_ = now;
   }
-  next.one_lane = now < crowded_at_ + protocol::kStableAfter ||
-                  (was_crowded && census.demand + for_unheard > less_a_part(all));
-  ration_.store(next, std::memory_order_relaxed);
+  is_crowded_ = now < crowded_at_ + protocol::kStableAfter ||
+                (was_crowded && census.demand + for_unheard > less_a_part(all));
 
   // If it is the application that has taken the descriptors, it would take ours too.
   const bool full = stuck ? open >= limit_ / 2

@@ -1,8 +1,9 @@
-// The node's one budget of descriptors, which its connections and its strangers share with the
-// application (docs/scale.md). When it runs short, they give way in this order:
+// The node's cache of connections. It has one budget of descriptors, which its connections and its
+// strangers share with the application (docs/scale.md). When it runs short, they give way in this
+// order:
 //
 //   1. strangers, who have only what the members leave (see Listener);
-//   2. the dials of endpoints that hear nothing;
+//   2. dials that get no answer, after a turn (protocol/dialer/cache_line.cpp);
 //   3. connections that are idle, those unused for longest first;
 //   4. all but one lane of each endpoint, ours and our peers';
 //   5. connections in use, which take turns. Dials wait in line for theirs, here or in a backlog.
@@ -43,7 +44,7 @@ class ConnectionCap final : public Task {
   /// Zero takes the cap from the process's limit on descriptors.
   ConnectionCap(Roster& roster, std::size_t max_connections);
 
-  // From any task, with no lock held.
+  // From any task. None takes the lock of an endpoint or a session.
   /// For accepted connections, which are strangers until they have said hello.
   [[nodiscard]] bool may_accept();
   /// About so many wait, and may not be accepted.
@@ -72,14 +73,22 @@ class ConnectionCap final : public Task {
   }
   /// For all the lanes together.
   [[nodiscard]] std::size_t places_for_strangers(Instant now) const;
-  [[nodiscard]] protocol::Ration ration() const { return ration_.load(std::memory_order_relaxed); }
+  /// Endpoints from and to this node are to keep to one lane.
+  [[nodiscard]] bool is_crowded() const { return is_crowded_.load(std::memory_order_relaxed); }
+  [[nodiscard]] protocol::Pressure pressure() const {
+    const bool dials_wait = waiting_.load(std::memory_order_relaxed) > 0;
+    return {.one_lane = is_crowded(),
+            .is_tight = !has_some_to_spare(),
+            .dials_wait = dials_wait,
+            .is_full = dials_wait && !has_room_to_dial(false)};
+  }
 
   Next run(std::uint32_t events) override;
 
  private:
   class Census;
 
-  /// What connections may have before they are rationed.
+  /// What connections may have before endpoints keep to one lane.
   [[nodiscard]] std::size_t budget() const;
   /// The same, with so many thirty-seconds of the process's limit added.
   [[nodiscard]] std::size_t budget_and(std::size_t parts) const;
@@ -96,7 +105,7 @@ class ConnectionCap final : public Task {
   std::atomic<std::size_t> long_shots_{0};
   std::atomic<std::size_t> strangers_{0};
   std::atomic<std::size_t> backlog_{0};  // The most since the last sweep.
-  std::atomic<protocol::Ration> ration_{};
+  std::atomic<bool> is_crowded_{false};
 
   // Dials that wait, oldest first: the usual ones, and the long shots. The two lines alternate.
   Mutex mutex_;

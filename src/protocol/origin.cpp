@@ -226,6 +226,7 @@ void Origin::handle_timeout(Instant now, Duration worked,
   }
   excuse_delay_in_asking(now);
   dialer_.excuse_delay_in_returning(late, now);
+  dialer_.await_last_tries(times(now, late));
   // On a busy node the timer, and a replacement's handshake, overtake the task that would read an
   // answer.
   bool unread = false;
@@ -274,6 +275,12 @@ void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back
   dialer_.handle_dialling(channel, held_back, asks && queue_.waiting(), now);
   if (asks && std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
   dialer_.drop_if_needless(channel, times(now));
+}
+
+void Origin::handle_claim(OriginChannel& channel, bool granted, Instant now) {
+  if (channel.is_closed()) return;
+  dialer_.handle_claim(channel, granted, now);
+  if (is_waiting() && pressure().dials_wait) tend_lanes(now);
 }
 
 Duration Origin::probe_timeout() const {
@@ -452,7 +459,8 @@ void Origin::describe(EndpointSnapshot& snapshot) const {
   };
   snapshot.fence_waits = fence_timer_.waits();
   if (is_held()) snapshot.held = Held::by_target;
-  if (is_set_aside()) snapshot.held = Held::by_own_node;
+  if (is_set_aside() || (has_work() && dialer_.has_no_descriptor()))
+    snapshot.held = Held::by_own_node;
   snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
   snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
 

@@ -178,6 +178,10 @@ class Origin {
   /// A dial that awaited its thread, or was held back, has had a turn. It leaves now, unless it is
   /// `held_back` because enough others are trying that port.
   void handle_dialling(OriginChannel& channel, Instant now, bool held_back = false);
+  /// Then it needs a descriptor. If false, it waits behind another dial, and will be woken.
+  [[nodiscard]] bool may_claim(OriginChannel& channel) { return dialer_.may_claim(channel); }
+  /// After each time that it has asked for one, or might not.
+  void handle_claim(OriginChannel& channel, bool granted, Instant now);
   /// TCP has connected. It need not be said of an extra stream. A `round_trip` that the kernel has
   /// measured is free of our own delays, and of a lost SYN's.
   void handle_connected(OriginChannel& channel, Instant now,
@@ -317,7 +321,8 @@ class Origin {
   void yield(Instant now);
   [[nodiscard]] Usage usage() const;
   /// It takes effect when the lanes are next tended, which is soon while work waits.
-  void set_ration(Ration ration) { dialer_.set_ration(ration); }
+  void set_pressure(Pressure pressure) { dialer_.set_pressure(pressure); }
+  [[nodiscard]] Pressure pressure() const { return dialer_.pressure(); }
   /// Likewise.
   void set_queue(LaneId lane, const QueueGauge::Reading& queue) { dialer_.set_queue(lane, queue); }
   /// That lane may always take so long where others do not, so its round trip proves no queue.
@@ -329,10 +334,6 @@ class Origin {
   void set_saturation(const Saturation& saturation) {
     dialer_.set_saturation(saturation);
     if (!clock_.is_denied()) clock_.wait_for_own_turn(saturation.answered_at);
-  }
-  /// After that, and just before handle_timeout(). It asks only if the node is saturated.
-  void find_unread_handshakes(bool (*is_unread)(const OriginChannel&)) {
-    dialer_.find_unread_handshakes(is_unread);
   }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.

@@ -132,6 +132,8 @@ class SilenceClock {
     if (answered_at != Instant{})
       expected_by_ = std::max(expected_by_, answered_at + kPeerDeadline);
   }
+  /// Our own node has kept us from asking, and will have let us by then.
+  void wait_for_own_node(Instant until) { expected_by_ = std::max(expected_by_, until); }
   /// The peer has spoken in a handshake.
   void handle_opening(Duration own_wait, Instant now) {
     if (own_wait > kLapse && !opening_excused_) {

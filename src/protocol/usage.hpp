@@ -21,17 +21,18 @@ struct Usage {
   Instant unheard_from = kNever;
   /// Its peer's port has come back, and it has no descriptor to reach that with.
   bool is_kept_waiting = false;
-  bool is_speaker = false;  ///< As in Seeker.
 };
 
-/// How many connections each endpoint may have. By default, as many as it has a use for.
-struct alignas(2) Ration {
-  bool one_lane : 1 = false;         ///< While its peer is heard.
-  bool spares_speakers : 1 = false;  ///< The next is not for each peer's speaker.
-  /// While its peer is not heard. Zero is no limit.
-  std::uint8_t while_unheard = 0;
+/// How hard its node's cache of connections presses on an endpoint. By default, not at all.
+struct Pressure {
+  bool one_lane : 1 = false;    ///< There is room for no more, while its peer is heard.
+  bool is_tight : 1 = false;    ///< It has few descriptors to spare.
+  bool dials_wait : 1 = false;  ///< Some are in line for one,
+  bool is_full : 1 = false;     ///< and not only because searches have had their share.
+  /// It is tight, the peer is silent, and another endpoint searches for it.
+  bool defers : 1 = false;
 
-  friend bool operator==(Ration, Ration) = default;
+  friend bool operator==(Pressure, Pressure) = default;
 };
 
 }  // namespace stile::protocol

@@ -52,6 +52,7 @@ class LongLanes : public NetworkRig {
     for (std::size_t at = 0, count = from.ends.size(); at < count; ++at) {
       OriginEnd& end = from.ends[at];
       if (end.is_closed() || end.channel->state != OriginChannel::State::dialling) continue;
+      if (!end.has_descriptor) continue;
       const Link& link = links.at(end.lane);
       end.stalled |= link.stalled;
       const Duration age = from.now - end.channel->dial.began_at();
@@ -89,22 +90,20 @@ TEST(LongLane, AndOnesThatAreLongerStill) {
   }
 }
 
-constexpr Ration kOneConnection{.one_lane = true, .while_unheard = 1};
-
-TEST(LongLane, IsReachedOnARation) {
+TEST(LongLane, IsReachedWithOneDescriptor) {
   for (const Duration round_trip : {140ms, 200ms, 300ms}) {
     LongLanes network(round_trip, round_trip);
-    network.from.origin.set_ration(kOneConnection);
+    network.from.limit_descriptors(1);
     ASSERT_TRUE(network.recovers());
     network.stall_connections();
     EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
   }
 }
 
-TEST(LongLane, AFallbackIsReachedOnARationBesideAShortFabric) {
+TEST(LongLane, AFallbackIsReachedWithOneDescriptorBesideAShortFabric) {
   for (const Duration round_trip : {140ms, 200ms}) {
     LongLanes network(200us, round_trip);
-    network.from.origin.set_ration(kOneConnection);
+    network.from.limit_descriptors(1);
     ASSERT_TRUE(network.recovers());
     network.cut({0, 1, 2});
     network.stall_connections();
@@ -112,11 +111,11 @@ TEST(LongLane, AFallbackIsReachedOnARationBesideAShortFabric) {
   }
 }
 
-TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
+TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactWithOneDescriptorMissItsOnlyLane) {
   for (Duration outage = 200ms; outage <= 900ms; outage += 100ms) {
     for (const unsigned lane : {0, 1, 2, 3}) {
       LongLanes network(NetworkRig::Unmet{}, 200us);
-      network.from.origin.set_ration(kOneConnection);
+      network.from.limit_descriptors(1);
       network.cut({0, 1, 2, 3});
       network.work(outage);
       network.cut({lane}, false);
@@ -125,10 +124,10 @@ TEST(LongLane, AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane) {
   }
 }
 
-TEST(LongLane, AFirstContactOnARationReachesAFarPeer) {
+TEST(LongLane, AFirstContactWithOneDescriptorReachesAFarPeer) {
   for (const Duration round_trip : {300ms, 450ms}) {
     LongLanes network(NetworkRig::Unmet{}, round_trip);
-    network.from.origin.set_ration(kOneConnection);
+    network.from.limit_descriptors(1);
     EXPECT_TRUE(network.recovers()) << round_trip / 1ms;
   }
 }
@@ -136,14 +135,14 @@ TEST(LongLane, AFirstContactOnARationReachesAFarPeer) {
 // See journal/bugs/far-peer-fails-with-1024-descriptors.md.
 TEST(LongLane, KnownIssueWithOneConnectionAndNoSiblingAFartherPeerIsMissed) {
   LongLanes network(NetworkRig::Unmet{}, 600ms);
-  network.from.origin.set_ration(kOneConnection);
+  network.from.limit_descriptors(1);
   EXPECT_FALSE(network.recovers());
 }
 
 TEST(LongLane, AndAFarFallbackThatHasNeverBeenUsed) {
   for (const Duration round_trip : {300ms, 400ms}) {
     LongLanes network(200us, round_trip);
-    network.from.origin.set_ration(kOneConnection);
+    network.from.limit_descriptors(1);
     ASSERT_TRUE(network.recovers());
     network.cut({0, 1, 2});
     network.stall_connections();
@@ -200,7 +199,7 @@ TEST(ReturningLane, IsFoundWithOneConnectionIfThereIsTimeToTryEachLane) {
   for (const unsigned lane : {0, 1, 2, 3}) {
     for (const Duration left : {30ms, 200ms, 600ms}) {
       LongLanes network(200us, 200us);
-      network.from.origin.set_ration(kOneConnection);
+      network.from.limit_descriptors(1);
       network.work(100ms);
       network.lose_all_until(lane, left);
       EXPECT_TRUE(network.recovers()) << "lane " << lane << ", " << left / 1ms << " ms";
@@ -213,7 +212,7 @@ TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
   bool all_are_found = true;
   for (const unsigned lane : {0, 1, 2}) {
     LongLanes network(90ms, 90ms);
-    network.from.origin.set_ration(kOneConnection);
+    network.from.limit_descriptors(1);
     network.lose_all_until(lane, 2 * 90ms + kMoment);
     all_are_found &= network.recovers();
   }
@@ -223,12 +222,12 @@ TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
 // See journal/bugs/rationed-dials-never-reach-far-peer.md.
 TEST(ReturningLane, KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn) {
   LongLanes network(200us, 90ms);
-  network.from.origin.set_ration(kOneConnection);
+  network.from.limit_descriptors(1);
   network.lose_all_until(kFallback, 300ms);
   EXPECT_FALSE(network.recovers());
 }
 
-TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
+TEST(WideFabric, HasEveryLaneTriedAgainAndAgainWithOneDescriptor) {
   OriginRig rig;
   rig.origin.reset({});
   rig.send();
@@ -236,7 +235,7 @@ TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
   rig.tell(0, forge::welcome());
   rig.challenged = false;
   rig.origin.handle_lanes(std::vector<bool>(kMaxLanes), rig.now);
-  rig.origin.set_ration(kOneConnection);
+  rig.limit_descriptors(1);
   rig.add(1);
   rig.send();
   while (!rig.origin.failure()) rig.advance(1ms);
@@ -244,10 +243,10 @@ TEST(WideFabric, HasEveryLaneTriedAgainAndAgainOnARation) {
 }
 
 TEST(LongLane, ADeadPeerIsReportedAtTwoSecondsExactly) {
-  for (const Ration ration : {Ration{}, kOneConnection}) {
+  for (const bool has_one_descriptor : {false, true}) {
     for (const Duration round_trip : std::array<Duration, 3>{200us, 90ms, 450ms}) {
       LongLanes network(round_trip, round_trip);
-      network.from.origin.set_ration(ration);
+      if (has_one_descriptor) network.from.limit_descriptors(1);
       network.stall_connections();
       network.cut({0, 1, 2, 3});
       const Instant began = network.from.now;
@@ -281,14 +280,14 @@ TEST(LongLane, KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised) {
 }
 
 /// Its own dials do not leave, since other endpoints of its node are trying the same ports.
-class OneOfACrowd : public testing::TestWithParam<Ration>, public OriginRig {
+class OneOfACrowd : public testing::TestWithParam<bool>, public OriginRig {
  protected:
   static constexpr Duration kRoundTrip = 90ms;
   static constexpr unsigned kLane = 1;
 
   OneOfACrowd() {
     connect();
-    origin.set_ration(GetParam());
+    if (GetParam()) limit_descriptors(1);
     challenged = false;
     add(1);
     send();
@@ -343,8 +342,9 @@ TEST_P(OneOfACrowd, GetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
   wait_until(1s + kSlowestTick + kStep);
   const OriginEnd& waiting = lane(kLane);
   while (now < began + 1990ms && !waiting.is_closed()) {
-    waiting.channel->dial.set_queued(true, now);
+    origin.handle_claim(*waiting.channel, false, now);
     wait_until(now - began + 10ms);
+    if (!waiting.is_closed()) origin.handle_claim(*waiting.channel, true, now);
   }
   wait_until(3s);
   EXPECT_EQ(now - began, 2s);
@@ -379,7 +379,7 @@ TEST_P(OneOfACrowd, TakesNoDialThatWasAnsweredAtOnceForASignOfABacklog) {
 }
 
 TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
-  if (GetParam().one_lane) return;  // It has only one dial.
+  if (GetParam()) return;  // It has only one dial.
   wait_until(1s);
   OriginEnd& greeting = lane(0);
   origin.handle_connected(*greeting.channel, now);
@@ -399,10 +399,9 @@ TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
   EXPECT_FALSE(fallback.is_closed());
 }
 
-INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Values(Ration{}, kOneConnection),
-                         [](const auto& each) {
-                           return each.param.one_lane ? "OnARation" : "Free";
-                         });
+INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Bool(), [](const auto& each) {
+  return each.param ? "WithOneDescriptor" : "Free";
+});
 
 /// A rival has just won, half a second into a silence.
 class NewConnection : public testing::Test, public OriginRig {

@@ -118,6 +118,12 @@ void OriginRig::run(OriginEnd* first) {
       enqueue(static_cast<OriginEnd*>(channel->driver));
     }
     enqueue(std::exchange(again, nullptr));
+    if (descriptors_) origin.set_pressure(pressure());
+    for (OriginEnd& each : ends) {
+      if (!descriptors_ || !ready.empty() || descriptors_in_use() >= *descriptors_) break;
+      if (!each.is_closed() && each.channel->dial.is_queued() && each.channel->dial.is_in_line())
+        enqueue(&each);
+    }
     if (ready.empty()) return;
     OriginEnd& end = *ready.front();
     ready.pop_front();
@@ -127,9 +133,42 @@ void OriginRig::run(OriginEnd* first) {
       if (!end.slow_to_close) origin.handle_closed(*std::exchange(end.channel, nullptr), now);
       continue;
     }
+    if (!claim(end)) continue;
     if (write(end)) again = &end;
     read(end);
   }
+}
+
+void OriginRig::limit_descriptors(std::size_t count) {
+  descriptors_ = count;
+  origin.set_pressure(pressure());
+}
+
+std::size_t OriginRig::descriptors_in_use() const {
+  return std::ranges::count_if(
+      ends, [](const OriginEnd& end) { return !end.is_closed() && end.has_descriptor; });
+}
+
+Pressure OriginRig::pressure() const {
+  const auto is_queued = [](const OriginEnd& end) {
+    return !end.is_closed() && end.channel->dial.is_queued();
+  };
+  const bool is_full = descriptors_ && descriptors_in_use() >= *descriptors_;
+  const bool dials_wait = is_full && std::ranges::any_of(ends, is_queued);
+  return {.one_lane = descriptors_.has_value(),
+          .is_tight = is_full,
+          .dials_wait = dials_wait,
+          .is_full = dials_wait,
+          .defers = defers};
+}
+
+bool OriginRig::claim(OriginEnd& end) {
+  if (end.has_descriptor || !descriptors_) return end.has_descriptor = true;
+  end.has_descriptor = origin.may_claim(*end.channel) && descriptors_in_use() < *descriptors_;
+  origin.handle_claim(*end.channel, end.has_descriptor, now);
+  origin.set_pressure(pressure());
+  if (end.channel->dial.is_queued()) origin.handle_claim(*end.channel, false, now);
+  return end.has_descriptor && !end.channel->is_closed();
 }
 
 // True if the socket took all that there was.
@@ -177,8 +216,9 @@ OriginEnd& OriginRig::lane(unsigned index) {
 }
 
 std::size_t OriginRig::dials(unsigned index) const {
-  return std::count_if(ends.begin(), ends.end(),
-                       [&](const OriginEnd& end) { return end.lane == index; });
+  return std::count_if(ends.begin(), ends.end(), [&](const OriginEnd& end) {
+    return end.lane == index && (end.has_descriptor || !descriptors_);
+  });
 }
 
 std::vector<std::uint64_t> OriginRig::take_sent() {

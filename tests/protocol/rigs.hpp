@@ -43,6 +43,7 @@ struct End {
   bool slow_to_copy = false;              ///< The test ends its copies.
   Lender* lender = nullptr;               ///< A target's.
   bool slow_to_close = false;             ///< It has a mover, and lasts until the test kills it.
+  bool has_descriptor = false;            ///< An origin's.
 
   [[nodiscard]] bool is_closed() const { return channel == nullptr; }
   /// What it has written since this was last asked.
@@ -97,11 +98,19 @@ class OriginRig {
   std::deque<Buffer> buffers;
   bool dials_every_lane = true;  ///< As after a ping.
   bool challenged = true;  ///< The peer speaks on new connections, so that they can say hello.
+  /// The node has only so many for this endpoint, which then keeps to one lane.
+  void limit_descriptors(std::size_t count);
+  [[nodiscard]] Pressure pressure() const;
+  bool defers = false;  ///< As in Pressure.
 
  private:
   static Request atomic(std::uint64_t tag);
+  [[nodiscard]] bool claim(OriginEnd& end);
+  [[nodiscard]] std::size_t descriptors_in_use() const;
   [[nodiscard]] bool write(OriginEnd& end);
   void read(OriginEnd& end);
+
+  std::optional<std::size_t> descriptors_;
 };
 
 class TargetRig : Regions, StagingBudget, Sockets, BootClock {

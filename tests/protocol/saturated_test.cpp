@@ -19,9 +19,6 @@ class OnASaturatedThread : public testing::Test, public OriginRig {
   }
   void tick(const Saturation& saturation, Duration worked = kLag) {
     origin.set_saturation(saturation);
-    origin.find_unread_handshakes([](const OriginChannel& channel) {
-      return static_cast<const OriginEnd*>(channel.driver)->challenged;
-    });
     origin.handle_timeout(now, worked);
     run();
   }
@@ -165,22 +162,6 @@ TEST_F(OnASaturatedThread, AnothersSlowHandshakeAsAnOutageBeginsDoesNotPutTheFai
     origin.handle_news(LaneId{2}, news, now);
   }
   EXPECT_EQ(now - began, kPeerDeadline);
-}
-
-TEST_F(OnASaturatedThread, AnOpeningThatWaitsUnreadIsNeitherReplacedNorTooLate) {
-  send();
-  advance(1500ms);
-  OriginEnd& spoken_on = lane(1);
-  spoken_on.challenged = true;
-  const std::size_t dialled = ends.size();
-  for (int round = 0; round < 3; ++round) {
-    now += kLag;
-    tick({.lag = kLag});
-    ASSERT_FALSE(origin.failure());
-  }
-  EXPECT_THAT(ends, SizeIs(dialled));
-  answer(spoken_on);
-  EXPECT_THAT(succeeded(), ElementsAre(1));
 }
 
 TEST_F(OnASaturatedThread, ATimerThatHasMissedTheLastMomentTriesEveryLaneOnceMore) {

@@ -1,13 +1,10 @@
 // What an endpoint makes of its siblings' findings (journal/one-search-for-a-peer.md).
 #include "protocol/search/seeker.hpp"
 
-#include "protocol/search/unheard.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
 namespace {
-
-constexpr Ration kOneEach{.one_lane = true, .spares_speakers = true, .while_unheard = 1};
 
 /// It has an add for the process kIncarnation, and its dials get nowhere.
 class ASeeker : public testing::Test, public OriginRig {
@@ -25,7 +22,6 @@ class ASeeker : public testing::Test, public OriginRig {
   void wait(Duration time, const std::function<void()>& siblings) {
     for (const Instant until = now + time; now < until && !origin.failure(); advance(kStep)) {
       siblings();
-      seeker().set_ration(ration);
       seeker().heed_lag({}, now);
       seeker().heed_ports(now);
       seeker().heed_proof();
@@ -41,7 +37,6 @@ class ASeeker : public testing::Test, public OriginRig {
   std::array<LaneAddress, 4> listed;
   PeerSearch search;
   Seeker::Part part;
-  Ration ration;
   const Instant began = now;
 };
 
@@ -88,14 +83,8 @@ TEST_F(ASeeker, TellsOthersWhenItAskedAndNotWhenALateAnswerCame) {
   EXPECT_EQ(search.proof.read().process, kIncarnation);
 }
 
-TEST_F(ASeeker, TriesEveryLaneAtOnceOnARationIfItIsTheSpeaker) {
-  ration = kOneEach;
-  wait(1s, [] {});
-  EXPECT_GE(origin.usage().connections, listed.size());
-}
-
-TEST_F(ASeeker, OtherwiseGivesItsOneDialAsLongAsTheSpeakersTook) {
-  ration = kOneEach;
+TEST_F(ASeeker, ThatFollowsGivesItsOneDialAsLongAsTheSpeakersTook) {
+  limit_descriptors(1);
   wait(600ms, speak());
   EXPECT_EQ(origin.usage().connections, 1U);
   ASSERT_TRUE(search.ports.admit(listed[1].socket, now));
@@ -105,14 +94,6 @@ TEST_F(ASeeker, OtherwiseGivesItsOneDialAsLongAsTheSpeakersTook) {
   const OriginEnd& far = lane(1);
   wait(600ms, speak());
   EXPECT_FALSE(far.is_closed());
-}
-
-TEST(TheUnheard, SpareTheirSpeakersOnlyIfThoseAreFew) {
-  for (const int peers : {1, 500}) {
-    Unheard unheard;
-    for (int each = 0; each < 500; ++each) unheard.add({.lanes = 3, .is_speaker = each < peers});
-    EXPECT_EQ(unheard.ration(768), (Ration{.spares_speakers = peers == 1, .while_unheard = 1}));
-  }
 }
 
 }  // namespace

@@ -372,7 +372,7 @@ bool InboundConnection::write(Turn& turn) {
     target->set_spare_threads(
         protocol::TargetLag::encode(spare_threads(), IoThread::survey().own_lag));
     target->set_thread_load(thread_load());
-    target->set_crowded(context_.cap->ration().one_lane);
+    target->set_crowded(context_.cap->is_crowded());
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
     capacity = channel_->output.capacity();

@@ -202,9 +202,7 @@ void Outbound::heed_peer(Instant now) {
 // With the peer's other endpoints, after each timeout.
 void Outbound::confer(Instant now) {
   if (turn_) turn_->confer(now);
-  // On a ration it may have had no turn to ask.
-  if (context_->cap->ration() == protocol::Ration{} && seeker().report_failure(now))
-    context_->herald->handle_failure(now);
+  if (seeker().report_failure(now)) context_->herald->handle_failure(now);
 }
 
 void Outbound::heed_verdict() {
@@ -238,7 +236,7 @@ bool Outbound::start_lanes() noexcept {
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
-  seeker().set_ration(context_->cap->ration());
+  seeker().set_pressure(context_->cap->pressure(), now);
   const bool resumed = !commands_.empty();
   // A reset cancels all that is ahead of it, and must not wait for that to be sent.
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();

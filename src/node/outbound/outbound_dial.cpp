@@ -50,20 +50,18 @@ OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Tur
 OutboundConnection::Step OutboundConnection::claim_descriptor() {
   ConnectionCap& cap = *context_.cap;
   using Need = protocol::Dial::Need;
-  Need need{};
-  {
-    const auto origin = access();
-    if (channel_.is_closed()) return Step::closed;
-    need = channel_.dial.need();
-  }
-  if (need == Need::optional && !channel_.dial.is_queued() && !cap.has_some_to_spare())
-    return Step::closed;
-  const bool granted = cap.claim(claim_, *this, need == Need::long_shot);
-  if (granted == channel_.dial.is_queued()) {
-    const auto origin = access();
-    channel_.dial.set_queued(!granted, clock_now());
-    if (!channel_.is_extra()) origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
-  }
+  const auto origin = access();
+  if (channel_.is_closed()) return Step::closed;
+  const Need need = channel_.dial.need();
+  const bool was_queued = channel_.dial.is_queued();
+  if (need == Need::optional && !was_queued && !cap.has_some_to_spare()) return Step::closed;
+  const bool granted =
+      origin->may_claim(channel_) && cap.claim(claim_, *this, need == Need::long_shot);
+  if (granted == was_queued && !channel_.is_extra())
+    origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
+  const Instant now = clock_now();
+  origin.seeker().set_pressure(cap.pressure(), now);
+  origin.seeker().handle_claim(channel_, granted, now);
   return granted ? Step::all : Step::nothing;
 }
 

@@ -28,6 +28,8 @@ class Dial {
   [[nodiscard]] bool is_spare() const { return spare_; }
   /// No lane has been heard from lately, so the deadline may hang on it.
   [[nodiscard]] bool is_urgent() const { return urgent_; }
+  /// Earlier ones on its lane were not answered.
+  [[nodiscard]] bool is_retry() const { return retry_; }
   /// Its lane had a connection when it began.
   [[nodiscard]] bool is_replacement() const { return replacement_; }
   /// The only other lane has fallen silent, and it takes an answer by this one to move its work.
@@ -52,24 +54,21 @@ class Dial {
   [[nodiscard]] bool awaits_thread() const { return awaits_thread_; }
   /// It has not left, since enough others are trying that port.
   [[nodiscard]] bool is_held_back() const { return held_back_; }
-  /// It waits for a descriptor. That time is not the peer's doing.
-  void set_queued(bool waits, Instant now) {
-    queued_ = waits;
-    began_at_ = now;
-  }
+  /// It waits for a descriptor.
   [[nodiscard]] bool is_queued() const { return queued_; }
-  /// And its port has come back.
+  /// Its endpoint's other dials wait behind it.
+  [[nodiscard]] bool is_in_line() const { return in_line_; }
+  /// It is queued, and its port has come back.
   [[nodiscard]] bool is_kept_waiting() const { return queued_ && turn_ == Turn::promising; }
 
  private:
   friend class Dialer;
 
-  /// How long TCP is given to connect, where lanes take turns.
+  /// How long TCP is given to connect, while others wait for its descriptor.
   enum class Turn : std::uint8_t {
-    none,
-    glance,     // Its lane's round trip.
-    full,       // Enough for a lane that is longer than was thought.
-    promising,  // The same, and it does not give way: its port has just answered another dial.
+    usual,       // Its lane's round trip.
+    lengthened,  // Enough for a lane that is longer than was thought.
+    promising,   // The same, since its port has just answered another dial.
   };
 
   Instant began_at_{};
@@ -78,7 +77,7 @@ class Dial {
   // How long the next step of its handshake may take, going by the last.
   std::chrono::duration<std::uint16_t, std::milli> step_timeout_{};
   Need need_ = Need::usual;
-  Turn turn_ = Turn::none;
+  Turn turn_ = Turn::usual;
   bool spare_ : 1 = false;
   bool urgent_ : 1 = false;
   bool replacement_ : 1 = false;
@@ -89,7 +88,9 @@ class Dial {
   bool leads_ : 1 = false;  // No other lane is dialled while its handshake advances.
   bool returning_ : 1 = false;
   bool in_backlog_ : 1 = false;
-  bool unread_ : 1 = false;  // At the last tick, the target's word was waiting for our thread.
+  bool retry_ : 1 = false;
+  bool in_line_ : 1 = false;
+  bool is_last_try_ : 1 = false;  // The deadline waits for it.
   bool awaits_thread_ = false;
   bool held_back_ = false;
   bool queued_ = false;
@@ -113,7 +114,8 @@ class Redials {
   std::chrono::duration<std::uint16_t, std::ratio<1, 10'000>> connects_in_{};
   std::uint8_t failures_ = 0;  // In a row, without a stable spell.
   bool lost_connection_ = false;
-  bool beckons_ = false;  // Its port has come back, and no dial of ours is on its way there.
+  bool gave_back_ = false;  // Its last dial was unanswered at the end of its turn.
+  bool beckons_ = false;    // Its port has come back, and no dial of ours is on its way there.
 };
 
 }  // namespace stile::protocol

@@ -53,14 +53,27 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 Instant Dialer::tend(const Times& times) {
-  std::optional<Instant> next = tend_on_ration(times);
-  if (!next) {
-    if (tend_while_saturated(times)) return kNever;
+  Instant next = end_turns(times);
+  paths_.keep_to(std::nullopt);
+  if (!waits_at_the_target(times) && !tend_one_lane(times)) {
+    if (tend_while_saturated(times)) return next;
     tend_freely(times);
-    next = send_parallel_dials(times.now);
+    next = std::min(next, send_parallel_dials(times.now));
   }
   recall_parallel_dials(times.now);
-  return *next;
+  return next;
+}
+
+std::size_t Dialer::preferred_lane() const {
+  return seed_ %
+         std::max<std::size_t>(std::ranges::count(paths_.lanes(), false, &Path::fallback), 1);
+}
+
+Path* Dialer::first_lane() const {
+  Path* const in_use = best_lane(
+      Kind::fabric, [](const Path& lane) { return !lane.fallback && lane.current != nullptr; });
+  if (in_use != nullptr) return in_use;
+  return best_lane(Kind::fabric, [](const Path& lane) { return !lane.fallback; });
 }
 
 void Dialer::tend_freely(const Times& times) {
@@ -118,8 +131,8 @@ void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight
   if (!needs_every_lane() && ++deliveries_ == kSteadyUse) widen();
 }
 
-void Dialer::tend_lane(Path& lane, Instant now) {
-  if (lane.gone) return;
+OriginChannel* Dialer::tend_lane(Path& lane, Instant now) {
+  if (lane.gone || waits_for_a_descriptor(lane)) return nullptr;
   // With no lane up, the dial may be near the head of a slow peer's queue, and the
   // endpoint's own deadline will do.
   if (lane.current != nullptr && !lane.is_up() && paths_.any_up() &&
@@ -127,19 +140,16 @@ void Dialer::tend_lane(Path& lane, Instant now) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < next_dial_at(lane, now)) return;
-  if (lane.current == nullptr) {
-    lane.current = dial(lane, now);
-    return;
-  }
-  if (!is_time_for_a_replacement(lane, now)) return;
+  if (now < next_dial_at(lane, now)) return nullptr;
+  if (lane.current == nullptr) return &add_dial(lane, now);
+  if (!is_time_for_a_replacement(lane, now)) return nullptr;
   if (lane.replacement != nullptr && has_overtaken(*lane.replacement, *lane.current, now)) {
     give_way_to_replacement(lane, now);
   } else if (lane.replacement != nullptr && lane.replacement->state != State::dialling) {
     paths_.hang_up(*lane.replacement);
   }
   // One that has not said hello goes on as a parallel dial.
-  lane.replacement = dial(lane, now);
+  return &add_dial(lane, now);
 }
 
 // A fabric that has passed no data has had its try, or each new connection would take the work
@@ -203,7 +213,16 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
   channel.dial.returning_ = std::exchange(lane.redials.beckons_, false);
   note_dials(lane).dialled_at = now;
   channel.dial.urgent_ = !hears_the_peer(now);
+  channel.dial.retry_ = std::exchange(lane.redials.gave_back_, false) || lane.current != nullptr;
+  if (channel.dial.urgent_ && now >= unheard_from(clock_.since()))
+    channel.dial.need_ = Dial::Need::long_shot;
   return &channel;
+}
+
+OriginChannel& Dialer::add_dial(Path& lane, Instant now) {
+  OriginChannel* const channel = dial(lane, now);
+  (lane.current == nullptr ? lane.current : lane.replacement) = channel;
+  return *channel;
 }
 
 void Dialer::dial_renewal(LaneId lane, Instant now) {
@@ -274,6 +293,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
 }
 
 void Dialer::lose(OriginChannel& channel, Instant now) {
+  call_next();
   if (channel.is_closed()) return;
   if (channel.is_extra() || is_parallel_dial(channel)) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
@@ -295,6 +315,7 @@ void Dialer::lose(OriginChannel& channel, Instant now) {
 void Dialer::start_afresh() {
   for (Path& lane : paths_.lanes()) {
     lane.redials.failures_ = 0;
+    lane.redials.gave_back_ = false;
     lane.redials.retry_at_ = {};
   }
   led_by_fallback_ = fabric_on_probation_ = false;

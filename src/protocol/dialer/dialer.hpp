@@ -25,6 +25,11 @@
 
 namespace stile::protocol {
 
+/// `least`, or what a lane with that round trip needs.
+[[nodiscard]] inline Duration time_for_a_trip(Duration round_trip, Duration least) {
+  return std::clamp(with_margin(round_trip) + kSlowestTick, least, kTcpRecovery);
+}
+
 class Dialer {
  public:
   /// `seed` chooses the lane that it prefers, so that many endpoints spread over all.
@@ -64,7 +69,8 @@ class Dialer {
   void set_queue(LaneId lane, const QueueGauge::Reading& queue);
   [[nodiscard]] bool may_only_be_longer(LaneId id, Duration round_trip) const;
   void set_saturation(const Saturation& saturation);
-  void set_ration(Ration own) { ration_ = own; }
+  void set_pressure(Pressure pressure);
+  [[nodiscard]] Pressure pressure() const { return pressure_; }
   /// As the target last said.
   void set_target_crowded(bool crowded) { target_crowded_ = crowded; }
   [[nodiscard]] TargetLag& target_lag() { return target_lag_; }
@@ -86,7 +92,12 @@ class Dialer {
   /// The target has spoken. False if the channel is not needed, and has been hung up.
   [[nodiscard]] bool handle_opening(OriginChannel& channel, Instant now);
   void handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now);
-  void find_unread_handshakes(bool (*is_unread)(const OriginChannel&));
+  [[nodiscard]] bool may_claim(OriginChannel& channel);
+  void handle_claim(OriginChannel& channel, bool granted, Instant now);
+  /// At each tick, before the deadline is looked at.
+  void await_last_tries(const Times& times);
+  /// It waits for one, and has no other.
+  [[nodiscard]] bool has_no_descriptor() const;
   /// The two seconds are over, and our timer is so `late`. True if only our own thread has kept us
   /// from finding out whether a lane came back in time.
   [[nodiscard]] bool has_yet_to_look(Duration late, Instant now);
@@ -114,7 +125,7 @@ class Dialer {
   void trim();
 
   /// Either node is short of descriptors.
-  [[nodiscard]] bool keeps_to_one_lane() const { return ration_.one_lane || target_crowded_; }
+  [[nodiscard]] bool keeps_to_one_lane() const { return pressure_.one_lane || target_crowded_; }
   [[nodiscard]] Instant unheard_from(Instant quiet_since) const;
 
  private:
@@ -128,6 +139,8 @@ class Dialer {
   struct Dials {
     Instant dialled_at{};
     Instant reached_at{};
+    Instant tried_at{};       ///< When a dial last left for it, from any endpoint of the node.
+    Instant lengthened_at{};  ///< When it was last given a long turn.
   };
   /// A QueueGauge::Reading, in less room.
   struct Queue {
@@ -140,20 +153,38 @@ class Dialer {
     Instant spoke_at{};  ///< The target, in any handshake.
     Instant lead_ends_at{};
     Instant awaited_at{};
-    unsigned awaited = 0;  ///< A bit for each lane that keeps a successor waiting.
+    Instant kept_waiting_at{};       ///< With no descriptor, from one tick to the next.
+    bool has_no_descriptor = false;  ///< At the last.
+    unsigned awaited = 0;            ///< A bit for each lane that keeps a successor waiting.
     Saturation saturation;
   };
 
-  // dialer.cpp: with descriptors enough.
+  enum class Kind : std::uint8_t { fabric, fallback, any };
+
+  // dialer.cpp.
+  [[nodiscard]] static bool is_of(Kind kind, const Path& lane) {
+    return kind == Kind::any || lane.fallback == (kind == Kind::fallback);
+  }
+  template <typename Test>
+  [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
+  /// The fabric lane that it has, or else the one to begin with.
+  [[nodiscard]] Path* first_lane() const;
+  /// We have connected by it in this silence.
+  [[nodiscard]] bool led_nowhere(const Path& lane) const {
+    return dials(lane).reached_at > clock_.since_but_for_stops();
+  }
   void tend_freely(const Times& times);
   [[nodiscard]] bool one_lane_will_do(const Times& times) const;
-  void tend_lane(Path& lane, Instant now);
+  /// Returns the dial that it has made, if any.
+  OriginChannel* tend_lane(Path& lane, Instant now);
   [[nodiscard]] bool is_time_for_a_replacement(const Path& lane, Instant now) const;
   void give_way_to_replacement(Path& lane, Instant now);
   [[nodiscard]] Duration longest_timeout() const;
   /// It is a parallel dial, unless the caller makes it the lane's current connection or its
   /// replacement.
   [[nodiscard]] OriginChannel* dial(Path& lane, Instant now);
+  /// It is the lane's current connection, or else its replacement.
+  OriginChannel& add_dial(Path& lane, Instant now);
   [[nodiscard]] Dials dials(const Path& lane) const;
   [[nodiscard]] Dials& note_dials(const Path& lane);
   [[nodiscard]] bool is_parallel_dial(const OriginChannel& channel) const;
@@ -229,41 +260,27 @@ class Dialer {
   [[nodiscard]] bool may_yet_answer(const OriginChannel& channel, const Times& times) const;
   [[nodiscard]] bool dial_one(const Times& times);
 
-  // ration.cpp: short of descriptors.
-  enum class Kind : std::uint8_t { fabric, fallback, any };
-  /// Where to look for the next lane of each kind.
-  struct Rota {
-    std::uint8_t fabric = 0;
-    std::uint8_t fallback = 0;
-  };
-  /// Returns when the next turn ends, or nothing if the ration does not bind.
-  [[nodiscard]] std::optional<Instant> tend_on_ration(const Times& times);
-  [[nodiscard]] static bool is_of(Kind kind, const Path& lane) {
-    return kind == Kind::any || lane.fallback == (kind == Kind::fallback);
-  }
-  [[nodiscard]] static Duration least_time_to_connect(const Path& lane);
-  [[nodiscard]] static bool may_dial(const Path& lane, Instant now);
-  template <typename Test>
-  [[nodiscard]] Path* best_lane(Kind kind, const Test& test) const;
-  /// The fabric lane that it has, or else the one to begin with.
-  [[nodiscard]] Path* first_lane() const;
+  // one_lane.cpp: while the cache at either end has room for no more.
+  /// Each is false if the usual rules will do.
+  [[nodiscard]] bool waits_at_the_target(const Times& times);
+  [[nodiscard]] bool tend_one_lane(const Times& times);
   [[nodiscard]] const Path* heard_lane(Kind kind, Instant now) const;
-  [[nodiscard]] bool waits_in_line(const Times& times);
-  [[nodiscard]] const OriginChannel* worth_keeping(std::size_t most, Kind kind) const;
   void keep_to(const Path& lane, Instant now);
-  [[nodiscard]] Duration glance_time(const Path& lane) const;
-  [[nodiscard]] Instant last_rounds_from() const;
-  [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, Kind kind,
-                                    const Times& times) const;
-  Instant take_turns(std::size_t most, const OriginChannel* kept, Kind kind, const Times& times);
-  [[nodiscard]] bool led_nowhere(const Path& lane) const;
-  void make_way(Instant now);
-  OriginChannel* dial_for_news(Instant now);
-  void begin_round(std::size_t from_lane);
-  OriginChannel* dial_any(Instant now);
-  OriginChannel* dial_either(bool fallback, Rota& rota, Instant now);
-  OriginChannel* dial_next(Kind kind, std::uint8_t& next, Instant now);
-  OriginChannel* dial(Path& lane, Turn turn, Instant now);
+  void look_for(Kind kind, Instant now);
+
+  // cache_line.cpp: while dials wait for descriptors.
+  [[nodiscard]] bool is_waiting(const OriginChannel& channel) const;
+  void call_next();
+  [[nodiscard]] bool waits_for_a_descriptor(const Path& lane) const;
+  /// Those that are over. Returns when the next will be, or never.
+  [[nodiscard]] Instant end_turns(const Times& times);
+  [[nodiscard]] static Duration least_time_to_connect(const Path& lane);
+  [[nodiscard]] Duration short_turn(const Path& lane) const;
+  [[nodiscard]] bool has_a_better_use() const;
+  [[nodiscard]] bool deserves_a_long_turn(const OriginChannel& channel, Instant now) const;
+  [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, const Times& times) const;
+  [[nodiscard]] bool was_kept_waiting() const;
+  [[nodiscard]] bool is_untried(const Path& lane) const;
 
   PathSet& paths_;
   SilenceClock& clock_;
@@ -279,18 +296,10 @@ class Dialer {
   Width width_ = Width::one_lane;
   bool fabric_on_probation_ = false;  // It has delivered nothing large since it was distrusted.
   bool led_by_fallback_ = false;      // A connection made for the work has turned out to be one.
-
-  // The ration.
-  Ration ration_;
-  bool target_crowded_ = false;
   bool given_up_ = false;
-  std::optional<LaneId> last_heard_;
-  Rota glances_;
-  Rota turns_;
-  std::uint8_t glances_left_ = 0;  // In this round.
-  std::uint8_t shift_ = 0;         // Of the fallbacks' place in a round.
-  std::uint8_t fabric_turns_ = 2;  // Full ones, in a row.
-  bool fallback_is_next_ = false;
+  bool target_crowded_ = false;
+  Pressure pressure_;
+  std::optional<LaneId> last_heard_;  // While it keeps to one lane.
 };
 
 // Of the kind that is wanted if there is one, not slow if there is one, and then in our own order.

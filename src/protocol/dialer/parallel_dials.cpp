@@ -29,7 +29,7 @@ Duration time_to_connect(const OriginChannel& channel) {
 Instant Dialer::send_parallel_dials(Instant now) {
   Instant next = kNever;
   for (Path& lane : paths_.lanes()) {
-    if (lane.gone || waits_in_backlog(lane)) continue;
+    if (lane.gone || waits_in_backlog(lane) || waits_for_a_descriptor(lane)) continue;
     const bool beckons = lane.redials.beckons_ && now >= is_queued_until(lane, now);
     const auto due_at = [&] {
       return std::min(next_last_call_at(lane), next_awaited_dial_at(lane, now));
@@ -38,6 +38,7 @@ Instant Dialer::send_parallel_dials(Instant now) {
       STILE_RARE("lanes: a parallel dial is sent");
       OriginChannel& parallel_dial = *dial(lane, now);
       parallel_dial.dial.need_ = Dial::Need::long_shot;
+      parallel_dial.dial.retry_ = true;
     }
     if (const Instant due = due_at(); due > now) next = std::min(next, due);
   }
@@ -46,7 +47,7 @@ Instant Dialer::send_parallel_dials(Instant now) {
 
 void Dialer::recall_parallel_dials(Instant now) {
   for (const auto& channel : paths_.channels()) {
-    if (!is_parallel_dial(*channel) || channel->dial.in_backlog_) continue;
+    if (!is_parallel_dial(*channel) || channel->dial.in_backlog_ || channel->dial.queued_) continue;
     const Path& lane = paths_[*channel];
     Duration trip = lane.is_measured() ? lane.rtt.least_ever() : kLongestDial;
     // A lane that loses packets may have a full queue too, and TCP is given time to retransmit.
@@ -82,8 +83,8 @@ void Dialer::handle_dialling(OriginChannel& channel, bool held_back, bool work_w
     excuse_delay_in_returning(0ns, now);
     clock_.end_slow_return(now);
   }
-  const bool waited = std::exchange(channel.dial.awaits_thread_, false);
-  if (released || (waited && channel.dial.turn_ == Turn::glance)) channel.dial.began_at_ = now;
+  channel.dial.awaits_thread_ = false;
+  if (released) channel.dial.began_at_ = now;
 }
 
 void Dialer::handle_connected(OriginChannel& channel, Instant now, Duration round_trip) {
@@ -159,6 +160,7 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
   lane.redials.beckons_ = false;
   for (const auto& channel : paths_.channels()) channel->dial.in_backlog_ &= channel->lane != id;
   if (lane.gone || now - clock_.since() < kLongestDoubt) return;
+  if (news.tried_at > dials(lane).tried_at) note_dials(lane).tried_at = news.tried_at;
   if (news.least_round_trip > 0ns) lane.redials.note_time_to_connect(news.least_round_trip);
   const bool fresh = now - std::max(news.back_at, news.spoke_at) < kLapse;
   bool returns = fresh && is_first_sign(lane, now);

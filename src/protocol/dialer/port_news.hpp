@@ -11,6 +11,7 @@ struct PortNews {
   Instant spoke_at{};     ///< When the target last spoke on a new connection, and likewise.
   Duration time_to_speak{};
   Duration least_round_trip{};  ///< As the kernel has measured it, or zero.
+  Instant tried_at{};           ///< When a dial last left for it.
 };
 
 }  // namespace stile::protocol

@@ -24,16 +24,9 @@ void Dialer::set_saturation(const Saturation& saturation) {
   if (history_) history_->saturation = saturation;
 }
 
-void Dialer::find_unread_handshakes(bool (*is_unread)(const OriginChannel&)) {
-  for (const auto& channel : paths_.channels())
-    channel->dial.unread_ = is_saturated() && is_under_way(*channel) && is_unread(*channel);
-}
-
 // Only until the target has spoken, or handshakes alone could keep it going.
 bool Dialer::has_yet_to_look(Duration late, Instant now) {
   if (!is_saturated() || history_->spoke_at > clock_.since()) return false;
-  const auto is_unread = [](const auto& channel) { return channel->dial.unread_; };
-  if (std::ranges::any_of(paths_.channels(), is_unread)) return true;
   // It has missed the moment for its last parallel dials.
   if (late <= kLapse || history_->saturation.others_are_asking) return false;
   clock_.begin_slow_return(now);
@@ -51,7 +44,7 @@ bool Dialer::tend_while_saturated(const Times& times) {
   const bool heard = history_->saturation.answering.any();
   const bool dial_waits = std::ranges::any_of(paths_.channels(), [](const auto& channel) {
     const Dial& dial = channel->dial;
-    return (dial.awaits_thread_ || dial.unread_) && is_under_way(*channel);
+    return dial.awaits_thread_ && is_under_way(*channel);
   });
   // An endpoint that has a lane gets the others back too, at a pace that the thread can afford.
   const Instant dialled_at = std::ranges::max(history_->lanes, {}, &Dials::dialled_at).dialled_at;
@@ -65,8 +58,7 @@ bool Dialer::tend_while_saturated(const Times& times) {
   for (const auto& channel : paths_.channels()) {
     if (channel->is_closed()) continue;
     const bool too_old = now - channel->last_step() >= kPeerDeadline + kLagsPerStep * lag;
-    if (channel->dial.held_back_ ||
-        (is_parallel_dial(*channel) && too_old && !channel->dial.unread_))
+    if (channel->dial.held_back_ || (is_parallel_dial(*channel) && too_old))
       paths_.hang_up(*channel);
   }
   const auto is_hopeful = [&](const auto& channel) { return may_yet_answer(*channel, times); };
@@ -92,7 +84,8 @@ bool Dialer::may_yet_answer(const OriginChannel& channel, const Times& times) co
   if (channel.is_closed() || channel.is_extra() || channel.dial.renewal_) return false;
   const Instant asked_at = channel.is_up() ? channel.mute_since() : channel.last_step();
   if (is_worth_a_dial(paths_[channel], times))
-    return asked_at > times.now - kAskAgain - kLagsPerStep * history_->saturation.lag;
+    return channel.dial.queued_ ||
+           asked_at > times.now - kAskAgain - kLagsPerStep * history_->saturation.lag;
   const auto brings_answers = [&](const Path& each) {
     return !each.fallback && is_worth_a_dial(each, times);
   };
@@ -114,7 +107,7 @@ bool Dialer::dial_one(const Times& times) {
   // One that has not said hello goes on as a parallel dial.
   if (lane->replacement != nullptr && lane->replacement->state != OriginChannel::State::dialling)
     paths_.hang_up(*lane->replacement);
-  dial(*lane, Turn::promising, times.now);
+  add_dial(*lane, times.now).dial.turn_ = Turn::promising;
   return true;
 }
 

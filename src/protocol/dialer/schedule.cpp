@@ -208,11 +208,11 @@ void Dialer::follow(const OriginChannel& leader, Instant now) {
   }
 }
 
-// A ration and a saturated thread have their own ways of dialling less. And the fabric's first
+// A full cache and a saturated thread have their own ways of dialling less. And the fabric's first
 // dials are not given up for a fallback that is a little faster.
 bool Dialer::may_lead(const OriginChannel& channel) const {
   return (width_ == Width::searching || is_behind_a_queue(paths_[channel.lane])) &&
-         ration_ == Ration{} && !target_crowded_ && !is_saturated() && awaited_lanes() == 0 &&
+         !keeps_to_one_lane() && !is_saturated() && awaited_lanes() == 0 &&
          (!paths_[channel].fallback || channel.dial.replacement_);
 }
 
@@ -275,7 +275,7 @@ Instant Dialer::next_turn_at(const Path& lane, Instant now) const {
   const Instant dialled_at = dials(lane).dialled_at;
   if (!history_ || lane.redials.beckons_ || dialled_at < since) return {};
   // Its dial was cancelled, or is the first to have failed.
-  if (lane.current == nullptr && lane.redials.failures_ <= 1) return {};
+  if (lane.current == nullptr && lane.redials.failures_ <= 1 && !lane.redials.gave_back_) return {};
   const bool is_heard = paths_.any_up() && now - since < kLapse;
   if (is_heard || history_->spoke_at > std::max(since, now - kLongestDial)) return {};
   const Instant at_latest = dialled_at + kLongestRound;

@@ -2,17 +2,10 @@
 
 namespace stile::protocol {
 
-// One whole search finds what hundreds of partial ones miss.
-void Seeker::set_ration(Ration ration) const {
-  if (ration.spares_speakers && part_.speaks && origin_.is_waiting())
-    ration = {.one_lane = ration.one_lane};
-  origin_.set_ration(ration);
-}
-
-Usage Seeker::usage() const {
-  Usage usage = origin_.usage();
-  usage.is_speaker = part_.speaks;
-  return usage;
+void Seeker::set_pressure(Pressure pressure, Instant now) const {
+  pressure.defers = pressure.is_tight && part_.follows && origin_.is_overdue(now) &&
+                    now - search_.liveness.heard_at() >= kLongestDial;
+  origin_.set_pressure(pressure);
 }
 
 void Seeker::begin_to_wait(Instant now) const {
@@ -80,13 +73,20 @@ bool Seeker::is_bound_by(Instant verdict, Instant issued_at, Instant now) const 
 }
 
 bool Seeker::admit(OriginChannel& channel, Instant now) const {
-  const bool paced = channel.dial.is_replacement() || channel.dial.need() == Dial::Need::long_shot;
   const SocketAddress& to = socket(channel.lane);
-  const bool goes = paced ? search_.ports.admit(to, now) : search_.ports.admit_first(to, now);
+  const bool defers = origin_.pressure().defers && !channel.dial.is_renewal();
+  if (defers) search_.ports.watch(to);
+  const bool goes = !defers && (channel.dial.is_retry() ? search_.ports.admit(to, now)
+                                                        : search_.ports.admit_first(to, now));
   // It may be long since the dial was made.
   if (part_.follows) origin_.set_saturation(saturation(now));
   origin_.handle_dialling(channel, now, !goes);
   return goes;
+}
+
+void Seeker::handle_claim(OriginChannel& channel, bool granted, Instant now) const {
+  if (granted && !channel.is_closed()) search_.ports.tried(socket(channel.lane), now);
+  origin_.handle_claim(channel, granted, now);
 }
 
 void Seeker::handle_connected(OriginChannel& channel, const SocketAddress& to, Duration round_trip,

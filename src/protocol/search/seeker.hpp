@@ -30,9 +30,8 @@ class Seeker {
   Seeker(Origin& origin, Part& part, PeerSearch& search, const Lanes& lanes, Incarnation wanted)
       : origin_(origin), part_(part), search_(search), lanes_(lanes), wanted_(wanted) {}
 
-  /// In place of the origin's calls of the same names.
-  void set_ration(Ration ration) const;
-  [[nodiscard]] Usage usage() const;
+  /// In place of the origin's call of the same name.
+  void set_pressure(Pressure pressure, Instant now) const;
 
   /// Before Origin::handle_issued(), if no work was waiting.
   void begin_to_wait(Instant now) const;
@@ -48,6 +47,8 @@ class Seeker {
   // The steps of a dial.
   /// In place of Origin::handle_dialling(). False if it is held back.
   [[nodiscard]] bool admit(OriginChannel& channel, Instant now) const;
+  /// In place of Origin::handle_claim().
+  void handle_claim(OriginChannel& channel, bool granted, Instant now) const;
   /// In place of Origin::handle_connected().
   void handle_connected(OriginChannel& channel, const SocketAddress& to, Duration round_trip,
                         Instant now) const;

@@ -40,6 +40,18 @@ class SilentPorts {
     return port == nullptr || !is_mute(*port, now) || admit_to_mute(*port, now);
   }
 
+  /// An endpoint waits for news of that port, and does not dial it.
+  void watch(const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    if (find(address) == nullptr) ports_.push_back({.address = address});
+  }
+
+  /// A dial has its descriptor, and leaves.
+  void tried(const SocketAddress& to, Instant now) {
+    const std::lock_guard lock(mutex_);
+    if (Port* const port = find(to)) port->news.tried_at = now;
+  }
+
   /// TCP has connected, so long after the dial.
   void connected(const SocketAddress& to, Duration took, Instant now) {
     const std::lock_guard lock(mutex_);

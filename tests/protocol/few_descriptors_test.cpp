@@ -4,7 +4,7 @@
 namespace stile::protocol {
 namespace {
 
-class Rationed : public testing::Test, public NetworkRig {
+class FewDescriptors : public testing::Test, public NetworkRig {
  protected:
   [[nodiscard]] std::size_t connections() const { return from.origin.usage().connections; }
   /// Keeps work waiting, and returns the most connections that it had at once.
@@ -17,7 +17,7 @@ class Rationed : public testing::Test, public NetworkRig {
     return most;
   }
   void keep_to_one_lane() {
-    from.origin.set_ration({.one_lane = true, .while_unheard = 1});
+    from.limit_descriptors(1);
     stream(200ms);
     ASSERT_EQ(connections(), 1U);
   }
@@ -28,7 +28,7 @@ class Rationed : public testing::Test, public NetworkRig {
   }
 };
 
-TEST_F(Rationed, ATrainKeepsToOneLaneWhileItsTargetIsCrowdedAndSendsNothingTwice) {
+TEST_F(FewDescriptors, ATrainKeepsToOneLaneWhileItsTargetIsCrowdedAndSendsNothingTwice) {
   stream(100ms);
   to.target.set_crowded(true);
   stream(200ms);
@@ -42,7 +42,7 @@ TEST_F(Rationed, ATrainKeepsToOneLaneWhileItsTargetIsCrowdedAndSendsNothingTwice
   EXPECT_EQ(counters().reissued_bytes, 0U);
 }
 
-TEST_F(Rationed, WithOneConnectionItFindsWhicheverLaneIsLeft) {
+TEST_F(FewDescriptors, WithOneConnectionItFindsWhicheverLaneIsLeft) {
   keep_to_one_lane();
   for (const unsigned left : {2, 1, 0, 3, 2}) {
     for (unsigned lane = 0; lane < links.size(); ++lane) links[lane].stalled = lane != left;
@@ -55,13 +55,14 @@ TEST_F(Rationed, WithOneConnectionItFindsWhicheverLaneIsLeft) {
   expect_all_to_arrive();
 }
 
-class RationedOnNarrowLanes : public Rationed, public testing::WithParamInterface<unsigned> {};
+class FewDescriptorsOnNarrowLanes : public FewDescriptors,
+                                    public testing::WithParamInterface<unsigned> {};
 
 // All answer probes and pass nothing large, until the fabric is distrusted. Then one is mended.
-TEST_P(RationedOnNarrowLanes, FindsTheOneThatPassesWork) {
+TEST_P(FewDescriptorsOnNarrowLanes, FindsTheOneThatPassesWork) {
   keep_to_one_lane();
   drain();
-  from.origin.set_ration({.one_lane = true, .while_unheard = 2});
+  from.limit_descriptors(2);
   hand_off();
   for (const Instant mended_at = from.now + 3s; !from.origin.idle() && from.now < mended_at + 5s;) {
     for (OriginEnd& end : from.ends) {
@@ -73,9 +74,9 @@ TEST_P(RationedOnNarrowLanes, FindsTheOneThatPassesWork) {
   EXPECT_EQ(to.counter(), handoffs);
 }
 
-INSTANTIATE_TEST_SUITE_P(AnyFabricLane, RationedOnNarrowLanes, testing::Values(0, 1, 2));
+INSTANTIATE_TEST_SUITE_P(AnyFabricLane, FewDescriptorsOnNarrowLanes, testing::Values(0, 1, 2));
 
-TEST_F(Rationed, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDeadline) {
+TEST_F(FewDescriptors, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDeadline) {
   keep_to_one_lane();
   from.challenged = false;
   for (Link& link : links) link.stalled = true;
@@ -92,7 +93,7 @@ TEST_F(Rationed, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDeadline
   EXPECT_LE(from.now - began, kPeerDeadline + kLapse);
 }
 
-TEST_F(Rationed, ATrainThatYieldsItsConnectionsGoesOn) {
+TEST_F(FewDescriptors, ATrainThatYieldsItsConnectionsGoesOn) {
   for (int turn = 0; turn < 5; ++turn) {
     stream(100ms);
     ASSERT_NE(from.origin.usage().served_since, kNever);
@@ -103,7 +104,7 @@ TEST_F(Rationed, ATrainThatYieldsItsConnectionsGoesOn) {
   expect_all_to_arrive();
 }
 
-TEST_F(Rationed, ATargetMayEndATurnAsSoonAsOnePieceHasLanded) {
+TEST_F(FewDescriptors, ATargetMayEndATurnAsSoonAsOnePieceHasLanded) {
   keep_to_one_lane();
   drain();
   from.origin.disconnect();
@@ -117,7 +118,7 @@ TEST_F(Rationed, ATargetMayEndATurnAsSoonAsOnePieceHasLanded) {
   EXPECT_NE(to.target.usage().served_since, kNever);
 }
 
-TEST_F(Rationed, ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay) {
+TEST_F(FewDescriptors, ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay) {
   keep_to_one_lane();
   drain();
   from.origin.disconnect();
@@ -134,7 +135,7 @@ TEST_F(Rationed, ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay) {
     ASSERT_LT(from.now, until);
 }
 
-TEST_F(Rationed, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
+TEST_F(FewDescriptors, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
   to.target.set_crowded(true);
   stream(200ms);
   from.challenged = false;
@@ -151,7 +152,7 @@ TEST_F(Rationed, AnEndpointWaitsForACrowdedTargetWithOneConnection) {
   expect_all_to_arrive();
 }
 
-TEST(ARationedOrigin, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
+TEST(AnOriginWithFewDescriptors, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
   NetworkRig network(150ms);
   network.stream(2s);
   network.drain();
@@ -161,30 +162,29 @@ TEST(ARationedOrigin, DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered) {
 }
 
 /// It has one add for a peer that it has never met, and one connection.
-class RationedFirstContact : public testing::Test, public OriginRig {
+class FewDescriptorsFirstContact : public testing::Test, public OriginRig {
  protected:
-  RationedFirstContact() {
+  FewDescriptorsFirstContact() {
     challenged = false;
-    origin.set_ration({.one_lane = true, .while_unheard = 1});
+    limit_descriptors(1);
     add(1);
     send();
   }
 };
 
-TEST_F(RationedFirstContact, AHandshakeOutlastsARationThatGrowsAndShrinks) {
+TEST_F(FewDescriptorsFirstContact, AHandshakeOutlastsACacheThatGrowsAndShrinks) {
   advance(400ms);
   OriginEnd& far = ends.front();
   origin.handle_connected(*far.channel, now);
-  origin.set_ration({.one_lane = true, .while_unheard = 2});
+  limit_descriptors(2);
   advance(2 * kSlowestTick);
   ASSERT_EQ(origin.usage().connections, 2U);
-  origin.set_ration({.one_lane = true, .while_unheard = 1});
+  limit_descriptors(1);
   advance(2 * kSlowestTick);
-  EXPECT_EQ(origin.usage().connections, 1U);
   EXPECT_FALSE(far.is_closed());
 }
 
-TEST_F(RationedFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerThisOne) {
+TEST_F(FewDescriptorsFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerThisOne) {
   advance(kTcpRecovery + 50ms);
   origin.handle_news(LaneId{2}, {.back_at = now, .round_trip = 400ms}, now);
   advance(kSlowestTick);
@@ -193,8 +193,8 @@ TEST_F(RationedFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerT
   EXPECT_FALSE(far.is_closed());
 }
 
-TEST_F(RationedFirstContact, NoDialMakesWayForALaneThatAlreadyHasOne) {
-  origin.set_ration({.one_lane = true, .while_unheard = 2});
+TEST_F(FewDescriptorsFirstContact, NoDialMakesWayForALaneThatAlreadyHasOne) {
+  limit_descriptors(2);
   advance(kTcpRecovery);
   origin.handle_news(LaneId{2}, {.back_at = now}, now);
   advance(2 * kSlowestTick);
@@ -207,8 +207,58 @@ TEST_F(RationedFirstContact, NoDialMakesWayForALaneThatAlreadyHasOne) {
   EXPECT_LE(ends.size(), before + 2);
 }
 
+/// It has one add for a peer that it has never met, and other peers have all the descriptors.
+class InLineForADescriptor : public testing::Test, public OriginRig {
+ protected:
+  InLineForADescriptor() {
+    challenged = dials_every_lane = false;
+    limit_descriptors(0);
+    add(1);
+    send();
+    advance(3 * kPeerDeadline);
+  }
+  void free_one() {
+    limit_descriptors(1);
+    run();
+  }
+};
+
+TEST_F(InLineForADescriptor, WorkIsHeldAndItsPeerIsNotFailedUnasked) {
+  EXPECT_FALSE(origin.failure());
+  EXPECT_EQ(state().held, Held::by_own_node);
+  const auto is_in_line = [](const OriginEnd& end) {
+    return !end.is_closed() && end.channel->dial.is_in_line();
+  };
+  EXPECT_EQ(std::ranges::count_if(ends, is_in_line), 1);
+}
+
+TEST_F(InLineForADescriptor, ThenEveryLaneIsTriedBeforeADeadPeerIsFailed) {
+  free_one();
+  advance(2 * kLongestDial);
+  EXPECT_EQ(origin.failure().value().code, Errc::peer_failed);
+  for (const unsigned index : {0, 1, 2, 3}) EXPECT_GE(dials(index), 1U) << index;
+}
+
+TEST_F(InLineForADescriptor, AndALivePeerIsFoundThoughOnlyItsFallbackAnswers) {
+  free_one();
+  while (dials(3) == 0 && !origin.failure()) advance(kStep);
+  ASSERT_FALSE(origin.failure());
+  OriginEnd& end = *std::ranges::find_if(
+      ends, [](const OriginEnd& each) { return each.lane == 3 && each.has_descriptor; });
+  origin.handle_connected(*end.channel, now);
+  advance(kLapse);
+  ASSERT_FALSE(end.is_closed());
+  end.challenged = true;
+  run(&end);
+  tell(end, forge::welcome());
+  advance(kLapse);
+  ASSERT_FALSE(end.is_closed());
+  tell(end, forge::ack(2_s));
+  EXPECT_THAT(succeeded(), ElementsAre(1));
+}
+
 /// Its fabric lanes connect and lead nowhere, and other endpoints keep finding those ports open.
-class RationedAmongMuteLanes : public RationedFirstContact {
+class FewDescriptorsAmongMuteLanes : public FewDescriptorsFirstContact {
  protected:
   static constexpr unsigned kFallback = 3;
   static constexpr Duration kRoundTrip = 120ms;
@@ -217,7 +267,7 @@ class RationedAmongMuteLanes : public RationedFirstContact {
   void take_turns(unsigned open) {
     while (dials(kFallback) == 0 && !origin.failure()) {
       for (const OriginEnd& end : ends) {
-        if (!end.is_closed() && !end.channel->has_connected() &&
+        if (!end.is_closed() && end.has_descriptor && !end.channel->has_connected() &&
             now - end.channel->dial.began_at() >= kRoundTrip) {
           origin.handle_connected(*end.channel, now);
           turns.push_back(end.lane);
@@ -232,7 +282,7 @@ class RationedAmongMuteLanes : public RationedFirstContact {
   std::vector<unsigned> turns;  ///< The lanes that have connected, in order.
 };
 
-TEST_F(RationedAmongMuteLanes, TriesTheFallbackWithTimeLeftForAHandshake) {
+TEST_F(FewDescriptorsAmongMuteLanes, TriesTheFallbackWithTimeLeftForAHandshake) {
   const Instant due_at = now + kPeerDeadline;
   take_turns(3);
   ASSERT_EQ(dials(kFallback), 1U);
@@ -245,7 +295,7 @@ TEST_F(RationedAmongMuteLanes, TriesTheFallbackWithTimeLeftForAHandshake) {
   EXPECT_FALSE(glance.is_closed());
 }
 
-TEST_F(RationedAmongMuteLanes, TriesItSecondIfItHasAnsweredAnotherEndpoint) {
+TEST_F(FewDescriptorsAmongMuteLanes, TriesItSecondIfItHasAnsweredAnotherEndpoint) {
   take_turns(4);
   EXPECT_EQ(dials(kFallback), 1U);
   EXPECT_THAT(turns, SizeIs(1));
@@ -273,7 +323,7 @@ TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTr
 }
 
 // Neither step of such a handshake tells how long its lane is.
-TEST(ARationedOrigin, ThatWasStoppedInItsHandshakesStillOnlyGlancesAtDeadLanes) {
+TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLanesShortTurns) {
   OriginRig rig;
   rig.challenged = false;
   rig.add(1);
@@ -291,7 +341,7 @@ TEST(ARationedOrigin, ThatWasStoppedInItsHandshakesStillOnlyGlancesAtDeadLanes) 
     end->challenged = true;
     rig.run(end);
   }
-  rig.origin.set_ration({.while_unheard = 1});
+  rig.limit_descriptors(1);
   rig.advance(kLongestDoubt);
   for (std::size_t at = 0, count = rig.ends.size(); at < count; ++at) {
     if (!rig.ends[at].is_closed()) rig.kill(rig.ends[at]);
