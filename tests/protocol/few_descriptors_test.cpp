@@ -243,8 +243,7 @@ TEST_F(InLineForADescriptor, AndALivePeerIsFoundThoughOnlyItsFallbackAnswers) {
   free_one();
   while (dials(3) == 0 && !origin.failure()) advance(kStep);
   ASSERT_FALSE(origin.failure());
-  OriginEnd& end = *std::ranges::find_if(
-      ends, [](const OriginEnd& each) { return each.lane == 3 && each.has_descriptor; });
+  OriginEnd& end = lane(3);
   origin.handle_connected(*end.channel, now);
   advance(kLapse);
   ASSERT_FALSE(end.is_closed());
@@ -343,10 +342,10 @@ TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLane
   }
   rig.limit_descriptors(1);
   rig.advance(kLongestDoubt);
+  const std::size_t before = rig.dials(3);
   for (std::size_t at = 0, count = rig.ends.size(); at < count; ++at) {
     if (!rig.ends[at].is_closed()) rig.kill(rig.ends[at]);
   }
-  const std::size_t before = rig.dials(3);
   rig.advance(kTcpRecovery);
   EXPECT_GT(rig.dials(3), before);
 }

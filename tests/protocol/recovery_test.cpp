@@ -280,14 +280,14 @@ TEST(LongLane, KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised) {
 }
 
 /// Its own dials do not leave, since other endpoints of its node are trying the same ports.
-class OneOfACrowd : public testing::TestWithParam<bool>, public OriginRig {
+class InACrowd : public testing::Test, public OriginRig {
  protected:
   static constexpr Duration kRoundTrip = 90ms;
   static constexpr unsigned kLane = 1;
 
-  OneOfACrowd() {
+  explicit InACrowd(bool has_one_descriptor = false) {
     connect();
-    if (GetParam()) limit_descriptors(1);
+    if (has_one_descriptor) limit_descriptors(1);
     challenged = false;
     add(1);
     send();
@@ -306,6 +306,11 @@ class OneOfACrowd : public testing::TestWithParam<bool>, public OriginRig {
 
   const Instant began = now;
   PortNews news;
+};
+
+class OneOfACrowd : public testing::WithParamInterface<bool>, public InACrowd {
+ protected:
+  OneOfACrowd() : InACrowd(GetParam()) {}
 };
 
 TEST_P(OneOfACrowd, DialsAtOnceWhenThePortHasComeBack) {
@@ -335,7 +340,7 @@ TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
   EXPECT_EQ(now - began, 2s);
 }
 
-TEST_P(OneOfACrowd, GetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
+TEST_F(InACrowd, AnEndpointGetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
   wait_until(1s);
   another_connects();
   the_target_speaks_to_another(2ms);

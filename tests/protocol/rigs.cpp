@@ -209,8 +209,9 @@ bool OriginRig::answer_probes(OriginEnd& witness, const Buffer& report,
 }
 
 OriginEnd& OriginRig::lane(unsigned index) {
-  const auto newest = std::find_if(ends.rbegin(), ends.rend(),
-                                   [&](const OriginEnd& end) { return end.lane == index; });
+  const auto newest = std::find_if(ends.rbegin(), ends.rend(), [&](const OriginEnd& end) {
+    return end.lane == index && (end.has_descriptor || !descriptors_);
+  });
   if (newest == ends.rend()) throw std::runtime_error("that lane was never dialled");
   return *newest;
 }

@@ -70,18 +70,39 @@ void Dialer::handle_claim(OriginChannel& channel, bool granted, Instant now) {
   call_next();
 }
 
-// The oldest goes first. But in a long line, a peer's endpoints must not all try the same lane.
+// A port that has come back goes first. But lanes that connect and lead nowhere must not take every
+// turn, so after one of those each of the others has one, and the fallback first. Among equals the
+// longest untried goes, but in a long line a peer's endpoints must not all try the same.
 void Dialer::call_next() {
-  if (std::ranges::any_of(paths_.channels(), is_in_line)) return;
-  OriginChannel* next = nullptr;
-  unsigned count = 0;
-  for (const auto& channel : paths_.channels()) {
-    if (!is_waiting(*channel) || !channel->dial.queued_) continue;
-    const bool is_drawn = count++ == 0 || (was_kept_waiting() && jitter_() % count == 0);
-    if (is_drawn || channel->dial.is_kept_waiting()) next = channel.get();
-    if (channel->dial.is_kept_waiting()) break;
+  if (std::ranges::none_of(paths_.channels(), [](const auto& each) { return each->dial.queued_; }))
+    return;
+  Instant reached_at{};
+  for (const Path& lane : paths_.lanes()) {
+    if (led_nowhere(lane)) reached_at = std::max(reached_at, dials(lane).reached_at);
   }
-  if (next == nullptr) return;
+  const auto rank = [&](const OriginChannel& channel) {
+    const Path& lane = paths_[channel];
+    const bool is_owed = dials(lane).tried_at < reached_at && !led_nowhere(lane);
+    return std::tuple(!is_back(channel), !is_owed, !(is_owed && lane.fallback));
+  };
+  OriginChannel* in_line = nullptr;
+  OriginChannel* next = nullptr;
+  unsigned equals = 0;
+  for (const auto& channel : paths_.channels()) {
+    if (is_in_line(channel)) in_line = channel.get();
+    if (!is_waiting(*channel) || !channel->dial.queued_) continue;
+    if (next == nullptr || rank(*channel) < rank(*next)) {
+      next = channel.get();
+      equals = 1;
+    } else if (rank(*channel) == rank(*next) &&
+               (was_kept_waiting()
+                    ? jitter_() % ++equals == 0
+                    : dials(paths_[*channel]).tried_at < dials(paths_[*next]).tried_at)) {
+      next = channel.get();
+    }
+  }
+  if (next == nullptr || (in_line != nullptr && rank(*in_line) <= rank(*next))) return;
+  if (in_line != nullptr) paths_.hang_up(*in_line);
   next->dial.in_line_ = true;
   paths_.wake(*next);
 }
@@ -106,6 +127,7 @@ bool Dialer::has_no_descriptor() const {
 
 Instant Dialer::end_turns(const Times& times) {
   if (!pressure_.dials_wait) return kNever;
+  call_next();
   const Instant now = times.now;
   Instant next = kNever;
   for (const auto& channel : paths_.channels()) {
@@ -149,17 +171,15 @@ Duration Dialer::short_turn(const Path& lane) const {
   return std::min(with_margin(trip), kTcpRecovery) + kShortestTurn;
 }
 
-// Than a long turn: another endpoint searches for this one, or a port has come back.
-bool Dialer::has_a_better_use() const {
-  return pressure_.defers || std::ranges::any_of(paths_.channels(), [](const auto& each) {
-           return !each->is_closed() && each->dial.is_kept_waiting();
-         });
+// A dial waits for a descriptor, and its port has come back.
+bool Dialer::is_back(const OriginChannel& channel) const {
+  return !channel.is_closed() && channel.dial.is_kept_waiting() && !led_nowhere(paths_[channel]);
 }
 
 // A lane may be longer than it seems. So one at a time has a long turn, those first that have never
 // been measured, and every other lane has a short one in between.
 bool Dialer::deserves_a_long_turn(const OriginChannel& channel, Instant now) const {
-  if (channel.has_connected() || channel.dial.turn_ != Turn::usual || has_a_better_use() ||
+  if (channel.has_connected() || channel.dial.turn_ != Turn::usual || pressure_.defers ||
       hears_the_peer(now))
     return false;
   const Instant since = clock_.unexcused_since();
@@ -202,8 +222,11 @@ Instant Dialer::end_of_turn(const OriginChannel& channel, const Times& times) co
     const Duration next_step = dial.greeted_at_ != kNever ? 2 * took : with_margin(took);
     return step_at + std::max(std::min(next_step, kTcpRecovery), turn) + lag;
   }
+  if (dial.turn_ != Turn::promising &&
+      std::ranges::any_of(paths_.channels(), [&](const auto& each) { return is_back(*each); }))
+    return dial.began_at_;
   const Instant soon = dial.began_at_ + short_turn(lane) + lag;
-  if (dial.turn_ == Turn::usual || (dial.turn_ == Turn::lengthened && has_a_better_use()))
+  if (dial.turn_ == Turn::usual || (dial.turn_ == Turn::lengthened && pressure_.defers))
     return soon;
   const Instant end = dial.began_at_ + std::max(lane.is_measured() ? 0ns : kLongestDial, turn);
   if (dial.turn_ == Turn::promising || dial.is_last_try_) return std::max(soon, end);

@@ -211,6 +211,7 @@ OriginChannel* Dialer::dial(Path& lane, Instant now) {
       !lane.fallback && lane.redials.failures_ > 0 && lane.current == nullptr && fabric_works();
   channel.dial.replacement_ = lane.current != nullptr;
   channel.dial.returning_ = std::exchange(lane.redials.beckons_, false);
+  if (channel.dial.returning_) channel.dial.turn_ = Turn::promising;
   note_dials(lane).dialled_at = now;
   channel.dial.urgent_ = !hears_the_peer(now);
   channel.dial.retry_ = std::exchange(lane.redials.gave_back_, false) || lane.current != nullptr;

@@ -276,7 +276,7 @@ class Dialer {
   [[nodiscard]] Instant end_turns(const Times& times);
   [[nodiscard]] static Duration least_time_to_connect(const Path& lane);
   [[nodiscard]] Duration short_turn(const Path& lane) const;
-  [[nodiscard]] bool has_a_better_use() const;
+  [[nodiscard]] bool is_back(const OriginChannel& channel) const;
   [[nodiscard]] bool deserves_a_long_turn(const OriginChannel& channel, Instant now) const;
   [[nodiscard]] Instant end_of_turn(const OriginChannel& channel, const Times& times) const;
   [[nodiscard]] bool was_kept_waiting() const;

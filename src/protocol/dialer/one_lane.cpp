@@ -54,6 +54,9 @@ bool Dialer::tend_one_lane(const Times& times) {
     paths_.keep_to(last_heard_);
     is_of(kind, *heard) ? keep_to(*heard, now) : look_for(kind, now);
   } else if (now >= unheard_from(times.waiting_since)) {
+    // There may be a descriptor for only the first to be dialled.
+    Path* const first = best_lane(kind, [](const Path& lane) { return !lane.fallback; });
+    if (kind == Kind::fallback && first != nullptr) tend_lane(*first, now);
     return false;
   } else if (std::ranges::none_of(paths_.lanes(), [](const Path& lane) {
                return lane.current != nullptr && !lane.current->is_silent();

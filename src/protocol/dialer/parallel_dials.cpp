@@ -187,7 +187,11 @@ void Dialer::handle_news(LaneId id, const PortNews& news, Instant now) {
     // A dial that has not connected is in no backlog, and only news that is fresh speaks for it.
     if (news.spoke_at <= clock_.since() || (!fresh && !channel->has_connected())) continue;
     const Instant from = news.spoke_at + (channel->dial.returning_ ? kUsualOvertime : 0ns);
-    wait_for(*channel, from + 3 * news.time_to_speak / 2, trip, now);
+    Instant until = from + 3 * news.time_to_speak / 2;
+    // The dial that was spoken on may have spent most of its time in the outage.
+    if (!channel->has_connected())
+      until = std::min(until, news.spoke_at + std::max(kUsualOvertime, kRoundTripsPerDial * trip));
+    wait_for(*channel, until, trip, now);
   }
   // A connection that has no replacement yet may be about to answer.
   const bool doubted = lane.current == nullptr || lane.replacement != nullptr;
