@@ -137,6 +137,26 @@ TEST_F(OriginShortOfDescriptors, ServesMoreBusyEndpointsThanItHasDescriptors) {
   expect_busy_peers_are_all_served(kFew + 16);
 }
 
+using BothWithTheUsualDescriptors = Limits<8192, 8192>;
+
+TEST_F(BothWithTheUsualDescriptors, ServeTwiceAsManyPeersThatAllBeginAtOnce) {
+  constexpr std::uint64_t kPeers = 16384;
+  std::vector<Endpoint> endpoints;
+  while (endpoints.size() < kPeers) endpoints.push_back(node.connect(agent.address));
+  std::vector<std::uint64_t> fetched;
+  for (int round = 0; round < 2; ++round) {
+    for (std::uint64_t at = 0; at < kPeers; ++at)
+      must(endpoints[at].fetch_add(agent.handle.at(0), 1, Tag{at}));
+    for (std::uint64_t left = kPeers; left > 0; --left) {
+      const Completion done = node.completions().wait(kForever).value();
+      ASSERT_TRUE(done.ok()) << endpoints[done.tag].error()->message();
+      fetched.push_back(done.value);
+    }
+  }
+  std::ranges::sort(fetched);
+  for (std::uint64_t at = 0; at < fetched.size(); ++at) ASSERT_EQ(fetched[at], at);
+}
+
 TEST_F(OriginShortOfDescriptors, LeavesSomeToHealthyPeersAndTheApplicationWhileOthersAreStuck) {
   // The kernel takes the connections, and nobody ever speaks.
   std::vector<lanes::Socket> ports;

@@ -28,7 +28,12 @@ std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& t
 OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Turn& turn) {
   if (!link_ && !channel_.dial.is_queued() && is_held_back()) return Step::nothing;
   if (!link_) {
-    const Step claimed = claim_descriptor();
+    Step claimed{};
+    // To ask may bring it to the front of its endpoint's dials, or close it.
+    do {
+      woken_ = false;
+      claimed = claim_descriptor();
+    } while (claimed == Step::nothing && woken_);
     if (claimed == Step::nothing) return Step::nothing;
     if (claimed == Step::closed || !dial()) return Step::closed;
     set_lane(link_->stream().path().lane);

@@ -177,7 +177,8 @@ bool Dialer::is_back(const OriginChannel& channel) const {
 }
 
 // A lane may be longer than it seems. So one at a time has a long turn, those first that have never
-// been measured, and every other lane has a short one in between.
+// been measured, and every other lane has a short one in between. In a long
+// line there is time for only one.
 bool Dialer::deserves_a_long_turn(const OriginChannel& channel, Instant now) const {
   if (channel.has_connected() || channel.dial.turn_ != Turn::usual || pressure_.defers ||
       hears_the_peer(now))
@@ -194,11 +195,12 @@ bool Dialer::deserves_a_long_turn(const OriginChannel& channel, Instant now) con
     latest = std::max(latest, dials(other).lengthened_at);
   }
   if (lane.is_measured() && now - since < kTcpRecovery / 2) return false;
-  return latest == since || std::ranges::none_of(paths_.channels(), [&](const auto& each) {
-           const Dial& dial = each->dial;
-           return (has_descriptor(*each) && dial.turn_ == Turn::lengthened) ||
-                  (is_waiting(*each) && dial.began_at_ < latest + kTurn);
-         });
+  if (latest == since) return true;
+  return !was_kept_waiting() && std::ranges::none_of(paths_.channels(), [&](const auto& each) {
+    const Dial& dial = each->dial;
+    return (has_descriptor(*each) && dial.turn_ == Turn::lengthened) ||
+           (is_waiting(*each) && dial.began_at_ < latest + kTurn);
+  });
 }
 
 // Each step of a handshake, from TCP's connecting on, earns another turn, and a longer one if the
