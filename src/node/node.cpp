@@ -7,6 +7,7 @@
 #include "memory/locator.hpp"
 #include "memory/ordering.hpp"
 #include "node/devices/copy_pump.hpp"
+#include "node/drain/drainer.hpp"
 #include "node/node_core.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/file.hpp"
@@ -50,6 +51,14 @@ Result<Rights> without_atomics(Rights rights) {
   if (left == rights || allows(rights, Rights::all)) return left;
   return fail(Errc::invalid_argument,
               "a region on a GPU cannot take atomics; keep counters in host memory");
+}
+
+/// One that cannot be pinned is served all the same, by the CPU. Its lanes have logged why.
+Exposure expose_region(node::Context& context, MutableBytes memory, Rights rights) {
+  const bool is_readable = allows(rights, Rights::read);
+  if (!is_readable && !allows(rights, Rights::write)) return {};
+  if (memory.size() < protocol::wire::kMaxInlineBytes) return {};
+  return context.movers.expose(memory, is_readable).value_or(Exposure());
 }
 
 Result<std::unique_ptr<node::NodeCore>> start_agent(const Config& config,
@@ -115,8 +124,17 @@ Result<Region> Node::register_region(std::span<std::byte> memory, Rights rights,
       protocol::RegionView{
           .memory = memory, .rights = rights, .first_offset = first_offset, .device = pump->get()},
       doorbell, *pump);
+  registration->hold(expose_region(*core_->context, memory, rights));
   table->add(*registration);
   return Region(std::move(registration));
+}
+
+Result<Exposure> Node::expose(std::span<std::byte> memory, bool readable) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  if (memory.data() == nullptr || memory.empty())
+    return fail(Errc::invalid_argument, "an exposure needs at least one byte of memory");
+  return core_->context->movers.expose(memory, readable);
 }
 
 Endpoint Node::connect(const Address& peer) {
@@ -193,6 +211,18 @@ Status Node::set_keys(std::span<const ClusterKey> keys) {
 
 KeysSnapshot Node::keys() const {
   return core_.inherited() ? KeysSnapshot() : core_->keys.snapshot();
+}
+
+Status Node::set_lane_enabled(unsigned lane, bool enabled) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  return core_->keeper().set_enabled(lane, enabled);
+}
+
+Status Node::drain(std::chrono::nanoseconds timeout) {
+  const os::Uncancellable uncancellable;
+  if (core_.inherited()) return Birth::refusal();
+  return core_->drainer().drain(*this, timeout);
 }
 
 Status Node::inject(const Fault& fault) {

@@ -7,6 +7,9 @@
 #include <vector>
 
 #include "memory/driver.hpp"
+#include "node/calls/version_handler.hpp"
+#include "node/drain/drainer.hpp"
+#include "node/drain/farewells.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
@@ -134,7 +137,8 @@ Status NodeCore::rehearse(Config config) {
   if (!names) return tl::unexpected(names.error());
   const std::vector<ports::Port> ports =
       ports::survey(*names, ports::Host::read().value_or(ports::Host()), {}, lanes::is_local);
-  Status started = context->rdma.start(config, ports, context->news);
+  Status started =
+      context->rdma.start(config, ports, context->ports, context->news, context->movers);
   context->rdma.stop_waking();
   context->rdma.clear();
   if (!started) return started;
@@ -171,6 +175,8 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   context.regions->set_owner(raw(context.incarnation));
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
   std::ignore = context.services->add(Service::intake, core->intake_);
+  std::ignore = context.services->add(kFarewellService, *core->farewells_);
+  std::ignore = context.services->add(kVersionService, version_handler());
   core->directory->begin(raw(context.incarnation), directory);
 
   Scheduler& scheduler = context.scheduler;
@@ -183,20 +189,27 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   auto keeper = PortKeeper::start(context, *core->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   core->keeper_ = std::move(*keeper);
-  if (auto started = context.rdma.start(config, context.ports.states()->ports, context.news);
+  if (auto started = context.rdma.start(config, context.ports.states()->ports, context.ports,
+                                        context.news, context.movers);
       !started)
     return tl::unexpected(started.error());
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
   scheduler.adopt(context.herald);
+  scheduler.adopt(core->farewells_);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
   return core;
 }
 
+NodeCore::NodeCore()
+    : farewells_(std::make_shared<Farewells>(*context, tally)),
+      drainer_(std::make_unique<Drainer>()) {}
+
 NodeCore::~NodeCore() {
   const os::Uncancellable uncancellable;
   context->stopping.request_stop();
+  drainer_.reset();
   keeper_.reset();
   keys.stop();
   // Closing an endpoint may have to wait for a thread to finish a write.

@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "protocol/ids.hpp"
@@ -36,7 +37,10 @@ struct Request {
   bool page = false;             ///< A put that is to be bulk even if it is short. Not empty.
   /// Zero, or one more than the ordinal of the device that `local` is on. Not empty.
   std::uint8_t device = 0;
-  bool strided = false;  ///< It is one piece, and its two operands hold its strides.
+  bool strided : 1 = false;  ///< It is one piece, and its two operands hold its strides.
+  /// Zero, or the pages of a list. That is one piece and has no device, and its two operands point
+  /// to its offsets and its addresses. It counts as so many requests.
+  std::uint8_t listed_pages : 7 = 0;
   std::uint64_t tag = 0;
   RemoteAddress at;
   std::uint64_t length = 0;    ///< For an atomic, the width of its word.
@@ -53,8 +57,33 @@ struct Request {
   [[nodiscard]] Stride remote_stride() const {
     return std::bit_cast<Stride>(strided ? operand : 0);
   }
+  /// Not for a list.
   [[nodiscard]] Place local_place() const {
     return {local, length, std::bit_cast<Stride>(strided ? expected : 0)};
+  }
+
+  /// Makes a list of the request for its first page. Both arrays must last until it has retired.
+  void set_pages(std::span<const std::uint64_t> offsets, const std::uint64_t* addresses) {
+    listed_pages = offsets.size() & 0x7fU;
+    page = opcode == wire::Opcode::put;
+    length *= offsets.size();
+    operand = std::bit_cast<std::uint64_t>(offsets.data());
+    expected = std::bit_cast<std::uint64_t>(addresses);
+  }
+  [[nodiscard]] bool is_list() const { return listed_pages > 0; }
+  [[nodiscard]] std::size_t entries() const { return is_list() ? listed_pages : 1; }
+  [[nodiscard]] std::span<const std::uint64_t> remote_offsets() const {
+    return {std::bit_cast<const std::uint64_t*>(operand), listed_pages};
+  }
+  [[nodiscard]] Layout local_layout() const {
+    if (!is_list()) return local_place();
+    return {{local, length}, length / listed_pages, std::bit_cast<const std::byte*>(expected)};
+  }
+  /// For a put or a get. A read costs more than a copy of a short slice.
+  [[nodiscard]] bool is_worth_a_reference() const {
+    const Stride there = remote_stride();
+    return local_layout().slice_bytes() >= wire::kMaxInlineBytes &&
+           (!there || there.slice_bytes >= wire::kMaxInlineBytes);
   }
 };
 
@@ -87,6 +116,8 @@ class EndpointQueue {
   // Issue. After fail(), whatever is issued fails, until reset().
   /// If memory runs out, nothing has changed.
   void push(const Request& request);
+  /// A list, as a request for each page.
+  void push_apart(const Request& list);
   /// False if there was nothing to put it behind.
   bool fence();
   [[nodiscard]] bool is_fenced() const { return epoch_.start == tail_; }
@@ -107,8 +138,26 @@ class EndpointQueue {
   };
   /// Before the first is pushed.
   void begin_staging();
-  /// Where the next of their pieces is, which may then be cut. Null fails it, with device_failed.
-  void supply(std::byte* place);
+  struct DevicePiece {
+    Sequence sequence{};
+    /// Where its bytes are staged. Null fails it, with device_failed, unless it has a `place`.
+    std::byte* staged = nullptr;
+    Place place{};  ///< On the device, if a mover is to be offered that. Otherwise it is empty.
+    bool was_pulled = false;  ///< A get's reply has gone straight there.
+  };
+  /// The next of their pieces, which may then be cut.
+  void supply(const DevicePiece& piece);
+  /// For a put that was supplied with only its `place`. Null fails it, unless it has left.
+  void supply_bytes(Sequence put, std::byte* staged);
+  /// Null unless it has a `place`.
+  [[nodiscard]] DevicePiece* device_piece(Sequence sequence) const;
+  /// A lane would not lend that put. If it is not staged, it leaves by no lane until it is.
+  void need_bytes(Sequence put);
+  [[nodiscard]] bool awaits_bytes(Sequence put) const {
+    return staging_ && put == staging_->needed && (*this)[put].local == nullptr;
+  }
+  /// The latest such put, once, or none.
+  [[nodiscard]] Sequence take_need();
   /// True if that is news.
   bool set_unlanded(Unlanded oldest);
   [[nodiscard]] Unlanded unlanded() const { return staging_ ? staging_->unlanded : Unlanded{}; }
@@ -180,7 +229,7 @@ class EndpointQueue {
   [[nodiscard]] bool is_resetting() const { return resetting_; }
   [[nodiscard]] bool waiting() const { return floor_ < tail() || resetting_; }
   [[nodiscard]] bool empty() const { return operations_.head() == raw(tail_) && markers_.empty(); }
-  /// Requests, flushes and resets that have completed, ever.
+  /// Requests, flushes and resets that have completed, ever. A list counts for each page.
   [[nodiscard]] std::uint64_t retired() const { return retired_; }
 
   void trim();
@@ -199,8 +248,11 @@ class EndpointQueue {
   };
 
   struct Staging {
-    Ring<std::byte*> places;
+    Ring<DevicePiece> pieces;
+    std::uint64_t next = 0;  // The first of them that has not been cut.
     Unlanded unlanded;
+    Sequence needed = Sequence::none;
+    bool has_new_need = false;
   };
 
   /// It would have been retired, but for a reset that is held.
@@ -210,6 +262,7 @@ class EndpointQueue {
   };
 
   void give_place(Operation& piece);
+  [[nodiscard]] DevicePiece* find_piece(Sequence sequence) const;
   [[nodiscard]] bool may_end_in_a_call(Sequence piece) const;
   [[nodiscard]] std::uint64_t pieces(const Operation& operation) const;
   void settle_all();

@@ -21,6 +21,8 @@ class AccessCheck {
   /// Asked under a pin, before each copy of a `piece` of the caller's `request`. Both are inside
   /// the region. Gives ok, or a rejection.
   [[nodiscard]] virtual Errc admit(ByteRange request, ByteRange piece) = 0;
+  /// admit() is about to be asked of each of these pages, and may begin to fetch what it will need.
+  virtual void expect(const Layout& /*pages*/) {}
   /// True if admit() would allow any part of it, and so need not be asked of each slice.
   [[nodiscard]] virtual bool admits_all(ByteRange /*extent*/) { return false; }
 
@@ -30,6 +32,10 @@ class AccessCheck {
 
 /// Has memory that the CPU cannot touch (landings.hpp). Only the driver knows more of it.
 class Device {
+ public:
+  /// As in Place::device.
+  [[nodiscard]] virtual std::uint8_t number() const { return 1; }
+
  protected:
   ~Device() = default;
 };
@@ -94,6 +100,10 @@ class PinnedRegions {
     std::byte* at = nullptr;
     Errc error = Errc::ok;
     Device* device = nullptr;  ///< If its bytes have to go by a landing.
+
+    [[nodiscard]] Layout layout_of(const wire::Arrival& arrival) const {
+      return arrival.layout_at(at, device != nullptr ? device->number() : 0);
+    }
   };
 
   explicit PinnedRegions(Regions& regions) : regions_(regions) {}

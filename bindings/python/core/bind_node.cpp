@@ -39,7 +39,8 @@ py::object describe(const std::optional<RdmaSnapshot>& rdma) {
   if (!rdma) return py::none();
   return py::dict("device"_a = to_text(rdma->device), "fault"_a = to_text(rdma->fault),
                   "connections"_a = rdma->connections, "failed_setups"_a = rdma->failed_setups,
-                  "sent_bytes"_a = rdma->sent_bytes, "received_bytes"_a = rdma->received_bytes);
+                  "sent_bytes"_a = rdma->sent_bytes, "received_bytes"_a = rdma->received_bytes,
+                  "copied_bytes"_a = rdma->copied_bytes);
 }
 
 py::dict describe(const PortSnapshot& port) {
@@ -83,6 +84,16 @@ void inject(const OwnedNode& self, std::uint8_t action, const std::optional<std:
   if (peer) fault.peer = must(Address::parse(*peer));
   if (duration_us) fault.duration = std::chrono::microseconds(*duration_us);
   must(self.node()->inject(fault));
+}
+
+/// What it still waits for, if anything.
+py::object drain(OwnedNode& self, double seconds) {
+  const Status drained =
+      self.unlocked([&](Node& node) { return node.drain(from_seconds(seconds)); });
+  if (!drained && drained.error().code() == Errc::try_again)
+    return to_text(drained.error().message());
+  must(drained);
+  return py::none();
 }
 
 py::str lookup(OwnedNode& self, std::string_view peer, const std::string& name) {
@@ -129,6 +140,11 @@ void bind_node(py::module_& module) {
            [](const OwnedNode& self, const std::vector<ClusterKey>& keys) {
              must(self.node()->set_keys(keys));
            })
+      .def("set_lane_enabled",
+           [](OwnedNode& self, unsigned lane, bool enabled) {
+             must(self.unlocked([&](Node& node) { return node.set_lane_enabled(lane, enabled); }));
+           })
+      .def("drain", &drain)
       .def("inject", &inject)
       .def("clear_faults", [](const OwnedNode& self) { self.node()->clear_faults(); })
       .def("snapshot", [](const OwnedNode& self) { return describe(self.node()->snapshot()); })

@@ -41,6 +41,14 @@ stile_status stile_node_register_at(stile_node* node, void* memory, size_t size_
                                     stile_rights rights, stile_doorbell* doorbell,
                                     uint64_t first_offset, stile_region** region);
 
+/// Pins host or GPU memory for the lanes whose RDMA is "direct" (docs/rdma.md), and does nothing if
+/// there are none. If it is `readable`, puts from it go by RDMA, and any admitted peer can read all
+/// of it. It must stay mapped to the same pages until the exposure is freed. A region needs none.
+typedef struct stile_exposure stile_exposure;
+stile_status stile_node_expose(stile_node* node, void* memory, size_t size_bytes, bool readable,
+                               stile_exposure** exposure);
+void stile_exposure_free(stile_exposure* exposure);
+
 /// Returns at once; lanes connect when there is work for them. Every call makes a
 /// new endpoint. Its completions go to `queue`, or to the node's own if that is NULL.
 /// Given one lane's numeric "host:port", it learns the peer's others as it connects, unless a
@@ -58,6 +66,13 @@ stile_status stile_node_publish(stile_node* node, const char* name, const char* 
 /// Replaces the keys of a node that has one, with 1 to 8. It dials with the first, and accepts them
 /// all. Connections made with any other are closed, and their work is sent again on new ones.
 stile_status stile_node_set_keys(stile_node* node, const stile_cluster_key* keys, size_t count);
+
+/// A disabled lane is down, and its work moves to the others. The last that is up is refused.
+stile_status stile_node_set_lane_enabled(stile_node* node, unsigned lane, bool enabled);
+
+/// Prepares to stop, for good: this node and its peers refuse new work between them, and this waits
+/// for what they had accepted. After STILE_TRY_AGAIN, another call goes on waiting.
+stile_status stile_node_drain(stile_node* node, int64_t timeout_ns);
 
 /// The fault is in force when this returns.
 stile_status stile_node_inject(stile_node* node, const stile_fault* fault);

@@ -246,7 +246,8 @@ bool Outbound::ingest(Instant now) {
   bool more = !resumed && submissions_.take(commands_, &issued_at);
   if (more) wake();
   const std::uint64_t first = taken_ever_;
-  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_) ++taken_ever_;
+  for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_)
+    taken_ever_ += commands_[taken_].request.entries();
   const bool issued = taken_ > 0;
   if (taken_ == commands_.size()) {
     commands_.clear();
@@ -433,6 +434,7 @@ void Outbound::publish_outcomes() noexcept {
   submissions_.set_retired(origin_.retired());
   std::vector<Completion>& completions = origin_.completions();
   if (completions.empty()) return;
+  if (meter_) update_meter();
   completions_->push(completions);
   completions.clear();
   completed_ = true;

@@ -76,7 +76,11 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   if (failure.code == Errc::device_failed && is_ours && !failure.hung_put && stager_)
     return stager_->failure();
   std::string message = fmt::format("peer {}", lanes_.name().to_string());
-  if (const auto& request = failure.rejected) {
+  if (const auto& request = failure.rejected; request && request->is_list()) {
+    message += fmt::format(" rejected {} of {} pages of {} bytes, the first of them at offset {}",
+                           noun(request->opcode), request->entries(),
+                           request->length / request->entries(), request->at.offset);
+  } else if (request) {
     message += fmt::format(" rejected {} of {} bytes at offset {}", noun(request->opcode),
                            request->length, request->at.offset);
   }
@@ -131,6 +135,18 @@ void Outbound::add_to(Snapshot& totals) const {
   const std::lock_guard lock(mutex_);
   partners_.add_sent_bytes(origin_, totals.lanes);
   origin_.add_to(totals);
+}
+
+const LaneMeter& Outbound::meter() {
+  const std::lock_guard lock(mutex_);
+  if (!meter_) meter_ = std::make_unique<LaneMeter>();
+  return *meter_;
+}
+
+void Outbound::update_meter() noexcept {
+  const auto sent_by = [this](unsigned at) { return origin_.sent_bytes(lanes_.lane(at)); };
+  meter_->update(static_cast<unsigned>(lanes_.address().lanes.size()), sent_by,
+                 origin_.counters().reissued_bytes);
 }
 
 EndpointSnapshot Outbound::describe() const {
