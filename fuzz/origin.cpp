@@ -76,7 +76,6 @@ class Attack {
         EndpointSnapshot snapshot;
         origin_.describe(snapshot);
         origin_.trim();
-        origin_.set_lending(static_cast<protocol::Origin::Lending>(input_.below(3)));
         break;
       }
       case 4:

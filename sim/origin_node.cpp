@@ -464,9 +464,7 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       shortage_(world, world.scenario.origin_shortage_odds),
       deadline_checker_(world, clock_, in_throng_ ? &machine.heard : nullptr),
       timer_(std::make_unique<Timer>(*this)) {
-  // It changes how lanes share a block. Seals themselves are below the protocol.
-  using Lending = protocol::Origin::Lending;
-  origin_.set_lending(world.random.pick({Lending::none, Lending::trains, Lending::all}));
+  std::ignore = world.random.below(3);  // The seeds that tests name were found with this draw.
   origin_.set_pressure({.one_lane = world.scenario.one_lane});
   if (world.scenario.soft) origin_.make_soft();
   if (Descriptors* const all = descriptors()) all->enrol(*this);

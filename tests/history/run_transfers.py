@@ -10,9 +10,10 @@ from types import SimpleNamespace
 
 from checker.verdict import FAILED, PASSED, SKIPPED
 from driver.network import Network, Unavailable
+from driver.one_host import OneHost
 from nixl_check.check import NIXL
 from transfer_check import device, forgeries, rules
-from transfer_check.faults import Cluster
+from transfer_check.faults import Cluster, OneHostCluster
 from transfer_check.history import History
 
 KEPT = ("driver.jsonl", "life-*.jsonl", "life-*.stderr")
@@ -38,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     through_nixl = {"action": "store_const", "const": NIXL, "default": PLAIN, "dest": "check"}
     parser.add_argument("--nixl", **through_nixl, help="with clients that use stile.nixl")
     parser.add_argument("--cuda", type=Path, help="a stand-in driver, to have all the memory")
+    parser.add_argument("--one-host", action="store_true", help="so that the nodes use movers")
     return parser.parse_args()
 
 
@@ -46,15 +48,16 @@ def record(options: argparse.Namespace) -> None:
     scratch.mkdir(parents=True, exist_ok=True)
     for file in [file for pattern in KEPT for file in options.directory.glob(pattern)]:
         file.unlink()
-    network = Network(scratch)
+    network = (OneHost if options.one_host else Network)(scratch)
     print(f"Seed {options.seed}; the history goes to {options.directory}", flush=True)
     os.environ["PYTHONPATH"] = f"{options.modules.resolve()}:{Path(__file__).resolve().parent}"
     if options.cuda:
         os.environ[device.VARIABLE] = str(options.cuda.resolve())
     for threshold in ("MMAP", "TRIM"):  # Or NumPy's temporaries cost more than the transfers.
         os.environ[f"MALLOC_{threshold}_THRESHOLD_"] = str(32 << 20)
+    cluster = OneHostCluster if options.one_host else options.check.cluster
     try:
-        options.check.cluster(network, scratch, options.seed).play(options.seconds, options.short)
+        cluster(network, scratch, options.seed).play(options.seconds, options.short)
     finally:
         for file in [file for pattern in KEPT for file in scratch.glob(pattern)]:
             shutil.move(file, options.directory)
@@ -95,7 +98,13 @@ def main() -> int:
     for file in options.directory.glob("life-*.stderr"):
         if text := file.read_text():
             print(f"{file.name} ends with:\n{text[-1500:]}")
-    return report(options.check, options.check.load(options.directory), options.short)
+    history = options.check.load(options.directory)
+    if options.one_host:
+        pulled_bytes = sum(each.pulled_bytes for each in history.of["finished"])
+        print(f"{pulled_bytes:>10}  bytes that the last lives pulled")
+        if pulled_bytes == 0:
+            return FAILED
+    return report(options.check, history, options.short)
 
 
 if __name__ == "__main__":
