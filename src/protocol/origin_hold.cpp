@@ -51,7 +51,7 @@ bool Origin::is_in_grace(Instant now) const {
 // A connection may pass handshakes and nothing else, which only the full search gets around. And a
 // node that is short of descriptors has its own way of dialling less.
 bool Origin::is_sparing(Instant now) const {
-  return is_sparing_ && !dialer_.keeps_to_one_lane() &&
+  return is_sparing_ && !dialer_.keeps_to_one_lane() && !pressure().is_tight &&
          (!paths_.any_up() || clock_.due_at() - now > kLastChance);
 }
 
