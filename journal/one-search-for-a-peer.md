@@ -39,7 +39,7 @@ Its descriptors are a model of `ConnectionCap`, with which it shares only the su
 
 ## What was not done
 
-The plan was for the others not to dial at all while the speaker searches, and so to delete the glances of `ration.cpp`, `saturated.cpp` and `Herald`. That was not tried.
+The plan was for the others not to dial at all while the speaker searches, and so to delete the glances of `ration.cpp`, `saturated.cpp` and `Herald`. That was [tried later](a-cache-of-connections.md).
 Glances would be needed anyway by an endpoint that is alone with its peer, on a node that has hundreds of such peers. Nothing here helps those, nor hundreds of senders that each have a node of their own.
 
 Nor can any search help [a first contact by one dead port](bugs/k27-endpoint-given-a-dead-lane.md): the node knows no other port to try.

@@ -27,8 +27,8 @@ Wire version 5 has a flag in acks and one in bundles, which version 4
 ignores.
 
 **Test.** `HasBusyPeersKeepToOneLaneUntilThereIsRoomAgain`, `ServesMoreBusyPeersThanItHasDescriptors` and their twins
-for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without the fix. `Rationed.*` in
-tests/protocol/ration_test.cpp has the policy.
+for the origin, in tests/tools/descriptor_budget_test.cpp, which fail without the fix. `FewDescriptors.*` in
+tests/protocol/few_descriptors_test.cpp has the policy.
 `OneOfACrowd.KeepsItsPlaceInABacklogThatMoves` is in tests/protocol/recovery_test.cpp.
 What is left is shown by tests/known/few-descriptors-outlast-an-outage, which is expected to fail.
 

@@ -18,7 +18,7 @@ And a port that had just answered another endpoint was given only 250 ms to conn
 
 **What is left.** On a ration, TCP is given [at most 500 ms](rationed-dials-never-reach-far-peer.md) to connect, since the other lanes must be tried too. At 530 ms all 511 fail, and with enough descriptors none does.
 
-**Test.** `ARationedOrigin.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` and `RationedFirstContact.*` in tests/protocol/ration_test.cpp, which fail without the fixes.
+**Test.** `AnOriginWithFewDescriptors.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` and `FewDescriptorsFirstContact.*` in tests/protocol/few_descriptors_test.cpp, which fail without the fixes.
 What is left is shown by tests/known/far-peer-fails-with-1024-descriptors, which is expected to fail.
 
 **Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.

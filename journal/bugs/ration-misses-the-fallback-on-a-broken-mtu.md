@@ -28,7 +28,7 @@ Before it goes first again, each lane that has not connected has a glance, which
 **What is left.** Each turn begins with a wait in line for a descriptor, which was seen to take up to 900 ms and counts against the two seconds. Two or three turns on broken lanes can then use them up.
 That was traced before the fallback was put first. The failures that remain since have not been traced, and no fix has been tried for them. Not to count the wait would report dead peers late.
 
-**Test.** `RationedAmongMuteLanes` in tests/protocol/ration_test.cpp, whose two cases fail without the fix. The simulator passes no news between endpoints, so it does not see this.
+**Test.** `FewDescriptorsAmongMuteLanes` in tests/protocol/few_descriptors_test.cpp, whose two cases fail without the fix. The simulator passes no news between endpoints, so it does not see this.
 tests/known/ration-misses-the-fallback-on-a-broken-mtu shows what is left, in about one run of six while the cores are busy, and is expected to fail.
 
 **Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.

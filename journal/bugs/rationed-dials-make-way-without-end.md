@@ -10,4 +10,4 @@
 
 **Fix.** They make way only for a lane that can take the turn.
 
-**Test.** `RationedFirstContact.NoDialMakesWayForALaneThatAlreadyHasOne` in tests/protocol/ration_test.cpp.
+**Test.** `FewDescriptorsFirstContact.NoDialMakesWayForALaneThatAlreadyHasOne` in tests/protocol/few_descriptors_test.cpp.

@@ -27,7 +27,7 @@
 
 Seeds 2007805, 2095669 and 2108456 fail too: the work stands still beside a lane that has been sound for 1.5 to 4.3 s. They have not been traced.
 
-**Test.** `RationedOnNarrowLanes.FindsTheOneThatPassesWork` and `AnOrigin.ThatWasStoppedInBothStepsOfAHandshake…` in tests/protocol/ration_test.cpp, and the seeds above in sim/CMakeLists.txt.
+**Test.** `FewDescriptorsOnNarrowLanes.FindsTheOneThatPassesWork` and `AnOrigin.ThatWasStoppedInBothStepsOfAHandshake…` in tests/protocol/few_descriptors_test.cpp, and the seeds above in sim/CMakeLists.txt.
 Those of 714867 and 907007 (`sim.AndOneThatWasLostWithItsConnection` and `sim.AndOneThatAnotherOvertook`) no longer guard the checker's fix: they fail without it on the protocol of 0.2.1, but pass either way on today's.
 None of the 250,000 seeds from 2000000 on tells the two checkers apart.
 The planted bug `not-asking-is-an-excuse` guards the checker. tests/known/rationed-origin-fails-a-moment-late runs all eight, and is expected to fail.

@@ -21,7 +21,7 @@ So was giving every opening with a voucher 500 ms, [as in a flood](flood-keeps-o
 
 There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
 
-**Test.** `Rationed.ATargetMayEndATurnAsSoonAsOnePieceHasLanded`, `ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay` and `AnEndpointWaitsForACrowdedTargetWithOneConnection` in tests/protocol/ration_test.cpp, which fail without the fix.
+**Test.** `FewDescriptors.ATargetMayEndATurnAsSoonAsOnePieceHasLanded`, `ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay` and `AnEndpointWaitsForACrowdedTargetWithOneConnection` in tests/protocol/few_descriptors_test.cpp, which fail without the fix.
 How many turns end at once has no test of its own. What is left is shown by tests/known/turns-on-a-slow-link, which is expected to fail, and seldom does.
 
 **Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.

@@ -70,12 +70,14 @@ void Dialer::handle_claim(OriginChannel& channel, bool granted, Instant now) {
   call_next();
 }
 
-// A port that has come back goes first. But lanes that connect and lead nowhere must not take every
-// turn, so after one of those each of the others has one, and the fallback first. Among equals the
-// longest untried goes, but in a long line a peer's endpoints must not all try the same.
+// A port that has come back goes first, and then a lane that the deadline waits for. But lanes that
+// connect and lead nowhere must not take every turn, so after one of those each of the others has
+// one, and the fallback first. Among equals the longest untried goes, but in a long line a peer's
+// endpoints must not all try the same.
 void Dialer::call_next() {
   if (std::ranges::none_of(paths_.channels(), [](const auto& each) { return each->dial.queued_; }))
     return;
+  const bool is_past_due = was_kept_waiting() && history_->kept_waiting_at >= clock_.due_at();
   Instant reached_at{};
   for (const Path& lane : paths_.lanes()) {
     if (led_nowhere(lane)) reached_at = std::max(reached_at, dials(lane).reached_at);
@@ -83,7 +85,8 @@ void Dialer::call_next() {
   const auto rank = [&](const OriginChannel& channel) {
     const Path& lane = paths_[channel];
     const bool is_owed = dials(lane).tried_at < reached_at && !led_nowhere(lane);
-    return std::tuple(!is_back(channel), !is_owed, !(is_owed && lane.fallback));
+    const bool is_due = is_past_due && is_untried(lane);
+    return std::tuple(!is_back(channel), !is_due, !is_owed, !(is_owed && lane.fallback));
   };
   OriginChannel* in_line = nullptr;
   OriginChannel* next = nullptr;
