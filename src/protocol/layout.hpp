@@ -3,7 +3,6 @@
 // Movers and devices know only places, so they are given a list page by page.
 #pragma once
 
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -57,8 +56,10 @@ class Layout {
   [[nodiscard]] bool is_list() const { return offsets_ != nullptr; }
   // A caller's pages may be of different allocations, between which pointers cannot step.
   [[nodiscard]] std::byte* start_of(std::size_t index) const {
-    return std::bit_cast<std::byte*>(std::bit_cast<std::uint64_t>(place_.start) +
-                                     offset_in(offsets_, index) - offset_in(offsets_, 0));
+    const std::uintptr_t base =
+        reinterpret_cast<std::uintptr_t>(place_.start) - offset_in(offsets_, 0);
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it was made from a pointer.
+    return reinterpret_cast<std::byte*>(base + offset_in(offsets_, index));
   }
 
   Place place_;

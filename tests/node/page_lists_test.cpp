@@ -62,6 +62,7 @@ class PageLists : public testing::Test {
     std::iota(order.begin(), order.end(), 0);
     std::shuffle(order.begin(), order.end(), std::mt19937(1));
     std::vector<Transfer> pages;
+    pages.reserve(kPages);
     for (const std::size_t page : order) {
       pages.push_back({here.subspan(page * page_bytes, page_bytes),
                        handle.at((kPages - 1 - page) * page_bytes)});
