@@ -27,7 +27,7 @@ BUSY = """
 
 def test_no_method_crashes_on_arguments_of_the_wrong_type(pair):
     junk = [None, -1, 2**64, float("nan"), "\0", "\ud800", b"", [None], object(), pair.at(0)]
-    closing = ("close", "revoke")
+    closing = ("close", "revoke", "drain")
     for subject in (pair.origin, pair.peer, pair.region, pair.region.handle, stile.Config):
         for name in (name for name in dir(subject) if name[0] != "_" and name not in closing):
             method = getattr(subject, name)
