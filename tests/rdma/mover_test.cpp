@@ -248,8 +248,9 @@ void remove_and_add_the_card() {
 // The kernel cannot finish removing a card while this test has it open too.
 TEST_F(RdmaMover, OnALostCardIsStuckUntilTheKernelHasRemovedItAndItsRailComesBack) {
   near.expose({.bytes = memory});
+  std::future<void> removal;  // First, since it waits for the next to go.
   auto kept_open = must(rdma::Device::open({}, near.local));
-  auto removal = std::async(std::launch::async, remove_and_add_the_card);
+  removal = std::async(std::launch::async, remove_and_add_the_card);
   await("it has noticed", [&] { return movers.reader->stage() > Stage::closing; });
   EXPECT_EQ(movers.reader->stage(), Stage::stuck);
   kept_open.reset();
