@@ -178,6 +178,8 @@ Status Engine::prepare(Call& call, Duration prompt, const Interrupted& interrupt
 }
 
 Status Engine::learn_keys(Call& call, Duration prompt, const Interrupted& interrupted) {
+  // A search could only find a successor, and that gets nothing before a probe.
+  if (!call.commitment_) return tl::unexpected(call.commitment_.error());
   Instant defer_at = prompt == Duration::max() ? kNever : after(call.peer_->is_slow ? 0s : prompt);
   const auto is_prepared = [&](Duration time) {
     if (call.bind_for(std::min(time, defer_at - steady_now()))) return true;

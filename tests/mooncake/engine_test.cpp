@@ -72,6 +72,15 @@ TEST_F(MooncakeEngine, ACallThatHasFailedHoldsUpNoDrainThoughItIsKept) {
   EXPECT_TRUE(sender.node->drain(kPatience));
 }
 
+TEST_F(MooncakeEngine, ACallIsRefusedForADrainedPeerThatHasGoneSilent) {
+  ASSERT_EQ(sender.write(receiver, 0), Errc::ok);
+  ASSERT_TRUE(receiver.node->drain(kPatience));
+  ASSERT_TRUE(receiver.node->inject({.action = FaultAction::kill}));
+  EXPECT_EQ(sender.write(receiver, 1), Errc::peer_restarted);
+  EXPECT_EQ(code_of(sender.engine.prepare(*sender.begin(receiver, 2), Duration::max())),
+            Errc::peer_restarted);
+}
+
 TEST_F(MooncakeEngine, AWriteKeepsToTheRegistrationThatThereWasAtItsCall) {
   ASSERT_EQ(sender.write(receiver, 0), Errc::ok);
   sender.fill(1, 'x');
