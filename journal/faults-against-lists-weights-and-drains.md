@@ -31,10 +31,10 @@ No run had a wrong byte, a late write, an early signal, a crash or a hang.
 | A drain succeeded and dropped NIXL's queued notifications: one of ten arrived. A `WRITE` with a long one landed unannounced | Fixed |
 | A drain succeeded and failed Mooncake batches that had ids, but were still in their first round trip | Fixed |
 | With CUDA IPC, a pause of just over two seconds at the puller's GPU failed every pull, whatever its deadline | Fixed |
-| A Mooncake call to a peer that has drained and stopped takes two seconds to fail | A known issue. Not traced |
+| A Mooncake call to a peer that had drained and stopped took two seconds to fail | Fixed |
 | Where only inbound links were shaped, five receivers of weights took 1.2 to 1.8 times as long as one, and once over twice. Shaped both ways, 1.04 to 1.13 | Not traced. Requests may queue behind their source's inbound data |
 
-The first three had one cause: a layer above transfers had accepted work that the drain neither counted nor let pass. Each of the four reproducers failed before its fix and held after it. The runs of lists, reading ahead, weights, NIXL and Mooncake were then repeated.
+The first three had one cause: a layer above transfers had accepted work that the drain neither counted nor let pass. Each of the five reproducers failed before its fix and held after it. The runs of lists, reading ahead, weights, NIXL and Mooncake were repeated after the first four.
 
 ## The checkers
 
