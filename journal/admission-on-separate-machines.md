@@ -66,6 +66,11 @@ One machine jammed, which needed over twice the CPU of any other, and 1.2% of ha
 
 That machine still made 14 dials a train. By its log it kept losing sight of its queue. Its own ranks answer each other promptly, which it could take for the end of the queue on its link, and it forgot that queue after 12 s with no answer. Now only dials that leave the machine count, and a queue is remembered for 30 s.
 
+## The third cluster
+
+The second had no d1fd20d7 beside it, and neither had a restart. So the first question stands, for the final code and d1fd20d7 in turn on one cluster.
+
+
 ## What is left
 
 - **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which [a full link does not have](../docs/internals/overload.md#the-two-seconds). Work for a process that has a successor waits for a turn like any other.
