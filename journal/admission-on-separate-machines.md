@@ -68,11 +68,22 @@ That machine still made 14 dials a train. By its log it kept losing sight of its
 
 ## The third cluster
 
-The second had no d1fd20d7 beside it, and neither had a restart. So the first question stands, for the final code and d1fd20d7 in turn on one cluster.
+The second had no d1fd20d7 beside it, and neither had a restart. So the first question stood, for the final code (05611dfc) and d1fd20d7 on one cluster. The latter was built with this benchmark's restart.
+[Sizing](../docs/scale.md#separate-machines) has the figures, of one run each: the split and the restart with the new code, and then the restart and the split with the old.
+
+**The fleet recovers from the split, and d1fd20d7 does not,** though its split was the shorter. But it collapsed far less than on the first cluster, so much of the difference between the first two clusters was their machines.
+
+**It is not yet true that only work for the dead fails.**
+
+- In the run with a split, 3,848 trains failed that had not met it. Four fifths were for two machines.
+- In the run with a restart one machine jammed before the restart, and four others had spells of it. Among the other 123, no work for a live peer failed. There work for the dead failed after 1.6 s at the median, 3.1 s at p99 and 5.6 s at most.
+- That is later than with d1fd20d7. By reading, a sparing search takes longer to meet a successor on every lane. That was not traced.
+- Work for a slow machine now waits where it used to fail, so p99 was 3 to 10 s in most seconds.
 
 
 ## What is left
 
 - **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which [a full link does not have](../docs/internals/overload.md#the-two-seconds). Work for a process that has a successor waits for a turn like any other.
 - **A paused process behind a full queue fails up to 10 s late.** Its kernel connects and acknowledges, just as that of one whose answers are being lost.
+- **Goodput at five times the cores was not measured again,** for want of idle ones. In a profile, the benchmark's own threads took 29%, and nothing of Stile's took over 3%. Each handoff still made 1.8 dials.
 - **A machine that cannot carry even the first contacts that come to it stays jammed.** That would take a window of less than one, or credits for contacts.
