@@ -43,12 +43,10 @@ class ByReference : public Cards, public Scene {
   /// One that meets a new connection goes as bytes, and is issued again.
   void hold_a_put(Endpoint& endpoint) {
     targets_card.hold(true);
-    for (;;) {
+    while (!targets_card.has_held_a_read()) {
       must(endpoint.put(from, to_at, Tag{}));
       await("it is held, or completes",
             [&] { return targets_card.has_held_a_read() || origin.completions().wait(1ms); });
-      if (targets_card.has_held_a_read()) return;
-      std::ignore = next();
     }
   }
 
