@@ -3,8 +3,9 @@
 import stile
 
 with stile.Node() as sender, stile.Node() as receiver:
-    region = receiver.register(bytearray(16 << 20))
-    pages = [(bytes(16 << 20), region.handle.at(0))]
+    block = bytes(16 << 20)
+    region = receiver.register(bytearray(8 * len(block)))
+    pages = [(block, region.handle.at(0))]
 
     receiver.set_lane_enabled(1, False)  # As `stile lane disable 1` would.
     transfer = sender.push(receiver.address, pages, label="request 42")
@@ -14,7 +15,8 @@ with stile.Node() as sender, stile.Node() as receiver:
     print(f"bytes by lane {stats.lane_bytes}, of which {stats.resent_bytes} were sent again")
     receiver.set_lane_enabled(1, True)
 
-    accepted = [sender.push(receiver.address, pages) for _ in range(8)]
+    places = [region.handle.at(number * len(block)) for number in range(8)]
+    accepted = [sender.push(receiver.address, [(block, place)]) for place in places]
     receiver.drain(30)  # As `stile drain` would.
     receiver.close()
     try:
