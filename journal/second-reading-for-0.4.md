@@ -49,3 +49,24 @@ Another independent model read the later changes, and ran nothing. No limit, see
 
 The Mooncake tests keep their moments and verdicts. Two no longer show that their scene came about: that a name was forgotten, and that no thread could start.
 A refused piece counts as movement only when the origin's floor has passed it. `ARevocationUnderFire` had unordered puts into one place, and now gives each its own.
+
+## Lists, direct lanes, weights, drains and the cache
+
+A third independent model read the changes after dbb6e115, and ran nothing. These are looser.
+
+| Change | Does it hide a defect? |
+|---|---|
+| `GetsNoOvertimeForNewsThatWasOld...` has lost its case with one descriptor | It could. That scene now makes the deadline wait, by design, and nothing took its place. The same scene with two descriptors, of which the endpoint keeps one, should fail at exactly 2 s |
+| `ThatWasStoppedInItsHandshakes...` counts the fallback's dials from before its connections are killed | **It could.** The fallback is dialled during the kills, so the test passes however long a turn lasts. It should bound the turns of the three dead lanes |
+| `AHandshakeOutlastsACache...` no longer counts connections after the cache shrinks | No. Descriptors are now given back when a dial waits, and the handshake must still survive |
+| The planted bug `grace-outlasts-the-dial` has a second edit, though its code is unchanged | It is now a larger bug. Nothing shows that the simulator still catches the smaller |
+| The simulator lets an origin with few descriptors hang up when it has no work waiting, even if it does not keep to one lane | Only a needless hang-up, in `rationed` and `eclipse` |
+| The tests of lent pages went with lending | Not at a sender. But no test between nodes now receives an older node's lent records |
+| The chaos tests draw one number fewer for each node, and the seeds named for rations meet a cache | The work is of the same kind, but those seeds may no longer reach the cases that they are named for |
+| With `--restart-at`, the fleet's judge excuses any error, however late, in work for a killed process | It could, in that new scene alone |
+
+The other tests and the planted bug that went had no caller left in the node for what they tested, or went with the rations themselves.
+The wait for credit now has a bound in storms, the history with movers judges time, a hang-up has its tests again, and chaos and the engines' senders run with movers. That closes most of the gaps above.
+One Mooncake test keeps to the lanes in that second run, as in its first. `drain` is left out of the test of junk arguments, as `close` is.
+
+Two new tests could have failed by chance, and were mended. The example of maintenance, which also runs under TSan, made eight unordered pushes into one place. And the fixture of the tests of GPU references could wait twice for one completion.

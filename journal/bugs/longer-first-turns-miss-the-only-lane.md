@@ -10,4 +10,4 @@
 
 **Fix.** Only the first turn is long, and between full turns every lane has a [glance](rationed-lanes-miss-a-short-outage.md).
 
-**Test.** `LongLane.AllowingForOneDoesNotMakeAFirstContactOnARationMissItsOnlyLane` in tests/protocol/recovery_test.cpp, which fails without the fix.
+**Test.** `LongLane.AllowingForOneDoesNotMakeAFirstContactWithOneDescriptorMissItsOnlyLane` in tests/protocol/recovery_test.cpp, which fails without the fix.

@@ -10,4 +10,4 @@
 
 **Fix.** It counts from that handshake. If the sibling was answered, that now puts off the deadline by itself.
 
-**Test.** `OneOfACrowd.GetsNoOvertimeForNewsThatWasOldWhenItsDialLeft` in tests/protocol/recovery_test.cpp.
+**Test.** `InACrowd.AnEndpointGetsNoOvertimeForNewsThatWasOldWhenItsDialLeft` in tests/protocol/recovery_test.cpp.

@@ -14,4 +14,4 @@ No work then stood still in 350,000 seeds.
 
 **Cost.** A lane that really is long is learnt from its welcome, or its next handshake.
 
-**Test.** `AnOriginWithFewDescriptors.ThatWasStoppedInItsHandshakesStillGivesDeadLanesShortTurns` in tests/protocol/few_descriptors_test.cpp, which fails without the fix.
+**Test.** `AnOriginWithFewDescriptors.ThatWasStoppedInItsHandshakesStillGivesDeadLanesShortTurns` in tests/protocol/few_descriptors_test.cpp. It failed without the fix, but [has since been eased](../second-reading-for-0.4.md#lists-direct-lanes-weights-drains-and-the-cache).

@@ -16,5 +16,5 @@ The simulator then showed that a connection was given up after 200 ms without an
 
 **Cost.** On a ration, a first contact whose first lane is dead takes 500 ms, where it took 250.
 
-**Test.** `LongLane.IsReachedOnARation`, `AFallbackIsReachedOnARationBesideAShortFabric`, `AFirstContactOnARationReachesAFarPeer` and `AndAFarFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp, which fail without the fix.
+**Test.** `LongLane.IsReachedWithOneDescriptor`, `AFallbackIsReachedWithOneDescriptorBesideAShortFabric`, `AFirstContactWithOneDescriptorReachesAFarPeer` and `AndAFarFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp, which fail without the fix.
 `ReturningLane.KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn` shows what is left.
