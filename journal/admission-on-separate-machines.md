@@ -81,6 +81,13 @@ The second had no d1fd20d7 beside it, and neither had a restart. So the first qu
 - Work for a slow machine now waits where it used to fail, so p99 was 3 to 10 s in most seconds.
 
 
+## The histories objected
+
+The clusters ran a version in which one late answer was enough, both for a sparing search and for an excuse. Five of the gate's histories then broke promise 6, on four nodes that were not overloaded: a paused peer failed after 2.9 s, and a reset stood still for 2.4 s while the fallback was sound.
+With the excuse switched off, the first went, and with both off the congested history passed.
+
+Now both take eight late peers, as holding messages already did. An excuse also takes lost dials, and the second dial goes to the fallback. That gives up one cure: on a busy link with a short queue, work that met a split can again fail in the first backlog. **No cluster has run this version.**
+
 ## What is left
 
 - **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which [a full link does not have](../docs/internals/overload.md#the-two-seconds). Work for a process that has a successor waits for a turn like any other.

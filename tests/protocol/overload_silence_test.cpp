@@ -8,6 +8,11 @@ class ASilentPeerOfAnOverloadedNode : public AnEndpointOfAnOverloadedNode {
  protected:
   enum class Host : std::uint8_t { silent, refuses };
 
+  void overload_among_many() {
+    overload();
+    for (std::uint64_t peer = 20; peer < 28; ++peer)
+      admission.observe({Of::connect, Work::train, {PeerKey{peer}, kCard}, kCard, 150ms}, now);
+  }
   void begin_contact() {
     rig.from.origin.disconnect();
     rig.from.run();
@@ -58,7 +63,7 @@ class ASilentPeerOfAnOverloadedNode : public AnEndpointOfAnOverloadedNode {
 };
 
 TEST_F(ASilentPeerOfAnOverloadedNode, IsDialledTwiceAndThenOnceMoreOnEachLane) {
-  overload();
+  overload_among_many();
   begin_contact();
   wait(1550ms);
   EXPECT_EQ(dials(), 2U);
@@ -78,8 +83,23 @@ TEST_F(ASilentPeerOfAnOverloadedNode, IsSearchedForAsEverIfTheNodeIsNot) {
   expect_failure_after(2s);
 }
 
-TEST_F(ASilentPeerOfAnOverloadedNode, TakesNoPlaceAndFewDialsIfItsHostRefuses) {
+TEST_F(ASilentPeerOfAnOverloadedNode, OrIfOnlyAFewPeersAreLate) {
   overload();
+  begin_contact();
+  wait(3s, {kCard});
+  EXPECT_GT(dials(), 12U);
+}
+
+TEST_F(ASilentPeerOfAnOverloadedNode, HasItsFallbackDialledSecond) {
+  overload_among_many();
+  begin_contact();
+  wait(1550ms);
+  ASSERT_EQ(dials(), 2U);
+  EXPECT_EQ(rig.from.ends.back().lane, 3U);
+}
+
+TEST_F(ASilentPeerOfAnOverloadedNode, TakesNoPlaceAndFewDialsIfItsHostRefuses) {
+  overload_among_many();
   begin_contact();
   const Claim& next = ask(3);
   ASSERT_EQ(next.state(), State::waiting);

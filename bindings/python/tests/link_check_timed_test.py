@@ -50,7 +50,7 @@ def ping(isolated: bool, tmp_path: Path) -> Iterator[list[str]]:
     lanes = "".join(f'[[lane]]\nlisten = "%eth{lane}:7000"\n' for lane in LANES)
     (config := tmp_path / "stile.toml").write_text(f'key_file = "key"\n{lanes}')
     for host in "near", "far":  # A carrier is reported up to a second late.
-        shell(f"while ip -n {host} link | grep -q 'state DOWN'; do sleep 0.05; done")
+        shell(f"while ip -n {host} link show up | grep -q 'state DOWN'; do sleep 0.05; done")
     files = ["--region-file", f"{tmp_path}/region", "--control-socket", f"{tmp_path}/control"]
     agent = ["ip", "netns", "exec", "far", COMMAND, "agent", "-c", str(config), *files]
     with subprocess.Popen(agent, stdout=subprocess.PIPE) as peer:

@@ -17,9 +17,6 @@ constexpr std::size_t kSpareTurns = 3;
 /// Enough contacts to keep a thread busy while each waits for its peer.
 constexpr int kLeastForCores = 12;
 
-/// Fewer can all be asked several times a second, on any link that passes work at all.
-constexpr int kPeersInAJam = 8;
-
 // Other threads read these all the time, and their cache line should be left alone.
 template <typename T>
 void publish(std::atomic<T>& to, T value) {
@@ -111,7 +108,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   using Of = Sample::Of;
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
-  note_sign(sample.from.machine, sample.of == Of::bundle ? 0ns : delay.value_or(0ns), now);
+  note_sign(sample.from, sample.of == Of::bundle ? 0ns : delay.value_or(0ns), now);
   if (!delay) return sample.took;
   note_network(sample, *delay, now);
   Intake& own = intake(sample.work);

@@ -177,7 +177,8 @@ class Admission {
   void note_loss(Instant now);
   [[nodiscard]] bool shows_a_jam(PeerKey late_peer, Instant now);
   [[nodiscard]] bool has_seen_a_queue(Instant now) const;
-  void note_sign(PeerKey machine, Duration delay, Instant now);
+  [[nodiscard]] bool have_many_been_late(Instant now) const;
+  void note_sign(Addressee from, Duration delay, Instant now);
   void remove(Applicant& applicant);
   static void place(Intake& own, Applicant& applicant, const Applicant* asker);
   [[nodiscard]] std::size_t places(Work work) const;
@@ -186,6 +187,11 @@ class Admission {
   /// Well beyond the queues that bulk TCP keeps on a healthy link. And a train that needs so
   /// long for a bundle has so little of its link that timeouts rule it.
   static constexpr Duration kOnset = kLapse;
+  /// Fewer can all be asked several times a second, on any link that passes work at all.
+  static constexpr int kPeersInAJam = 8;
+  /// Until a prompt answer shows otherwise. A queue may have grown too long to be measured, and
+  /// among thousands of peers a node meets each machine only every few seconds.
+  static constexpr Duration kQueueLasts = std::chrono::seconds(30);
   /// Four such round trips nearly use up the two seconds. Only contacts can wait for that, since
   /// a train dials only once, and so seldom shows loss.
   static constexpr Duration kHarmful = 4 * kLapse;
@@ -197,6 +203,8 @@ class Admission {
   std::atomic<Instant> is_queued_until_{};
   QueuedMachines queued_machines_;
   MachineSigns signs_;
+  PeerCount peers_behind_queues_{kQueueLasts};
+  Instant many_were_late_at_{};
   std::array<Instant, 256> asked_in_silence_{};  // By a hash of the peer.
   Instant late_answer_at_{};                     // From any machine.
   PeerCount late_peers_;                         // In answering messages.

@@ -11,10 +11,13 @@ namespace stile::protocol {
 
 class PeerCount {
  public:
+  /// A peer is remembered for between half of that time and all of it.
+  explicit PeerCount(Duration memory = Witnesses::kBelievedFor) : spell_(memory / 2) {}
+
   /// Returns the count, with that peer.
   int note(PeerKey peer, Instant now) {
-    if (now - since_ >= kSpell) {
-      earlier_ = now - since_ < 2 * kSpell ? latest_ : 0;
+    if (now - since_ >= spell_) {
+      earlier_ = now - since_ < 2 * spell_ ? latest_ : 0;
       latest_ = 0;
       since_ = now;
     }
@@ -23,8 +26,7 @@ class PeerCount {
   }
 
  private:
-  static constexpr Duration kSpell = Witnesses::kBelievedFor / 2;
-
+  Duration spell_;
   // A bit for each, by a hash, in the last two spells.
   std::uint64_t latest_ = 0;
   std::uint64_t earlier_ = 0;

@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kLate = kLapse / 2;
 /// TCP goes on backing off for so long after the losses have ended.
 constexpr Duration kLossesLast = 8s;
-/// Until a prompt answer shows otherwise. A queue may have grown too long to be measured, and among
-/// thousands of peers a node meets each machine only every few seconds.
-constexpr Duration kQueueLasts = 30s;
 /// For so long beyond its last word a process may only have been unlucky, while its machine answers
 /// from behind a queue that loses packets. It is time for TCP to retransmit four times.
 constexpr Duration kUnluckyFor = 10s;
@@ -23,9 +20,10 @@ constexpr auto kIsLimited = [](const auto& intake) { return intake.window.is_lim
 
 }  // namespace
 
-void Admission::note_sign(PeerKey machine, Duration delay, Instant now) {
-  MachineSigns::Signs& signs = signs_.note_answer(machine, now);
+void Admission::note_sign(Addressee from, Duration delay, Instant now) {
+  MachineSigns::Signs& signs = signs_.note_answer(from.machine, now);
   if (delay < kLate) return;
+  if (peers_behind_queues_.note(from.peer, now) >= kPeersInAJam) many_were_late_at_ = now;
   signs.late_at = late_answer_at_ = now;
   signs.delay = delay;
 }
@@ -33,7 +31,7 @@ void Admission::note_sign(PeerKey machine, Duration delay, Instant now) {
 void Admission::observe_sign(PeerKey machine, Instant now) {
   if (!has_seen_a_queue(now)) return;
   const std::lock_guard lock(mutex_);
-  note_sign(machine, 0ns, now);
+  signs_.note_answer(machine, now);
 }
 
 bool Admission::has_seen_a_queue(Instant now) const {
@@ -41,9 +39,15 @@ bool Admission::has_seen_a_queue(Instant now) const {
   return until != Instant{} && now < until + kQueueLasts;
 }
 
+// Both a sparing search and an excuse cost a failover time, which a few slow peers do not justify.
+bool Admission::have_many_been_late(Instant now) const {
+  return many_were_late_at_ != Instant{} && now - many_were_late_at_ < kQueueLasts;
+}
+
 Admission::Congestion Admission::congestion(PeerKey machine, Instant now) {
   if (!has_seen_a_queue(now)) return Congestion::none;
   const std::lock_guard lock(mutex_);
+  if (!have_many_been_late(now)) return Congestion::none;
   const MachineSigns::Signs signs = signs_.of(machine);
   const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   // One prompt answer may have come between two bursts.
@@ -57,16 +61,15 @@ Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now
   if (!has_seen_a_queue(now)) return {};
   const std::lock_guard lock(mutex_);
   const bool is_lossy = lossy_until_ != Instant{} && now < lossy_until_ + kLossesLast;
+  if (!is_lossy || !have_many_been_late(now)) return {};
   const MachineSigns::Signs signs = signs_.of(machine);
   const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   Instant until{};
-  if (now - signs.late_at < Witnesses::kBelievedFor) {
-    // A lane that has failed loses dials too, and bulk keeps a short queue on a healthy link.
-    Duration allowed = signs.delay >= kLapse ? Window::kRoundTripsPerTimeout * signs.delay : 0ns;
-    if (is_lossy && (has_a_limit || signs.delay >= kLongestDoubt)) allowed = kUnluckyFor;
-    if (allowed > 0ns) until = std::min(signs.answered_at, spoke_at + allowed);
-  }
-  if (is_lossy && has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
+  // A lane that has failed loses dials too, and bulk keeps a short queue on a healthy link.
+  if (now - signs.late_at < Witnesses::kBelievedFor &&
+      (has_a_limit || signs.delay >= kLongestDoubt))
+    until = std::min(signs.answered_at, spoke_at + kUnluckyFor);
+  if (has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
     until = std::max(until, std::min(late_answer_at_, spoke_at + kUnluckyMachineFor));
   return until;
 }

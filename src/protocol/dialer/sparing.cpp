@@ -35,7 +35,8 @@ Instant Dialer::tend_sparingly(Instant now) {
     stepped_at = std::max({stepped_at, channel->heard.at(), std::min(channel->last_step(), now)});
   }
 
-  // The lanes take turns, from the one that it would have begun with.
+  // The lanes take turns, from the one that it would have begun with. The fallback is second, since
+  // the others may share a fault.
   Path* next = first_lane();
   Instant dialled_at{};
   int lanes = 0;
@@ -50,6 +51,11 @@ Instant Dialer::tend_sparingly(Instant now) {
     called += at >= last_calls_at ? 1 : 0;
   }
   if (next == nullptr) return kNever;
+  for (Path& lane : paths_.lanes()) {
+    if (lane.fallback && !lane.gone && dialled_at >= clock_.since() &&
+        dials(lane).dialled_at < clock_.since())
+      next = &lane;
+  }
 
   Instant due = std::max(dialled_at, stepped_at);
   if (under_way == 0) {
