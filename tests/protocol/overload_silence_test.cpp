@@ -91,10 +91,12 @@ TEST_F(ASilentPeerOfAnOverloadedNode, OrIfOnlyAFewPeersAreLate) {
 }
 
 TEST_F(ASilentPeerOfAnOverloadedNode, HasItsFallbackDialledSecond) {
+  drive(10ms);
   overload_among_many();
   begin_contact();
   wait(1550ms);
   ASSERT_EQ(dials(), 2U);
+  EXPECT_NE(rig.from.ends[earlier_dials].lane, 3U);
   EXPECT_EQ(rig.from.ends.back().lane, 3U);
 }
 

@@ -51,6 +51,8 @@ Instant Dialer::tend_sparingly(Instant now) {
     called += at >= last_calls_at ? 1 : 0;
   }
   if (next == nullptr) return kNever;
+  if (Path* const first = first_lane(); first != nullptr && dialled_at < clock_.since())
+    next = first;
   for (Path& lane : paths_.lanes()) {
     if (lane.fallback && !lane.gone && dialled_at >= clock_.since() &&
         dials(lane).dialled_at < clock_.since())

@@ -50,6 +50,9 @@ class Agent:
         with contextlib.suppress(*FAILURES):  # For the dead. The rules find any other loss.
             self._agent.close()
 
+    def snapshot(self) -> stile.Snapshot:
+        return self._agent.node.snapshot()
+
     def metadata(self) -> str:
         return self._agent.get_agent_metadata().hex()
 
