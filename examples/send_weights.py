@@ -4,12 +4,14 @@ Each node would be a process on a machine of its own. Here they share one.
 """
 
 import contextlib
+from typing import Any
 
 import numpy as np
 import stile
+from numpy.typing import NDArray
 
 
-def make_model() -> dict[str, np.ndarray]:
+def make_model() -> dict[str, NDArray[Any]]:
     """A torch `state_dict()` would do as well, on the host or on a GPU."""
     model = {f"layers.{n}.weight": np.zeros((512, 512), np.float32) for n in range(8)}
     model |= {f"layers.{n}.bias": np.zeros(512, np.float32) for n in range(8)}

@@ -14,7 +14,7 @@ TEST_F(DmaBuf, CoversWholePagesAndLeavesTheThreadItsContext) {
   const Bytes range = allocate(kMiB).subspan(100, 64 * kKiB);
   const Heap other;
   const auto exported = must(memory::export_dma_buf(range, gpu.device()));
-  EXPECT_EQ(exported.address, address_of(range) - 100);
+  EXPECT_EQ(exported.address, reinterpret_cast<std::uintptr_t>(range.data()) - 100);
   EXPECT_EQ(exported.size_bytes, 64 * kKiB + ::sysconf(_SC_PAGESIZE));
   EXPECT_EQ(::fcntl(exported.file.get(), F_GETFD), FD_CLOEXEC);
   int current = -1;

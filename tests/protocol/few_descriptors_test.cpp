@@ -342,12 +342,16 @@ TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLane
   }
   rig.limit_descriptors(1);
   rig.advance(kLongestDoubt);
-  const std::size_t before = rig.dials(3);
   for (std::size_t at = 0, count = rig.ends.size(); at < count; ++at) {
     if (!rig.ends[at].is_closed()) rig.kill(rig.ends[at]);
   }
+  // The fallback, which has never been reached, has the one long turn first.
+  const auto fabric_dials = [&] { return rig.dials(0) + rig.dials(1) + rig.dials(2); };
+  for (const std::size_t count = fabric_dials(); fabric_dials() == count; rig.advance(kStep))
+    ASSERT_FALSE(rig.origin.failure());
+  const std::array before{rig.dials(0), rig.dials(1), rig.dials(2), rig.dials(3)};
   rig.advance(kTcpRecovery);
-  EXPECT_GT(rig.dials(3), before);
+  for (unsigned lane = 0; lane < before.size(); ++lane) EXPECT_GT(rig.dials(lane), before[lane]);
 }
 
 }  // namespace

@@ -340,7 +340,14 @@ TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
   EXPECT_EQ(now - began, 2s);
 }
 
-TEST_F(InACrowd, AnEndpointGetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
+// Under pressure it keeps other descriptors, since to have none does earn overtime.
+class InACrowdUnder : public testing::WithParamInterface<Pressure>, public InACrowd {};
+INSTANTIATE_TEST_SUITE_P(
+    , InACrowdUnder, testing::Values(Pressure{}, Pressure{.is_tight = true, .dials_wait = true}),
+    [](const auto& each) { return each.param.is_tight ? "Pressure" : "NoPressure"; });
+
+TEST_P(InACrowdUnder, AnEndpointGetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
+  origin.set_pressure(GetParam());
   wait_until(1s);
   another_connects();
   the_target_speaks_to_another(2ms);
