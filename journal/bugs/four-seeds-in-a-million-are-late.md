@@ -16,3 +16,5 @@ The ledger now counts it as movement when the origin's floor passes a piece that
 The planted bug `duplicate-replies-land-at-once` had gone uncaught by its checker in over 100,000 seeds, since two replies seldom leave a mixture that shows. The ledger now refuses the second copy itself, and catches it by seed 7,178.
 
 With credits, probation and the clear connection, two seeds of the million fail: 712549 as above, and 552320 (`stormy`). There work stands still for 2,104 ms, while several lanes pass only a packet or two at a time. That is in the seed's second run, over a link so slow that a packet arrives every 50 ms or so, behind a queue of 250 ms. Three small operations are moved from lane to lane, each silenced before they arrive, while the link carries what earlier duplicates left in two other sockets. So it is [the standstill on a creeping link](x23-creeping-link-fails-living-peer.md), by a reading of the trace. No dial is at fault, and it is not fixed.
+
+With lists and the cache of connections, those two still fail, and in seed 946989 `peer_failed` is 4 ms overdue. That has not been traced.
