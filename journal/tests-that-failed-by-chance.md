@@ -161,3 +161,8 @@ So a test that holds the wall clock to 2.25 s needs its cores. The same goes for
 `NoneFailsInAnOutage...` passed 19 more runs beside eight busy loops on six cores, so its one failure is still unexplained.
 
 The simulator's seeds in the gate are fixed. *Throng* gave the same counts on one thread and on three, and the same trace twice.
+
+## An exit that overtook the last receive
+
+`test_an_exit_waits_for_work_that_awaits_its_turn` failed once in the gate, with the warning that an inbox was closed with one block in it. The warning was right. An exit waits until the last block has landed, and not until the test's own thread has taken it. A pause of 20 ms before that receive shows it every time.
+The receiver now leaves the last block, and the test requires just that warning, which also shows that all 100 arrived.

@@ -215,7 +215,7 @@ def test_a_daemon_threads_puts_do_not_prolong_an_exit() -> None:
         (
             "stile.Outbox(node, peer.address, deadline=600).send(b'1')",
             100,
-            "inbox.receive().release()",
+            "inbox.receive().release() if taken < 99 else threading.Event().wait()",
         ),
         (
             "node.push(peer.address, [], notify=bytes(4096), deadline=600)",
@@ -246,7 +246,9 @@ def test_an_exit_waits_for_work_that_awaits_its_turn(work: str, count: int, take
         all = [{work} for _ in range({count})]
         threading.Thread(target=receive, daemon=True).start()
     """
-    run_program(source)
+    # The exit goes on once the last block has landed, so to take that one would be a race.
+    last_block = "an inbox is closed with 1 confirmed blocks in it; .*\n"
+    run_program(source, stderr=last_block if "Outbox" in work else "")
 
 
 def test_work_that_is_never_held_counts_as_its_peers_progress() -> None:
