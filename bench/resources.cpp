@@ -50,9 +50,8 @@ std::uint64_t available_memory_bytes() {
 }
 
 CoreTicks core_ticks() {
-  constexpr int kIdle = 3;
-  constexpr int kWaitingForDisk = 4;
-  constexpr int kColumns = 8;  // Later ones are counted in the first two.
+  constexpr std::size_t kIdle = 3;
+  constexpr std::size_t kWaitingForDisk = 4;
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
   CoreTicks sum;
@@ -62,7 +61,8 @@ CoreTicks core_ticks() {
     unsigned core = 0;
     if (in.peek() == ' ' || !(in >> core) || !CPU_ISSET(core, &allowed)) continue;
     std::uint64_t ticks = 0;
-    for (int column = 0; column < kColumns && in >> ticks; ++column) {
+    for (std::size_t column = 0; column < CoreTicks::kColumns && in >> ticks; ++column) {
+      sum.columns[column] += ticks;
       sum.all += ticks;
       if (column != kIdle && column != kWaitingForDisk) sum.busy += ticks;
     }

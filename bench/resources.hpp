@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 
@@ -23,6 +24,9 @@ void allow_all_descriptors();
 
 /// Since boot, of the cores that the caller may use, whoever used them.
 struct CoreTicks {
+  static constexpr std::size_t kColumns = 8;  ///< Later ones are counted in the first two.
+
+  std::array<std::uint64_t, kColumns> columns{};  ///< As in /proc/stat.
   std::uint64_t busy = 0;
   std::uint64_t all = 0;
 

@@ -23,19 +23,21 @@ Address address_of(std::uint64_t process) {
 
 Message any_message(Input& input, const Member& member, std::uint64_t serial) {
   const auto flag = [&] { return static_cast<std::uint8_t>(input.below(2)); };
-  Message message{.header = {.kind = static_cast<Kind>(input.below(5)),
-                             .claim = static_cast<Claim>(input.below(3)),
-                             .is_referred = flag(),
-                             .is_passed = flag(),
-                             .is_heartbeat = flag(),
-                             .serial = input.near(serial),
-                             .layout = {input.one_in(64) ? 1U : 0U},
-                             .offer = {input.near(1)},
-                             .have_bytes = input.one_in(2) ? input.near(kTotalBytes)
-                                                           : input.near(member.stock().have_bytes),
-                             .catalogue = {RegionKey{input.near(1)}},
-                             .upstream = {input.below(8), input.below(8)},
-                             .bottleneck = {input.below(8), input.near(1)}}};
+  Message message{
+      .header = {.kind = static_cast<Kind>(input.below(6)),
+                 .claim = static_cast<Claim>(input.below(3)),
+                 .is_referred = flag(),
+                 .is_passed = flag(),
+                 .is_heartbeat = flag(),
+                 .serial = input.near(serial),
+                 .layout = {input.one_in(64) ? 1U : 0U},
+                 .offer = {input.near(1)},
+                 .have_bytes = input.one_in(2)
+                                   ? input.near(kTotalBytes)
+                                   : kChunkBytes * input.near(chunks_in(member.stock().have_bytes)),
+                 .catalogue = {RegionKey{input.near(1)}},
+                 .upstream = {input.below(8), input.below(8)},
+                 .bottleneck = {input.below(8), input.near(1)}}};
   for (std::size_t count = input.below(3); count > 0; --count)
     message.members.push_back(address_of(1 + input.below(8)));
   return message;
@@ -66,7 +68,8 @@ void run(Input input) {
     if (event == 0) {
       now += 4ms * input.below(256);
     } else if (event <= 2 && !reads.empty() && input.one_in(16)) {
-      member.handle_failed_read();
+      input.one_in(2) ? member.handle_failed_read()
+                      : member.handle_mismatch(reads.front().offset / kChunkBytes);
     } else if (event <= 2 && !reads.empty()) {
       STILE_CHECK(reads.front().offset == member.stock().have_bytes);
       member.handle_landed(now);
@@ -74,6 +77,8 @@ void run(Input input) {
     } else if (const auto message = decode(encode(any_message(input, member, serial)))) {
       member.handle(address_of(1 + input.below(8)), *message, now);
     }
+    if (const auto chunk = member.take_dispute())
+      STILE_CHECK(*chunk * kChunkBytes < member.stock().have_bytes);
     member.advance(now);
     STILE_CHECK(offer == 0 || offer == member.stock().offer.number);
     offer = member.stock().offer.number;
@@ -81,7 +86,7 @@ void run(Input input) {
     const std::optional<std::uint64_t> present = source ? std::optional(source->era) : std::nullopt;
     if (std::exchange(era, present) != present) reads.clear();
     while (const auto range = member.next_read(now)) {
-      STILE_CHECK(offer != 0 && range->size_bytes > 0);
+      STILE_CHECK(offer != 0 && range->size_bytes > 0 && range->offset % kChunkBytes == 0);
       STILE_CHECK(range->offset + range->size_bytes <= kTotalBytes);
       reads.push_back(*range);
     }

@@ -11,7 +11,7 @@ The jitter cap holds whenever streams carry. The wire is unchanged. The rule tha
 
 ## What each change gains
 
-The pause in ms, by `stile-bench scenario cut --check stamps`, with a key. The branch `failover-switches` has a switch for each row.
+The pause in ms, by `stile-bench scenario cut --check stamps`, with a key. Each row was a switch, whose code was not kept.
 
 | `--streams 4`, both nodes on the same four cores of a busy machine; 12 cuts (the first row, 6) | Median | Worst |
 |---|---|---|

@@ -1,7 +1,7 @@
 # A fenced train's timeline
 
 **Problem.** After [waking threads early](awake-at-the-fence.md), a fenced train still ran at 0.55 to 0.68 of plain sockets, for 1.35 to 1.5 times their CPU time. The targets are 0.75 and 1.3.
-The machine and the branch are those of [the lone block](a-lone-block.md). There were three series, each on a fresh machine.
+The machine is that of [the lone block](a-lone-block.md). There were three series, each on a fresh machine.
 
 ## Where the time goes
 

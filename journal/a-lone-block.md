@@ -3,7 +3,7 @@
 **Problem.** One block of 2 MiB and its add took about 600 µs, against 170 for plain sockets on twelve spinning threads. The target is 2.5 times that, with no spinning.
 
 Figures are µs, with a key, between two namespaces with 16 cores each, on a Zen 3 virtual machine. Each run is the median of some 600 blocks, sent one after another.
-**Runs of one variant differ by a third**, by where their threads happen to be. The traces and every switch are on the branch `speed-lone-designs`.
+**Runs of one variant differ by a third**, by where their threads happen to be. The traces and the variants' code were not kept.
 
 ## Where the time went
 

@@ -86,7 +86,7 @@ The second had no d1fd20d7 beside it, and neither had a restart. So the first qu
 The clusters ran a version in which one late answer was enough, both for a sparing search and for an excuse. Five of the gate's histories then broke promise 6, on four nodes that were not overloaded: a paused peer failed after 2.9 s, and a reset stood still for 2.4 s while the fallback was sound.
 With the excuse switched off, the first went, and with both off the congested history passed.
 
-Now both take eight late peers, as holding messages already did. An excuse also takes lost dials, and the second dial goes to the fallback. That gives up one cure: on a busy link with a short queue, work that met a split can again fail in the first backlog. **No cluster has run this version.**
+Now both take eight late peers, as holding messages already did. An excuse also takes lost dials, and the second dial goes to the fallback. That gives up one cure: on a busy link with a short queue, work that met a split can again fail in the first backlog. [A later entry](what-a-full-queue-is.md) has what that version still broke, and the cure.
 
 ## What is left
 

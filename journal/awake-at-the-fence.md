@@ -5,7 +5,7 @@ was checked and waiting when its turn came, and that its two threads were asleep
 
 Figures are GB/s at CPU seconds a GB, with a key, between two namespaces with 16 cores each, on a Zen 3 virtual machine. They are medians of three runs of 0.7 s, taken in turn.
 There were six series, each on a fresh machine. **Runs of one variant differ by up to a tenth**, so only the first gain below is certain.
-Every variant, the traces and the sketches are on the branches `speed-awake-designs` and `speed-awake-timers`.
+The variants' code, the traces and the sketches were not kept.
 
 ## The designs
 

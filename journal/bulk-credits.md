@@ -28,6 +28,27 @@ Each version is one run unless a range is given.
 **The wrong guess** was that the lesser of two samples is a safe rate. As the queue clears, TCP hands over what had waited behind lost packets, and samples read 133, 143 and 127 MB/s on a link of 124. The slack then chased a rate that did not exist, up to 4 MiB, for 2.5 s.
 Now it takes three samples to raise the rate, and it falls when half as much budget again brings no more.
 
+## On separate rails
+
+An independent model that tested priority found that **credits gained nothing on three rails,** which is how Stile is meant to be wired. All the figures above are of one link. The receiver gave credits up within half a second, again and again.
+
+`scenario mix --link-mbit 333 --rails --seconds 8`, on a busy machine. Each row adds to the one above, but for the third.
+
+| | Runs | 32 KiB p50, ms | p99 | Largest share to least | Goodput |
+|---|---|---|---|---|---|
+| Without credits | 1 | 90 | 309 | 2.2 | 0.98 |
+| With them | 1 | 90 | 282 | 2.1 | 0.95 |
+| Only a larger least budget: 6, 12 and 24 pieces. Not kept | 1 each | 10; 96; 59 | 88; 257; 146 | 1.4; 1.7; 1.2 | 0.90; 0.91; 0.97 |
+| A credit names a card, and each card has two pieces | 2 | 88 to 90 | 171 to 181 | 2.2 to 2.5 | 0.95 to 0.97 |
+| Slack that chased a wrong rate is forgotten with that rate | 4 | 11 to 14 | 26 to 173 | 1.1 to 1.5 | 0.92 to 0.94 |
+| The fallback's bytes are no part of the rate | 4 | 10 to 13 | 17 to 170 | 1.1 to 1.4 | 0.93 to 0.94 |
+| The rate rises no higher than its recent mean | 3 | 11 to 13 | 22 to 90 | 1.3 | 0.93 |
+
+Naming the card was enough on three rails of 1 Gbit/s, where p99 fell from 83 ms to 12. **The wrong guess** was that idle cards were the whole cause. On the slower rails the rate also read 8 to 12% too high, since the first collapse moves work to the fallback, and three links take longer to hand over what had waited.
+The long p99s are runs in which credits were still given up once, for a second. The last two rows' gains are within the noise.
+
+On a quiet machine, three runs of the final code had a median of 13 ms and a p99 of 27, 28 and 85, with a goodput of 0.93. One without credits had 90 and 299 ms, and 1.01, which counts the fallback. So **the target of 20 ms is missed on rails.** Two pieces on a card of 333 Mbit/s are 3 ms, and a cold transfer meets that queue four times.
+
 ## Between busy nodes
 
 `scenario fleet --nodes 12 --load 0.85 --link-mbit 300 --queue-ms 20 --only control --seconds 10`, one run each:

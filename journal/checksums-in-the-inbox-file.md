@@ -7,6 +7,7 @@ And a changed boot id deleted waiting blocks, because nothing could tell whether
 
 **Finding lost blocks.** Blocks are taken in order, so the waiting ones must be exactly those from `taken` to `arrived`. That works on old files too. `taken` may lag by one if a taker died, so the agent now advances it before it clears a slot.
 A test that damages every word in turn then found one more hole: one flipped bit made the oldest sealed block look taken. Sealing now makes the count exact.
+A killed agent seals nothing, and an independent model that damaged such files lost the oldest block in silence, by any word whose low bits say "taken". So the header now counts the programs that have attached, and a state must name one of them. Damage that writes exactly such a state still looks like a taker that died.
 
 **When to hash.** XXH3 takes 31 µs for 2 MiB in the cache, and 170 µs from memory. The handler holds up its sender's endpoint meanwhile.
 

@@ -10,7 +10,7 @@
 | Make an error stick to the sender's endpoints | It is free on the data path. But the usual answer to a stuck error is a reset, which cancels accepted work, and then clears the error |
 | **Call each sender, which refuses new work by its handle's owner, and says when it has none left** | One load in each issuing call, until some peer has drained. An old node answers `not_found` |
 
-Only the last was built. The check and the queueing of an operation are not one step, so a sender says that it is clear no sooner than 100 ms after it heard. A thread that loses its core for longer than that between the two can still have one operation accepted, which then fails with an error. A lock in every call would close that.
+Only the last was built. At first an endpoint's check and its queueing were not one step, and a sender only waited 100 ms before it said that it was clear. A thread that lost its core for longer between the two had its operation accepted after the drain had succeeded. We thought that closing this would cost every call a lock, but each already takes its queue's, which a drain's look takes too. The check is now made under it. `Maintenance.ACallThatHadBegunBeforeADrain…` stops a thread in that gap, and failed before.
 
 **What failed.** The first drain never ended in the last node of a cluster: the application kept calling `resolve` on its dead peers, and those questions counted as its own work. They no longer do.
 

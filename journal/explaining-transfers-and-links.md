@@ -12,13 +12,15 @@
 
 The first reading was at first taken after the endpoint had accepted the work, and on a busy machine missed a whole transfer. Its pointer took an endpoint from 2,560 bytes to 2,624, until `Partners` gave eight back. The slowest are kept for each minute, so that one bad minute cannot hide later ones for ever, and a quick transfer takes no lock.
 
-**Cost.** The main job gains one load in each issuing call, and one branch for each batch of completions. A transfer reads the clock twice more. Old and new were timed in turn, four times each, with a key, but on three cores that were also compiling, so this bounds little. In a profile of all three jobs, no new function had over 0.2% of the samples.
+**Cost.** The main job gains one load in each issuing call, and one branch for each batch of completions. A transfer reads the clock twice more. One build was timed with the figures and the meter switched off and on, in random order, on 32 quiet Zen 3 cores with a key.
 
-| CPU at both ends, µs | Before | After |
+| The sender's CPU time, µs: median and range | Off | On |
 |---|---|---|
-| The main job | 921 to 1,184 | 1,026 to 1,519 |
-| A transfer of 2 MiB | 552 to 1,238 | 1,211 to 1,654 |
-| One of 64 bytes, 256 in flight | 1.6 to 2.9 | 2.9 to 6.2 |
+| A transfer of 2 MiB, 8 in flight; eight runs | 1,793 (1,640-1,950) | 1,760 (1,710-1,950) |
+| One of 64 bytes, 256 in flight; six runs | 11.1 (8.5-15.0) | 13.1 (8.0-17.1) |
+
+So a large transfer shows no cost, and a small one's is within these runs' noise. A first table, from three cores that were also compiling, had shown up to twice the CPU time.
+Large transfers did become dearer at about that time, [for another reason](where-the-time-goes-on-one-machine.md#two-suspected-regressions).
 
 ## A link
 

@@ -1,6 +1,6 @@
 # Measuring release 0.3
 
-**Problem.** The README is for someone choosing between Stile, NIXL and Mooncake, and had figures for neither rival. [The manual](../docs/performance.md#the-method) has the method. This entry has the targets, every run, and what went wrong.
+**Problem.** The README is for someone choosing between Stile, NIXL and Mooncake, and had figures for neither rival. [Its figures](older-figures/release-0.3.md#the-method) have the method. This entry has the targets, every run, and what went wrong.
 
 Two kinds of virtual machine were used, of 32 cores each. Only the Zen 5 could have NIXL and Mooncake, which were built from source. Hosts of both kinds were busy at times; "stolen" is the share of CPU time that the host took. Every run of the final series is here; rehearsals and tuning are not.
 
@@ -37,7 +37,7 @@ Medians of each round's ratio to plain sockets, unless a unit is given. Where th
 | 256 dead peers leave living ones | 90% of their rate | [49 to 72%](one-object-for-a-peer.md#what-dead-peers-must-cost), not measured again | missed |
 | Half of 4,096 names are back in | 10 s | 7.3 s | met only with `GOGC=800`, or at the median with a longer lease |
 | Failover is no slower than in 0.2.2 | | A cut: 5.5 ms against 5.2; 43 against 30. A dead port: 36 ms against 39 | met on Zen 3 only, within the noise; a cold peer's was not measured |
-| [The three failures](../docs/scale.md#three-failures) | All | The stalled backlog ends 14 ms late, where 10 are allowed | missed |
+| [The three failures](older-figures/release-0.3.md#three-failures) | All | The stalled backlog ends 14 ms late, where 10 are allowed | missed |
 | Separate machines | 320,000 a second, no living peer failed | [316,000, and a collapse after a split](../docs/scale.md#separate-machines), not measured again | missed |
 
 ## What went wrong, and what was chosen

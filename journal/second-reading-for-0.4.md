@@ -59,8 +59,8 @@ A third independent model read the changes after dbb6e115, and ran nothing. Thes
 | `GetsNoOvertimeForNewsThatWasOld...` has lost its case with one descriptor | It could. That scene now makes the deadline wait, by design, and nothing took its place. The same scene with two descriptors, of which the endpoint keeps one, should fail at exactly 2 s |
 | `ThatWasStoppedInItsHandshakes...` counts the fallback's dials from before its connections are killed | **It could.** The fallback is dialled during the kills, so the test passes however long a turn lasts. It should bound the turns of the three dead lanes |
 | `AHandshakeOutlastsACache...` no longer counts connections after the cache shrinks | No. Descriptors are now given back when a dial waits, and the handshake must still survive |
-| The planted bug `grace-outlasts-the-dial` has a second edit, though its code is unchanged | It is now a larger bug. Nothing shows that the simulator still catches the smaller |
-| The simulator lets an origin with few descriptors hang up when it has no work waiting, even if it does not keep to one lane | Only a needless hang-up, in `rationed` and `eclipse` |
+| The planted bug `grace-outlasts-the-dial` has a second edit, though its code is unchanged | It is now a larger bug. The simulator did not catch the smaller in 95,000 stormy, eclipse and rationed seeds, since the grace is bounded far below its limit. `Grace.AFallbackWhoseHandshakeWasHeldUp...` does |
+| The simulator lets an origin with few descriptors hang up when it has no work waiting, even if it does not keep to one lane | Only a needless hang-up, in `rationed` and `eclipse`. It is now excused only while the origin is told to keep to one lane |
 | The tests of lent pages went with lending | Not at a sender. But no test between nodes now receives an older node's lent records |
 | The chaos tests draw one number fewer for each node, and the seeds named for rations meet a cache | The work is of the same kind, but those seeds may no longer reach the cases that they are named for |
 | With `--restart-at`, the fleet's judge excuses any error, however late, in work for a killed process | It could, in that new scene alone |
@@ -70,3 +70,40 @@ The wait for credit now has a bound in storms, the history with movers judges ti
 One Mooncake test keeps to the lanes in that second run, as in its first. `drain` is left out of the test of junk arguments, as `close` is.
 
 Two new tests could have failed by chance, and were mended. The example of maintenance, which also runs under TSan, made eight unordered pushes into one place. And the fixture of the tests of GPU references could wait twice for one completion.
+
+## The last changes
+
+An independent model read the changes from ea3e00eb to 46c70775, and ran nothing. No limit, seed or workload of a required fault test was eased.
+
+| Change | Verdict |
+|---|---|
+| `NorIsABusyOneUnless...` needs two slow answers | The policy changed, and the old test was not wrong. The new one pins both answers. A limit begins a round trip later |
+| `FailsNobodyInItsBacklogOnABusyLink` was a known issue | Stricter. But promise 6 gained an exception of up to 1 s for such a backlog |
+| `IsNotSeenInATakerThatDied...` first counts a program | The old scene was wrong, since no taker exists without one. The next test has a real program |
+| `ItDoesNotCompleteWhileItsOwnMover...`, `fetch_a_part` | The old scenes depended on their own thread's timing. Their assertions are unchanged |
+| The limit of 2,250 ms, seven required scenes, the bound on the fallback's turn, the excuse for an idle hang-up, the fuzzers | Stricter. With one card the model of a contested link is as before, and the planted bug is the same |
+| `--sparing` in the simulator | New, and weak on time. A lane may be missed unless it was sound for all of the 2 s, not 600 ms, and one of the two checks of a standstill is off. Other runs are as before |
+| The history among late peers | New, and looser than the others. Work that began before an outage gets 2,450 ms, answered or not. Any lateness of the client's event loop counts as a wait for a core. Four of five forgeries have no fault or queue, so they do not test an allowance, and none fails too soon |
+
+The [independent check](checking-release-0.4.md#where-the-checker-was-wrong) eased its own checker. No excuse covers a wrong byte, and the documents allow what they excuse. But two changes are not as strict as what they replaced, and two excuses are wide:
+
+- **Under overload, any failure that overlaps a split and comes 1.95 s after its request passes.** The seven that failed after 1.3 s with no lane show a [known issue](bugs/full-link-fails-peers-after-an-outage.md), not a wrong checker.
+- **The twelve hosts' load was lightened.** The late signal handler was the harness's fault, but mending it did not need that. The first load has no verdict.
+- Stale metadata is excused for good once its peer has registered anything again. A slow Mooncake transfer to 0.3 is excused whether or not its buffer was fresh.
+
+**In the product.** The changes to a 0.3 engine's clock and to a held reset are sound. Two others were not quite:
+
+- `SlotsFile::taker_of` did not check a taker against the count of programs. So under a running agent, junk in a block's state could still skip that block with no error.
+- `BusyCards` published a card's lanes and its time without order. On a weakly ordered processor, the scheduler could read one place past an array.
+
+**The failure after 2,586 ms** [in the saturated history](requiring-the-old-scenes.md#the-rest-of-the-audit) is not explained, but hardly comes from the newest code.
+
+| Suspect | Why not |
+|---|---|
+| `Admission::excuse_return` | The endpoint must have had no connection, and a spell of late answers must begin 1 s or more into its wait. The two seconds then count from before that machine's last answer |
+| `excuse_silence`, the sparing search | They need eight late peers, and there are three |
+| The dating of reports | It acts only at a read, from which the checker counts too. Its dates became earlier |
+| `Origin::handle_closed` | It excuses only what the next write or dial would have |
+| `AnswerDelays` | It is 50 ms at most, and moves no deadline |
+
+The likeliest cause is older. If a saturated thread's timer is over 100 ms late at the deadline, `Dialer::has_yet_to_look` gives 250 ms from when the next dial leaves. Two waits of 170 ms for the thread then make 2,590 ms. A thread that is slow to ask after the last answer could do the same. Both are guesses.

@@ -2,7 +2,7 @@
 
 **Problem.** Pushed slices reached 0.37 to 0.69 of the rate of 64 KiB pages, where the aim is a half. And 8,192 pages of 4 KiB took 1.55 times as long as over plain sockets, where the aim is 1.5.
 
-Unless said otherwise, figures are from 32 quiet cores of a Zen 3 virtual machine, with a key: medians and ranges of three runs in turn. The switches and the trace are on the branch `pages-small-designs`.
+Unless said otherwise, figures are from 32 quiet cores of a Zen 3 virtual machine, with a key: medians and ranges of three runs in turn. The variants' code and the trace were not kept.
 
 ## Slices
 

@@ -11,7 +11,7 @@ from 1 byte to 64 MiB, at odd sizes, and with a million pages. That ran on eight
 | Pushing a million pages of 100 or 257 bytes | 250 to 340 ns each | 120 to 145 to pull them |
 
 The last is in [another entry](short-pages-and-slices.md). The figures below are µs for each, on 32 quiet cores of a Zen 3: medians and ranges of three runs in turn, with only that change switched.
-The program and the switches are on the branch `pages-small-designs`.
+The program and the variants' code were not kept.
 
 ## A notification that travels with its pages
 

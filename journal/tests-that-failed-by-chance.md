@@ -166,3 +166,21 @@ The simulator's seeds in the gate are fixed. *Throng* gave the same counts on on
 
 `test_an_exit_waits_for_work_that_awaits_its_turn` failed once in the gate, with the warning that an inbox was closed with one block in it. The warning was right. An exit waits until the last block has landed, and not until the test's own thread has taken it. A pause of 20 ms before that receive shows it every time.
 The receiver now leaves the last block, and the test requires just that warning, which also shows that all 100 arrived.
+
+## Races found by pausing the test
+
+Hundreds of crowded runs showed none of these. A sleep at each step of the test's own thread did at once.
+
+| Test | A pause of | Did this | Mend |
+|---|---|---|---|
+| `ByReference.ItDoesNotComplete...` | 30 ms, in one run of six | The held put was sent again and completed before its mover was told to linger | It is told first. A pause of 600 ms then passed 12 of 12 |
+| `APartialFetch.*` | 3 s | The fetch finished, since each new connection passes 1 MiB before it stalls | The scene is set again if half has been asked for. Our first try watched a counter that gets do not move, and only the pause showed that |
+| A drain under load | 100 ms, inside an issuing call | Work was accepted after the drain had succeeded | [The product's](drain-by-a-call.md). That this is what can fail `maintenance_test.py` is by reading: it passed every crowded run |
+
+`SlowLaneRateTimed` passed 54 runs of 54 under TSan at twice the gate's crowd, 30 of them with the longer lane [that used to fail](bugs/k32-longer-lane-test-fails-by-chance.md). It is unchanged.
+
+Under TSan, a process of `cuda_ipc.TheBenchmarkChecksBlocksBetweenProcesses` once died in the sanitizer's own run-time, which tried to map the shadow of 140 TB from address 0x10800. That is a block whose size is a pointer, and the stand-in driver is loaded late and has thread-local data.
+So it is, by inference, the misread header that ASan's setting already avoids, and TSan now has that setting too. The test is unchanged.
+
+The history under TSan once said that 256 GiB of queued puts had taken 148 MiB, against a limit of 128. Four runs of the release build had 0.4 to 6 MiB. In the failed run, that process's resident memory had swung between 176 and 463 MiB all along, falling about every five seconds, as when TSan drops its shadow memory.
+So under TSan the rule measured the sanitizer. There it now reads the allocator's count, with the same limit. That misses memory which is mapped directly, but the release and ASan runs of the same history still read resident memory.

@@ -5,7 +5,7 @@
 **Result.** The targets are missed, and on this machine they lie beyond its limits. `full`'s loss is [partly undone](credits-in-an-all-to-all.md), and `free`'s did not show again.
 
 Figures are from a virtual machine with 32 Zen 3 cores, with a key and no movers, unless marked. Ratios are [paired](a-paired-yardstick.md), with 95% intervals. No block was wrong.
-Every switch and script is on the branch `speed-switches`.
+The variants' code and the scripts were not kept.
 
 ## The slowest trains wait for memory
 

@@ -7,7 +7,7 @@ Plain sockets on twelve threads did 17 to 20 at 1.0. Differences under a tenth a
 
 ## A sketch with no protocol
 
-Twelve streams, a checksum and the last copy; with no order it did 13.1. It is on the branch `speed-fence-designs`, with the switches for everything below.
+Twelve streams, a checksum and the last copy; with no order it did 13.1. Its code was not kept, nor that of the variants below.
 
 | A stream's share of a block | 256 KiB | 512 KiB | 1 MiB | 2 MiB |
 |---|---|---|---|---|

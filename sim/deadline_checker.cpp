@@ -232,9 +232,10 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   }
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     const bool eclipse = world_.scenario.weather == Weather::eclipse;
-    const Duration needed =
-        eclipse ? time_to_come_back(world_.scenario, lane)
-                : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
+    Duration needed = eclipse
+                          ? time_to_come_back(world_.scenario, lane)
+                          : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
+    if (world_.scenario.sparing) needed = kDeadline;
     const Duration span = eclipse ? std::min(needed, kDeadline) : kDeadline;
     const Duration spell = longest_sound_spell(lane, world_.now() - span);
     world_.require(spell < needed, Checker::deadline,
@@ -293,6 +294,7 @@ void DeadlineChecker::reset_is_held(Instant until) {
 }
 
 void DeadlineChecker::standing_still(Instant moved_at) {
+  if (world_.scenario.sparing) return;  // Such a search is bound only by the deadline.
   // In a throng, one may wait for as long as others have their turns.
   if (shared_ != nullptr) moved_at = std::max(moved_at, world_.progress_at);
   const Duration limit = longest_standstill(world_, moved_at);

@@ -105,13 +105,16 @@ int main(int argc, char** argv) try {
       ->needs("--weather");
   app.add_flag("--holds", options.choices.holds, "Admission holds endpoints at random")
       ->needs("--weather");
+  app.add_flag("--sparing", options.choices.sparing, "Endpoints search as behind a full queue")
+      ->needs("--weather");
   app.add_flag("--stop-early", options.stop_early, "Start no more seeds once one has failed");
   CLI11_PARSE(app, argc, argv);
   if (!weather.empty()) {
     options.choices.weather =
         static_cast<Weather>(std::ranges::find(kWeatherNames, weather) - kWeatherNames.begin());
     replay_flags = " --weather " + weather + (options.choices.holds ? " --holds" : "") +
-                   (options.choices.credits ? " --credits" : "");
+                   (options.choices.credits ? " --credits" : "") +
+                   (options.choices.sparing ? " --sparing" : "");
   }
   return run(options);
 } catch (const std::exception& error) {

@@ -10,6 +10,7 @@
 #include "sim/deadline_checker.hpp"
 #include "sim/ledger.hpp"
 #include "sim/machine.hpp"
+#include "sim/markers.hpp"
 #include "sim/network.hpp"
 #include "sim/shortage.hpp"
 #include "sim/task.hpp"
@@ -114,5 +115,17 @@ class OriginNode {
   std::size_t open_connections_ = 0;
   std::array<protocol::JoinBackoff, kMaxLanes> join_backoffs_;
 };
+
+template <typename Call>
+bool OriginNode::attempt(Call call) {
+  if (shortage_.spares(call)) return true;
+  STILE_RARE("origin: memory runs out");
+  world_.trace("origin {} runs out of memory", index);
+  // The call may have failed the endpoint for another reason first.
+  if (origin_.failure() && !ledger.stuck()) ledger.failed(*origin_.failure());
+  ledger.give_up(Errc::origin_failed);
+  shortage_.forbid_allocation([&] { origin_.abandon(); });
+  return false;
+}
 
 }  // namespace stile::sim

@@ -149,6 +149,7 @@ struct Scenario {
   unsigned mistake_odds = 0;
   unsigned call_odds = 0;  ///< For each handoff: it ends in a call or a notification.
   bool holds = false;      ///< Admission holds endpoints at random. No seed draws this.
+  bool sparing = false;    ///< Endpoints search as behind a full queue. Nor this.
   bool soft = false;       ///< Every endpoint has soft refusals.
 
   // Threads, at each point where one can lose its core.

@@ -19,6 +19,7 @@ struct Choices {
   bool trace = false;
   bool credits = false;  ///< In a weather with links, receivers give them as a node does.
   bool holds = false;    ///< As in Scenario.
+  bool sparing = false;  ///< Likewise.
 };
 
 struct Outcome {

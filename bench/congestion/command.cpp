@@ -149,8 +149,10 @@ void add_congestion_scenarios(CLI::App& parent) {
   const auto mixed = make(1, 12);
   mixed->traffic.ranks = 32;
   mixed->traffic.link = {.mbit = 1000, .queue_ms = 20};
-  add_scene(parent, "mix", "Short transfers, beside bulk senders that fill the link", *mixed)
-      .callback([mixed] { report(*mixed, [&] { return run_mix(mixed->traffic); }); });
+  CLI::App& mix =
+      add_scene(parent, "mix", "Short transfers, beside bulk senders that fill the link", *mixed);
+  mix.add_flag("--rails", mixed->traffic.has_rails, "Give each lane such a link of its own");
+  mix.callback([mixed] { report(*mixed, [&] { return run_mix(mixed->traffic); }); });
 }
 
 }  // namespace stile::bench

@@ -38,10 +38,11 @@ double Outcome::goodput(Time from, Time until) const {
 
 Outcome play(const Rig& rig, std::vector<Train> trains, Time until, std::optional<Split> split) {
   std::ranges::stable_sort(trains, {}, &Train::due);
+  const std::size_t cards = rig.has_rails ? replay::kLanes : 1;
   const fleet::Job job{.ranks = static_cast<NodeId>(rig.machines.size()),
                        .settings = rig.settings,
                        .restart = rig.restart,
-                       .network = std::make_shared<Network>(2, std::vector{rig.link}),
+                       .network = std::make_shared<Network>(2, std::vector(cards, rig.link)),
                        .machines = rig.machines,
                        .habits = rig.habits,
                        .until = until,

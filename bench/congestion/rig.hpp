@@ -28,6 +28,7 @@ struct Rig {
   std::vector<Habit> habits;       ///< By node.
   Config settings;
   std::optional<fleet::Restart> restart{};
+  bool has_rails = false;  ///< Each lane has such a link to itself.
 };
 
 /// The machines cannot reach each other meanwhile.

@@ -196,12 +196,14 @@ Figures run_mix(const Traffic& traffic) {
   constexpr std::uint64_t kBlocks = 8;
   constexpr Time kWarmUp = 2s;
   const Time length = from_seconds(traffic.seconds);
-  const double blocks = traffic.link.mbit * 1e6 / 8 * traffic.seconds / (2 << 20);
+  const unsigned links = traffic.has_rails ? replay::kLanes - 1 : 1;
+  const double blocks = links * traffic.link.mbit * 1e6 / 8 * traffic.seconds / (2 << 20);
 
   Rig rig{.link = traffic.link,
           .machines = std::vector<unsigned>(kFirstBulk + traffic.ranks, 1),
           .habits = std::vector<Habit>(kFirstBulk + traffic.ranks, {.most_trains = 1}),
-          .settings = traffic.settings};
+          .settings = traffic.settings,
+          .has_rails = traffic.has_rails};
   rig.link.only_node = rig.machines[0] = 0;
   rig.habits[kShort] = rig.habits[kBlock] = {Habit::Endpoints::fresh};
   std::vector<Train> trains;

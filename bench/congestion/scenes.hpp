@@ -16,6 +16,7 @@ struct Traffic {
   std::uint64_t seed = 1;
   NodeId ranks = 0;  ///< On each machine.
   Link link;
+  bool has_rails = false;  ///< Each lane has such a link to itself. Only in a mix.
   std::uint64_t block_bytes = 0;
   bool warm = false;  ///< Otherwise each handoff has a new endpoint.
   double load = 0;    ///< As a share of the capacity,

@@ -27,8 +27,11 @@ void Beacons::run(const std::stop_token& stop) {
       ++own.number;
       name_next_successor(own);
       for (HostId step = 1; step < job_.host_count(); ++step) {
-        socket_.send_to(job_.hosts[(job_.host + step) % job_.host_count()],
-                        std::as_bytes(std::span(&own, 1)));
+        const HostId host = (job_.host + step) % job_.host_count();
+        const Heard& last = heard_[host];
+        own.sent = ledger_.now();
+        own.echo = last.sent > Time() ? last.sent + (own.sent - last.at) : Time();
+        socket_.send_to(job_.hosts[host], std::as_bytes(std::span(&own, 1)));
       }
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next - ledger_.now());
@@ -62,7 +65,14 @@ void Beacons::hear(const Beacon& beacon) {
     ended_.push_back({static_cast<HostId>(beacon.host), to_ms(last.at), to_ms(now),
                       beacon.number - last.number - 1});
   }
-  last = {beacon.number, now};
+  last = {beacon.number, now, now > Time() ? beacon.sent : Time()};
+  if (beacon.echo > Time() && beacon.echo < ledger_.last_due)
+    count_in(round_trip_us_, now - beacon.echo);
+}
+
+Latencies Beacons::round_trip_us() const {
+  const std::scoped_lock lock(mutex_);
+  return round_trip_us_;
 }
 
 std::vector<Silence> Beacons::silences() const {

@@ -18,6 +18,8 @@ class Beacons {
 
   /// So far, with those that have not ended.
   [[nodiscard]] std::vector<Silence> silences() const;
+  /// Of the beacons that were sent while there was load.
+  [[nodiscard]] Latencies round_trip_us() const;
 
  private:
   static constexpr std::uint64_t kNobody = UINT64_MAX;
@@ -29,10 +31,13 @@ class Beacons {
     // Each in turn, if its sender has any. So senders learn of a restart as from a directory.
     std::uint64_t successor = kNobody;
     RegionHandle handle{};
+    Time sent{};
+    Time echo{};  // When the addressee's latest was sent, and as much later as that has lain here.
   };
   struct Heard {
     std::uint64_t number = 0;
     Time at{};
+    Time sent{};
   };
 
   void run(const std::stop_token& stop);
@@ -46,6 +51,7 @@ class Beacons {
   mutable std::mutex mutex_;
   std::vector<Heard> heard_;  // By host.
   std::vector<Silence> ended_;
+  Latencies round_trip_us_;
   std::jthread thread_;
 };
 

@@ -21,6 +21,8 @@ struct Flags {
   double start_at = 0;
   double restart_at = 0;
   unsigned beacon_ms = 25;
+  bool waits = false;
+  bool hot_receivers = false;
   std::string record_file;
 };
 

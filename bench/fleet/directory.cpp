@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <future>
 #include <sstream>
 #include <thread>
 
@@ -14,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kName = "fleet";
 constexpr Time kTimeout = 60s;
+// One alone takes a thousand round trips among 128 hosts, and a slow host then misses the start.
+constexpr HostId kReaders = 16;
 
 Config on_one_lane(Config config, const SocketAddress& socket) {
   config.lanes = {{.listen = socket.to_string()}};
@@ -35,19 +38,29 @@ Directory::Directory(const Job& job, const Ledger& ledger, WallTime proposed_sta
 
 WallTime Directory::gather() {
   const auto give_up = std::chrono::steady_clock::now() + kTimeout;
-  for (HostId step = 1; step < job_.host_count();) {
-    const HostId host = (job_.host + step) % job_.host_count();
-    if (const Result<WallTime> proposed = read(host)) {
-      start_ = std::max(start_, *proposed);
-      ++step;
-    } else if (std::chrono::steady_clock::now() < give_up) {
-      std::this_thread::sleep_for(50ms);
-    } else {
-      throw std::runtime_error(
-          fmt::format("host {} does not answer: {}", host, proposed.error().message()));
+  std::atomic<HostId> next = 1;
+  const auto read_some = [&] {
+    WallTime latest = start_;
+    for (HostId step = next++; step < job_.host_count(); step = next++) {
+      latest = std::max(latest, await((job_.host + step) % job_.host_count(), give_up));
     }
+    return latest;
+  };
+  std::vector<std::future<WallTime>> readers(std::min(kReaders, job_.host_count()));
+  for (auto& reader : readers) reader = std::async(std::launch::async, read_some);
+  WallTime latest = start_;
+  for (auto& reader : readers) latest = std::max(latest, reader.get());
+  return latest;
+}
+
+WallTime Directory::await(HostId host, std::chrono::steady_clock::time_point give_up) {
+  for (;; std::this_thread::sleep_for(200ms)) {
+    const Result<WallTime> proposed = read(host);
+    if (proposed) return *proposed;
+    if (std::chrono::steady_clock::now() < give_up) continue;
+    throw std::runtime_error(
+        fmt::format("host {} does not answer: {}", host, proposed.error().message()));
   }
-  return start_;
 }
 
 Result<WallTime> Directory::read(HostId host) {

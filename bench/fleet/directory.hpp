@@ -19,6 +19,7 @@ class Directory {
   [[nodiscard]] WallTime gather();
 
  private:
+  [[nodiscard]] WallTime await(HostId host, std::chrono::steady_clock::time_point give_up);
   [[nodiscard]] Result<WallTime> read(HostId host);
   [[nodiscard]] std::span<std::byte> part_of(HostId host) const;
 

@@ -20,7 +20,6 @@ using namespace std::chrono_literals;
 using replay::Phase;
 using replay::Stage;
 
-constexpr Time kGrace = 10s;
 // For bytes that a stall held to arrive, and be caught if they are written.
 constexpr Time kSettleTime = 100ms;
 // Longer than a peer on another host can wait for its last acknowledgement.
@@ -35,8 +34,10 @@ replay::Placement place(const Job& job) {
   for (NodeId node = 0; node < job.nodes(); ++node) {
     for (unsigned lane = 0; lane < replay::kLanes; ++lane) {
       const auto port = static_cast<std::uint16_t>(kFirstPort + node * replay::kLanes + lane);
-      const SocketAddress socket =
-          job.network ? job.network->address(job.machines[node], 0, port) : job.lane_of(node, lane);
+      const unsigned card = job.network && job.network->links().size() > 1 ? lane : 0;
+      const SocketAddress socket = job.network
+                                       ? job.network->address(job.machines[node], card, port)
+                                       : job.lane_of(node, lane);
       placement.addresses[node].lanes.push_back({socket, lane == replay::kLanes - 1});
     }
   }
@@ -60,6 +61,7 @@ class Host {
       : job_(job), ledger_(ledger), placement_(place(job)), on_tick_(std::move(on_tick)) {}
 
   Record run(const std::function<void(const Record&)>& on_progress) {
+    if (job_.notes_waits) meter_.emplace();
     start_ranks();
     start_clock();
     if (on_progress) on_progress(record(false));
@@ -113,16 +115,27 @@ class Host {
 
   void follow_traffic(const std::function<void(const Record&)>& on_progress) {
     CoreTicks before = core_ticks();
-    const Time until = job_.until.value_or(std::max(ledger_.last_due, ready_) + kGrace);
+    note_usage();
     wait_until([&] {
       if (on_tick_) on_tick_(ledger_.now());
       if (ledger_.now() >= (std::ssize(busy_percent_) + 1) * 1s) {
         const CoreTicks ticks = core_ticks();
         busy_percent_.push_back(ticks.busy_percent_since(std::exchange(before, ticks)));
+        note_usage();
         if (on_progress) on_progress(record(false));
       }
-      return traffic_is_over() || ledger_.now() >= until;
+      return traffic_is_over() || ledger_.now() >= ledger_.until;
     });
+    note_usage();
+  }
+
+  void note_usage() {
+    if (!meter_) return;
+    Usage& usage = usage_.emplace_back(meter_->read());
+    for (const RankEntry& rank : ledger_.ranks) {
+      usage["nodes"] += std::chrono::duration<double>(rank.node_cpu.load()).count();
+      usage["harness"] += std::chrono::duration<double>(rank.harness_cpu.load()).count();
+    }
   }
 
   // Senders elsewhere are out of sight. If a block never comes, the deadline does.
@@ -167,6 +180,11 @@ class Host {
     record.busy_percent = busy_percent_;
     if (is_final) record.cpu_s = std::chrono::duration<double>(cpu_).count();
     if (beacons_) record.silences = beacons_->silences();
+    if (is_final && meter_) {
+      record.began_ms = to_ms(began_ - ledger_.signals().start);
+      record.usage = usage_;
+      if (beacons_) record.round_trip_us = beacons_->round_trip_us();
+    }
     record.abridge();
     return record;
   }
@@ -178,6 +196,9 @@ class Host {
   std::deque<Child> children_;
   std::optional<Directory> directory_;  // These two only among several hosts.
   std::optional<Beacons> beacons_;
+  std::optional<UsageMeter> meter_;
+  std::vector<Usage> usage_;
+  const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   WallTime start_;
   Time ready_{};
   Time cpu_{};

@@ -57,6 +57,7 @@ struct Job {
   replay::Options options{};  ///< Only `check` counts.
   Config settings{};
   std::optional<Restart> restart{};
+  bool notes_waits = false;  ///< Whether to record where the time goes, which takes a little.
 
   /// If set, the ranks of the only host are on these machines, and not on loopback.
   std::shared_ptr<const Network> network{};

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <memory>
+#include <cmath>
 #include <stdexcept>
 #include <unordered_map>
 
@@ -31,14 +31,6 @@ std::vector<const Record*> by_host(std::span<const Record> records) {
 
 void add(Latencies& sum, const Latencies& more) {
   for (const auto& [us, trains] : more) sum[us] += trains;
-}
-
-Quantiles quantiles_of(const Latencies& latencies) {
-  const auto histogram = std::make_unique<Histogram>();
-  for (const auto& [us, trains] : latencies) {
-    us == kNeverUs ? histogram->add_infinitely_late(trains) : histogram->add(us, trains);
-  }
-  return histogram->quantiles();
 }
 
 replay::Report add_up(std::span<const Record> records) {
@@ -195,6 +187,18 @@ std::uint64_t count_served_after(const Outage& loss, const Gaps& gaps,
   });
 }
 
+// A split is taken to heal when it did for the median pair.
+std::vector<Mark> marks_of(const Verdict& verdict, const Record& any) {
+  std::vector<Mark> marks;
+  for (const Verdict::OfOutage& outage : verdict.outages) {
+    const double healed_ms = outage.from_ms.p50 + outage.length_ms.p50;
+    if (healed_ms != kInfinitelyLate) marks.push_back({outage.name, std::llround(healed_ms)});
+  }
+  if (any.restart_ms != kNeverMs)
+    marks.push_back({"the restart", any.restart_ms + to_ms(Restart{}.down_for)});
+  return marks;
+}
+
 }  // namespace
 
 bool Verdict::passed() const {
@@ -231,6 +235,7 @@ Verdict judge(std::span<const Record> records, std::span<const Outage> outages,
   }
   judge_failures(records, gaps, slack_ms, verdict);
   note_other_silences(records, gaps, verdict);
+  verdict.timing = time_run(records, marks_of(verdict, records.front()));
   return verdict;
 }
 

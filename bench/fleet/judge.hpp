@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/fleet/outages.hpp"
+#include "bench/fleet/timing.hpp"
 
 namespace stile::bench::fleet {
 
@@ -34,6 +35,7 @@ struct Verdict {
   std::int64_t latest_ready_ms = -kNeverMs;
   std::vector<OfSecond> seconds;
   std::vector<OfOutage> outages;
+  Timing timing;
   Quantiles other_silences_ms;  ///< Those that ended, and belong to no outage.
   Quantiles failed_after_ms;    ///< For how long failed trains' endpoints had waited.
   /// The same of those for processes that a restart killed, from then at the earliest.

@@ -7,6 +7,8 @@ namespace {
 
 using replay::Train;
 
+constexpr Time kGrace = std::chrono::seconds(10);
+
 std::size_t count_here(const Job& job, const std::vector<Train>& trains, NodeId Train::*end) {
   return std::ranges::count_if(trains, [&](const Train& each) { return job.is_here(each.*end); });
 }
@@ -41,6 +43,7 @@ Ledger::Ledger(const Job& job, const replay::Workload& workload)
       successors(job.nodes()),
       faults(workload.faults),
       last_due(workload.trains.back().due),
+      until(job.until.value_or(last_due + kGrace)),
       digest(derive_seed(derive_seed(replay::digest_of(workload, job.options), job.ranks),
                          job.restart ? job.restart->at.count() + 1 : 0)) {
   share_out(job, workload.trains, &Train::src, departures.data(), ranks, &RankEntry::departures);

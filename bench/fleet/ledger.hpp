@@ -24,6 +24,10 @@ struct Departure {
   std::uint64_t failed;
   Time issued;
   Time ended;
+  // These three only if the job notes waits.
+  bool was_cold;
+  Time connected;
+  Time held;  ///< By admission, before that.
   /// If it failed: why, and when the oldest train that failed with it was issued.
   Errc error;
   Time waiting_since;
@@ -56,6 +60,9 @@ struct RankEntry {
   std::uint64_t faults_applied;
   Counters counters;  ///< Once audited.
   std::uint64_t peak_rss_kib;
+  // Since the start, in all its lives, if the job notes waits.
+  std::atomic<Time> harness_cpu;
+  std::atomic<Time> node_cpu;
   std::atomic<Time> killed_cpu;  ///< What its first process had used.
 };
 
@@ -88,6 +95,7 @@ struct Ledger {
 
   std::vector<replay::ScheduledFault> faults;
   Time last_due;
+  Time until;            ///< What has no outcome by then is left unfinished, on every host.
   std::uint64_t digest;  ///< Equal on two hosts if they were given the same job.
 };
 

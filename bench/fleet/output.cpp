@@ -79,6 +79,7 @@ std::string as_table(const Verdict& verdict, bool with_timeline) {
   add_if(verdict.left_out > 0,
          fmt::format("unjudged  {} lines did not fit in the records", verdict.left_out));
   table += fmt::format("verdict   {}\n", verdict.passed() ? "passed" : "FAILED");
+  table += as_table(verdict.timing);
   return with_timeline ? table + timeline_table(verdict) : table;
 }
 
@@ -98,6 +99,7 @@ nlohmann::ordered_json as_json(const Verdict& verdict) {
                {"outages", Json::array()},
                {"seconds", Json::array()},
                {"unexplained", Json::array()}});
+  if (!verdict.timing.hosts.empty()) json["timing"] = as_json(verdict.timing);
   for (const Verdict::OfOutage& outage : verdict.outages) {
     json["outages"].push_back({{"name", outage.name},
                                {"from_ms", outage.from_ms},

@@ -19,6 +19,28 @@ namespace stile::bench::fleet {
 using replay::Phase;
 using replay::Stage;
 
+namespace {
+
+// Tells the host what the process has used. Only it can tell its threads apart at little cost.
+class CpuReport {
+ public:
+  void update(RankEntry& own, Time now) {
+    if (now < next_) return;
+    next_ = now + std::chrono::milliseconds(100);
+    const Time harness = thread_cpu();
+    const Time node = process_cpu() - harness;
+    own.harness_cpu = own.harness_cpu.load() + harness - std::exchange(harness_, harness);
+    own.node_cpu = own.node_cpu.load() + node - std::exchange(node_, node);
+  }
+
+ private:
+  Time next_{};
+  Time harness_ = thread_cpu();
+  Time node_ = process_cpu() - harness_;
+};
+
+}  // namespace
+
 // The host has threads by the time of the restart, and could not fork then.
 void Rank::run() const {
   if (!job.restarts(node)) live();
@@ -62,6 +84,7 @@ void Rank::live() const {
     sender.warm_up();
   }
 
+  CpuReport cpu;
   for (;;) {
     const std::uint32_t rings = own.doorbell.rings();
     if (signals.phase >= Phase::auditing) break;
@@ -69,6 +92,7 @@ void Rank::live() const {
       or_throw(agent.inject(placement.lane_fault(faults.front())));
       ++own.faults_applied;
     }
+    if (job.notes_waits) cpu.update(own, ledger.now());
     receiver.step();
     const Time alarm =
         std::min(sender.step(), faults.empty() ? replay::kNever : faults.front().from);

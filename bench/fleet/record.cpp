@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <memory>
 #include <unordered_map>
 
 namespace stile::bench::fleet {
@@ -48,16 +49,70 @@ void count_train(Record& record, const Departure& departure, bool is_over) {
   record.last_outcome_ms = std::max(record.last_outcome_ms, to_ms(departure.ended));
 }
 
-void time_train(Record& record, const Ledger& ledger, const replay::Train& train, Time end) {
-  const auto hits = [&](const replay::ScheduledFault& fault) {
+bool met_a_fault(const Ledger& ledger, const replay::Train& train, Time end) {
+  return std::ranges::any_of(ledger.faults, [&](const replay::ScheduledFault& fault) {
     return fault.hits_pair(train.src, train.dst) && fault.from <= end && fault.until >= train.due;
-  };
+  });
+}
+
+void time_train(Record& record, const Ledger& ledger, const replay::Train& train, Time end) {
   const std::int64_t us = end == replay::kNever ? kNeverUs : rounded_us(end - train.due);
-  ++(std::ranges::any_of(ledger.faults, hits) ? record.affected_us : record.bystander_us)[us];
+  ++(met_a_fault(ledger, train, end) ? record.affected_us : record.bystander_us)[us];
   ++second_at(record, train.due).train_us[us];
 }
 
+// One with no outcome counts until now.
+void note_waits(Record& record, const Ledger& ledger, const Departure& departure) {
+  const auto ms = [](Time time) { return std::chrono::duration<double, std::milli>(time).count(); };
+  const replay::Train& train = departure.train;
+  const Time ended = departure.is_over ? departure.ended : ledger.now();
+  const Time issued = departure.issued >= train.due ? departure.issued : ended;
+  const Time connected = departure.is_over ? departure.connected : ended;
+  const Time held = std::min(departure.held, connected - issued);
+  record.waits[rounded_us(ended - train.due)] +=
+      {.trains = 1,
+       .cold = departure.was_cold ? 1.0 : 0.0,
+       .faulted = met_a_fault(ledger, train, ended) ? 1.0 : 0.0,
+       .failed = departure.done < train.blocks ? 1.0 : 0.0,
+       .harness_ms = ms(issued - train.due),
+       .held_ms = ms(held),
+       .connect_ms = ms(connected - issued - held),
+       .transfer_ms = ms(ended - connected)};
+  const HostId host = train.dst / record.ranks;
+  record.traffic[host] += {1, ms(ended - train.due)};
+  record.last_issue_ms = std::max(record.last_issue_ms, to_ms(issued));
+  Straggler& last = record.stragglers[to_ms(train.due) / kStragglerMs];
+  if (to_ms(ended) > last.ended_ms) last = {to_ms(ended), host};
+}
+
 }  // namespace
+
+void count_in(Latencies& latencies, Time time) {
+  ++latencies[rounded_us(time)];
+}
+
+Quantiles quantiles_of(const Latencies& latencies) {
+  const auto histogram = std::make_unique<Histogram>();
+  for (const auto& [us, trains] : latencies) {
+    us == kNeverUs ? histogram->add_infinitely_late(trains) : histogram->add(us, trains);
+  }
+  return histogram->quantiles();
+}
+
+Waits& Waits::operator+=(const Waits& other) {
+  for (const auto member :
+       {&Waits::trains, &Waits::cold, &Waits::faulted, &Waits::failed, &Waits::harness_ms,
+        &Waits::held_ms, &Waits::connect_ms, &Waits::transfer_ms}) {
+    this->*member += other.*member;
+  }
+  return *this;
+}
+
+Traffic& Traffic::operator+=(const Traffic& other) {
+  trains += other.trains;
+  total_ms += other.total_ms;
+  return *this;
+}
 
 Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
   Record record{.digest = ledger.digest,
@@ -98,6 +153,13 @@ Record Record::of(const Job& job, const Ledger& ledger, bool is_final) {
     const Time end = seen.contains(departure.row) ? seen[departure.row] : departure.ended;
     const bool is_done = departure.done == departure.train.blocks;
     time_train(record, ledger, departure.train, is_done ? end : replay::kNever);
+  }
+  if (!is_final || !job.notes_waits) return record;
+  record.last_due_ms = to_ms(ledger.last_due);
+  record.traffic.resize(record.hosts);
+  record.stragglers.resize(record.last_due_ms / kStragglerMs + 1);
+  for (const Departure& departure : ledger.departures) {
+    if (departure.is_over || !departure.is_lost) note_waits(record, ledger, departure);
   }
   return record;
 }

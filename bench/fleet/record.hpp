@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/fleet/ledger.hpp"
+#include "bench/fleet/usage.hpp"
 #include "bench/replay/report.hpp"
 
 namespace stile::bench::fleet {
@@ -45,6 +46,41 @@ struct Silence {
 /// How many trains took so many microseconds, rounded up by 3% at most. kNeverUs: failed ones.
 using Latencies = std::map<std::int64_t, std::uint64_t>;
 inline constexpr std::int64_t kNeverUs = -1;
+
+void count_in(Latencies& latencies, Time time);
+[[nodiscard]] Quantiles quantiles_of(const Latencies& latencies);
+
+/// Sums over some trains. The four times divide each one's, from when it was due to its outcome.
+struct Waits {
+  double trains = 0;
+  double cold = 0;     ///< They were issued with no connection to their peer.
+  double faulted = 0;  ///< They met an injected fault of a port.
+  double failed = 0;
+  double harness_ms = 0;
+  double held_ms = 0;
+  double connect_ms = 0;  ///< Dials and handshakes.
+  double transfer_ms = 0;
+
+  [[nodiscard]] double total_ms() const { return harness_ms + held_ms + connect_ms + transfer_ms; }
+  Waits& operator+=(const Waits& other);
+};
+using WaitsByTime = std::map<Latencies::key_type, Waits>;
+
+/// The trains from one host to another.
+struct Traffic {
+  double trains = 0;
+  double total_ms = 0;
+
+  [[nodiscard]] double mean_ms() const { return trains > 0 ? total_ms / trains : 0; }
+  Traffic& operator+=(const Traffic& other);
+};
+
+/// The last to end of the trains that fell due in one span of kStragglerMs, and where it went.
+struct Straggler {
+  std::int64_t ended_ms = 0;
+  HostId host = 0;
+};
+inline constexpr std::int64_t kStragglerMs = 100;
 
 struct Second {
   std::uint64_t due = 0;  ///< Handoffs. The next two go by when their train ended.
@@ -84,6 +120,16 @@ struct Record {
   std::uint64_t left_out = 0;  ///< Failures and shortfalls, to keep the record small.
   /// By host: when the latest train was issued of which a handoff to there succeeded.
   std::vector<std::int64_t> last_served_ms{};
+
+  // Where the time went, in a final record of a job that notes waits.
+  std::int64_t began_ms = 0;  ///< When it set about starting its ranks.
+  std::int64_t last_due_ms = 0;
+  std::int64_t last_issue_ms = 0;
+  WaitsByTime waits{};
+  std::vector<Traffic> traffic{};  ///< By the receivers' host.
+  std::vector<Straggler> stragglers{};
+  std::vector<Usage> usage{};  ///< At the start, and after each second.
+  Latencies round_trip_us{};   ///< Of its beacons, while there was load.
 
   /// All that the ledger shows. The ranks may still be running, unless `is_final`.
   [[nodiscard]] static Record of(const Job& job, const Ledger& ledger, bool is_final);

@@ -7,6 +7,10 @@
 #include "bench/replay/files.hpp"
 
 namespace stile::bench::fleet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waits, trains, cold, faulted, failed, harness_ms, held_ms,
+                                   connect_ms, transfer_ms)
+
 namespace {
 
 using nlohmann::json;
@@ -23,6 +27,12 @@ auto fields(Silence& s) {
 }
 auto fields(Second& s) {
   return std::tie(s.due, s.done, s.failed, s.train_us);
+}
+auto fields(Traffic& t) {
+  return std::tie(t.trains, t.total_ms);
+}
+auto fields(Straggler& s) {
+  return std::tie(s.ended_ms, s.host);
 }
 
 void visit(Record& record, const auto& value, const auto& list) {
@@ -57,6 +67,14 @@ void visit(Record& record, const auto& value, const auto& list) {
   value("busy_percent", record.busy_percent);
   value("left_out", record.left_out);
   value("last_served_ms", record.last_served_ms);
+  value("began_ms", record.began_ms);
+  value("last_due_ms", record.last_due_ms);
+  value("last_issue_ms", record.last_issue_ms);
+  value("waits", record.waits);
+  value("usage", record.usage);
+  value("round_trip_us", record.round_trip_us);
+  list("traffic", record.traffic);
+  list("stragglers", record.stragglers);
   list("seconds", record.seconds);
   list("failures", record.failures);
   list("shortfalls", record.shortfalls);
@@ -67,6 +85,7 @@ bool is_consistent(const Record& record) {
   const std::uint64_t nodes = std::uint64_t{record.hosts} * record.ranks;
   return record.ranks > 0 && record.host < record.hosts &&
          record.last_served_ms.size() == record.hosts &&
+         (record.usage.empty() || record.traffic.size() == record.hosts) &&
          std::ranges::all_of(record.failures,
                              [&](const Failure& f) { return f.src < nodes && f.dst < nodes; }) &&
          std::ranges::all_of(record.shortfalls,

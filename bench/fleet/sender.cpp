@@ -27,6 +27,7 @@ Sender::Sender(const Rank& rank, Node& node)
       habit_(rank.job.habit_of(rank.node)),
       trains_(rank.entry().departures),
       completions_(&rank.entry().doorbell) {
+  if (rank.job.notes_waits) waits_.emplace(rank, node);
   while (next_ < trains_.size() && (trains_[next_].is_over || trains_[next_].is_lost)) ++next_;
   for (const Departure& each : trains_.first(std::min(kSourcesToPrefault, trains_.size()))) {
     spare_sources_.emplace_back(each.train.blocks * each.train.block_bytes);
@@ -48,15 +49,18 @@ void Sender::warm_up() {
 
 Time Sender::step() {
   // Receivers are about to take stock, so no later success could be held against their counters.
-  const auto is_over = [&] {
-    return rank_.ledger.now() >= rank_.job.until.value_or(replay::kNever);
-  };
+  const auto is_over = [&] { return rank_.ledger.now() >= rank_.ledger.until; };
   if (is_over()) return replay::kNever;
   std::array<Completion, 64> completions;
   while (const std::size_t count = completions_.poll(completions)) {
     if (is_over()) return replay::kNever;
     for (const Completion& each : std::span(completions).first(count)) handle(each);
   }
+  const Time alarm = issue_next();
+  return waits_ ? std::min(alarm, waits_->step()) : alarm;
+}
+
+Time Sender::issue_next() {
   if (next_ == trains_.size()) return replay::kNever;
   const replay::Train& train = trains_[next_].train;
   if (train.due > rank_.ledger.now()) return train.due;
@@ -109,6 +113,7 @@ void Sender::issue(std::size_t index) {
   }
 
   departure.issued = rank_.ledger.now();
+  if (waits_) waits_->note_issue(departure);
   UnderWay under_way{std::move(source), 0};
   if (habit_.endpoints == Habit::Endpoints::fresh)
     under_way.own = node_.connect(rank_.placement.addresses[train.dst], completions_);
@@ -143,6 +148,7 @@ void Sender::handle(const Completion& completion) {
   }
   if (departure.done + departure.failed < departure.train.blocks) return;
   departure.ended = rank_.ledger.now();
+  if (waits_) waits_->note_end(departure);
   departure.is_over = true;
   operations_under_way_ -= operations_in(departure.train);
   spare_sources_.push_back(std::move(under_way.source));

@@ -8,6 +8,7 @@
 
 #include "bench/buffer.hpp"
 #include "bench/fleet/rank.hpp"
+#include "bench/fleet/waits.hpp"
 #include "bench/handoff.hpp"
 #include "stile/node.hpp"
 
@@ -36,6 +37,7 @@ class Sender {
     std::optional<Endpoint> own{};
   };
 
+  [[nodiscard]] Time issue_next();
   [[nodiscard]] Peer& peer_for(const Departure& departure);
   [[nodiscard]] Buffer take_source(std::size_t bytes);
   void issue(std::size_t index);
@@ -52,6 +54,7 @@ class Sender {
   std::vector<Buffer> spare_sources_;
   CompletionQueue completions_;
   std::unordered_map<std::uint64_t, Peer> peers_;
+  std::optional<WaitWatch> waits_;
 };
 
 }  // namespace stile::bench::fleet

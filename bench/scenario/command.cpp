@@ -112,6 +112,7 @@ void run_ranks(fleet::Job job, const Arguments& arguments) {
   job.settings = arguments.settings;
   Size size = arguments.size;
   size.nodes = job.nodes();
+  size.hot_receivers = arguments.fleet.hot_receivers;
   std::vector<fleet::Run> runs;
   for (const std::string& name :
        arguments.only.empty() ? std::vector<std::string>{"run", "control"} : arguments.only) {

@@ -22,7 +22,8 @@ std::vector<Train> fleet_trains(Draws& draws, const Size& size) {
   std::vector<Train> trains;
   for (NodeId src = 0; src < size.nodes; ++src) {
     for (std::uint64_t left = even_trains * kTrainBlocks; left > 0; left -= trains.back().blocks) {
-      const auto dst = static_cast<NodeId>((src + 1 + draws.below(size.nodes - 1)) % size.nodes);
+      auto dst = static_cast<NodeId>((src + 1 + draws.below(size.nodes - 1)) % size.nodes);
+      if (const NodeId hot = size.hot_receivers ? draws.pair().second : src; hot != src) dst = hot;
       const std::uint64_t blocks = size.long_tailed ? draws.short_train_blocks() : kTrainBlocks;
       trains.push_back({draws.time_below(size.seconds * 1s), src, dst, std::min(blocks, left),
                         size.block_bytes, kPieceBytes});

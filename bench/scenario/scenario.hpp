@@ -17,7 +17,8 @@ struct Size {
   unsigned seconds = 1;
   double scale = 1;  ///< Multiplies the load, which at 1 suits a machine with 32 cores.
   std::uint64_t block_bytes = 2 << 20;
-  bool long_tailed = false;  ///< For the scenarios whose trains are otherwise all alike.
+  bool long_tailed = false;    ///< For the scenarios whose trains are otherwise all alike.
+  bool hot_receivers = false;  ///< For those whose receivers are otherwise chosen evenly.
 };
 
 /// One replay of a scenario. `name` is its key in the JSON.

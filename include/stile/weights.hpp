@@ -43,9 +43,10 @@ class Offer {
   explicit Offer(std::shared_ptr<weights::Record> record);
 
   /// Once this returns, no peer reads the tensors again, and they may change. It never waits for
-  /// the network. It fails only as Region::revoke() does, on a GPU that has hung.
+  /// the network. It fails as Region::revoke() does, on a GPU that has hung, and with
+  /// invalid_argument if a peer has found that the tensors changed too early, which closed it.
   Status close() const;
-  /// By close(), by a later offer or fetch, or with its Weights.
+  /// By close(), by a later offer or fetch, with its Weights, or since its tensors had changed.
   [[nodiscard]] bool is_closed() const;
 
  private:
@@ -66,6 +67,7 @@ class Fetch {
   ///
   ///     try_again          The time ran out first, and the fetch goes on.
   ///     invalid_argument   The offer has other names or sizes. Nothing was written.
+  ///                        Or else the caller changed the tensors while they were being filled.
   ///     not_found          No seed had that version within the timeout. Nothing was written.
   ///     peer_failed        No node that answered had the rest within the timeout.
   ///     cancelled          By cancel(), close(), or a later offer or fetch.
@@ -112,7 +114,7 @@ class Weights {
   ~Weights();
 
   /// Lets every admitted peer fetch the tensors, which must not change until the offer is closed.
-  /// Nothing is copied.
+  /// It reads them once before it returns, for digests, so no peer takes a byte that has changed.
   [[nodiscard]] Result<Offer> offer(std::string_view name, std::span<const OfferedTensor> tensors,
                                     std::uint64_t version);
 

@@ -1,24 +1,22 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 92 fixed in part and 687 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 20 are open, 94 fixed in part and 689 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
-- [A few simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
+- [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
+- [On a slow link, the admission of trains begins late](admission-of-trains-begins-late.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
 - [Behind a proxy, a dead Mooncake peer takes 30 s to fail](mooncake-dead-peer-behind-sidecar-takes-30s.md)
 - [Senders that are killed while busy keep their shares of an inbox](dead-senders-keep-their-shares.md)
 - [A node on a wildcard advertises for life the address that it began with](wildcard-keeps-a-stale-address.md)
 - [Separate rails that are routed only by source address are crossed if the ends differ](rails-routed-by-source-are-crossed.md)
-- [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [A slow page at the receiver holds up Ctrl-C, a drop or a close for 30 s](slow-page-holds-ctrl-c-and-close.md)
 - [A reset failed for good if a peer restarted with all its ports but the first](x26-reset-fails-without-first-port.md)
 - [Open MPI aborts on a correct `MPI_Accumulate` of an `MPI_2INT` at an odd index](fabric-mpi-2int-accumulate-aborts.md)
 - [Open MPI hangs in a put into a dynamic window on another host](fabric-mpi-dynamic-window-hangs.md)
-- [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [On a long lane that passes only handshakes, `peer_failed` comes later than is promised](handshakes-on-a-long-lane-put-off-failure.md)
-- [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [Under ASan, a saturated node with its whole crowd takes over a second to move work to the fallback](whole-crowd-stands-still-under-asan.md)
 - [In a rotation of the key, hundreds of endpoints get `peer_failed` late](wrong-key-fails-late.md)
 - [In LMCache, the pages that a dead peer was writing stay taken](lmcache-dead-writers-pages-stay-taken.md)
@@ -30,6 +28,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
+- [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
+- [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
+- [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
 - [Admission starved first contacts with a block, and left slow links idle](admission-starves-cold-trains.md)
 - [After a target had lagged, work stood still for 1.65 s on a silent fabric](stale-lag-delays-failover.md)
 - [A sender whose clock stood still wrote into a later buffer](mooncake-stopped-clock-takes-later-registration.md)
@@ -76,7 +78,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After restarts under one name, a Mooncake sender that never probes is refused a living peer's memory](mooncake-restarts-lock-out-living-peer.md)
 - [New trains on a full link used their lanes badly, and a first block could take 3 s](new-trains-use-slow-lanes-badly.md)
 - [Local programs believed a region that another user had planted at the agent's path](planted-region-is-believed.md)
-- [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [A node that was short of descriptors never reached a peer that was over 125 ms away](rationed-dials-never-reach-far-peer.md)
 - [With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first](rationed-lanes-miss-a-short-outage.md)
 - [On a ration, the simulator finds `peer_failed` late, or a sound lane that is missed](rationed-origin-fails-a-moment-late.md)
@@ -85,7 +86,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [One sender on slow links of its own made every other peer rest, though the target's link was idle](slow-sender-makes-others-rest.md)
 - [A stall of the disk of etcd's leader gave living nodes' names to second nodes](stalled-etcd-disk-gives-away-living-name.md)
 - [A member that left too much behind had the sessions of honest nodes forgotten first](surplus-forgets-an-honest-session.md)
-- [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
@@ -127,6 +127,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A few simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
+- [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
+- [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
 - [An empty get's reply makes a rejected batch `cancelled`](empty-reply-makes-a-rejection-cancelled.md)
 - [A same-host peer's stuck page hung a get, its reset and its close](peers-stuck-page-hangs-a-get.md)
 - [An engine with another cluster key took the HTTP name of one that lived](http-name-taken-from-a-live-engine.md)
@@ -215,7 +218,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A sender that was short of CPU reported a dead peer seconds late](starved-sender-reports-a-death-late.md)
 - [Slow threads alone made work be sent twice too often](slow-threads-cause-needless-reissues.md)
 - [After one peer restarted, a slow page failed another](slow-page-fails-peer-after-anothers-restart.md)
-- [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
 - [A node that resumed was buried under its peers' abandoned dials](resumed-node-is-buried-under-dead-dials.md)
 - [`peer_failed` gave each lane's error from an earlier outage](peer-failed-names-an-old-cause.md)
 - [A dial that had waited for a descriptor put off the failure of a dead peer](old-news-earns-overtime.md)

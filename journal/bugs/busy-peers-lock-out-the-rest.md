@@ -32,5 +32,4 @@ tests/protocol/few_descriptors_test.cpp has the policy.
 `OneOfACrowd.KeepsItsPlaceInABacklogThatMoves` is in tests/protocol/recovery_test.cpp.
 What is left is shown by tests/known/few-descriptors-outlast-an-outage, which is expected to fail.
 
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** It still shows on busy cores: in 3 runs of 8, with 4 to 6 failures among 1,022 endpoints in six outages. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -19,7 +19,5 @@ And a port that had just answered another endpoint was given only 250 ms to conn
 **What is left.** On a ration, TCP is given [at most 500 ms](rationed-dials-never-reach-far-peer.md) to connect, since the other lanes must be tried too. At 530 ms all 511 fail, and with enough descriptors none does.
 
 **Test.** `AnOriginWithFewDescriptors.DoesNotCallAFarPeerUnheardBeforeItCouldHaveAnswered` and `FewDescriptorsFirstContact.*` in tests/protocol/few_descriptors_test.cpp, which fail without the fixes.
-What is left is shown by tests/known/far-peer-fails-with-1024-descriptors, which is expected to fail.
 
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** No endpoint fails while its peer [answers another](../one-search-for-a-peer.md) of the same node, and tests/scenes/few-descriptors-reach-a-far-peer requires that. `LongLane.KnownIssueWithOneConnectionAndNoSiblingAFartherPeerIsMissed` shows what is left. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -1,6 +1,6 @@
 # On an overloaded link, a new endpoint can fail though its peer lives
 
-**Status:** open.
+**Status:** fixed in part: it is left where each sender is a node of its own.
 
 **Found by** runs on [64 virtual machines](../rivals-on-an-overloaded-fleet.md), and later shown on one.
 
@@ -13,7 +13,4 @@
 
 There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
 
-**Test.** tests/known/first-contact-on-a-full-link, which is expected to fail.
-
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** No endpoint fails while its peer [answers another](../one-search-for-a-peer.md) of the same node, and tests/scenes/first-contacts-survive-a-full-link requires that. With 300 senders that were each a process, on four shared cores, there were 941 failures in one run and one in another. [The old scenes](../requiring-the-old-scenes.md) has the method.

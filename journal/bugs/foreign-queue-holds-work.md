@@ -12,6 +12,6 @@ Its first contact with a healthy peer on another host took up to 8.8 s, and work
 **Fix.** A limit needs lost dials or over twelve pieces of work, and applies only to machines that have been slow. A peer that says nothing lets three more start.
 The same scene now gives 17 ms and 2.02 s. With the queue on the sender's own link, dead peers fail after 2.02 s too.
 
-**What is left.** A node with over twelve blocks in first contacts behind such a queue is still limited, for those machines. So is one whose dials to them are lost for another reason, such as a dead lane. [Connected trains never are](../the-clock-is-the-peers.md).
+**What is left.** A node with over twelve blocks in first contacts behind such a queue is still limited, for those machines. So is one whose packets are lost for another reason on a lane that works. [Connected trains never are](../the-clock-is-the-peers.md).
 
 **Test.** `AQueueThatOthersKeep.*` in tests/protocol/bottleneck_test.cpp, and `ANode.*` in admission_test.cpp.

@@ -1,6 +1,6 @@
 # On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer
 
-**Status:** fixed in part: fewer fail where connections are reset, and as many as before where the slowest links go silent.
+**Status:** fixed in part: it is left where each sender is a node of its own.
 
 **Found by** independent testing of the core. The last release has it too.
 
@@ -25,7 +25,5 @@ Resting lanes no longer [send a piece once they go unheard](uneven-crowd-fails-m
 There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
 
 **Test.** `CrowdOnALink.ItsRestOutlastsAnOutageThatItsMembersWould` and `Resting.LanesThatComeBackFromAnOutageSendAtDifferentTimesWithinARest` in tests/protocol/crowd_test.cpp, which fail without the fix.
-What is left is shown by tests/known/full-link-fails-peers-after-an-outage, which is expected to fail.
 
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** No endpoint fails while its peer [answers another](../one-search-for-a-peer.md) of the same node, and tests/scenes/full-link-survives-an-outage requires that. With 180 senders that were each a process, on four shared cores, three outages gave 182 failures in one run and 52 in another. None came before the first outage. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -27,4 +27,12 @@ and the rules stay as they are. Rests are not that even, and cannot recall the f
 [Keeping the good lanes busy](new-trains-use-slow-lanes-badly.md) was tried on it too, in one run each of seed 2, on six cores that were too few. A block's median went from 3.2 to 2.8 s, and the longest from 14.1 to 13.7.
 Steps over 8 s went from 6 to 2, and breaches of the rule of 3 s from 3 to 6. So it still fails. The steps over 8 s that were looked at came from the node with the slow lane. There was no time for an attempt aimed at the siege alone.
 
+**Seed 2 of the long history** (`run.py --congested --seed 2 --seconds 100`) besieges the node with the slow lane, and its steps were looked at once more. That run had four cores, too few for a verdict, so these are times with nothing excused.
+Some 108 trains shared 51 MB/s, and completed 40. A block took 4.6 to 5.4 s at the median, by its sender, and 11.8 s at most; 18 of the convoys' 805 took over 8 s. The besieged node's own gets of 3 MiB took up to 10.3 s, and its own blocks outward up to 4.6 s.
+
+- **The rule of 3 s** excuses trains into that node, but not its own gets, whose replies cross the same link. An even share of a perfectly full link takes 6.6 s for those. Only a schedule that puts them first can keep the rule, and [credits](../bulk-credits.md#between-busy-nodes) step aside at a node that has trains of its own.
+- **The rule of 8 s** leaves an even share 3.6 s to spare for a block, and 1.4 s for 3 MiB. The link is a fifth short of full, and pacing delays are uneven by a factor of two, which uses that up.
+
+The cure is credits that work between busy nodes, for which senders would have to order their own links. That is not built.
+
 **Test.** `sim.ATargetSharesOutACrowdedLink`, which fails without the fix. What is left is shown by tests/known/siege-steps-take-over-three-seconds, which is expected to fail.

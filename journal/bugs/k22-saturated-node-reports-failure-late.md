@@ -1,6 +1,6 @@
 # On a saturated node `peer_failed` took over 4 s
 
-**Status:** fixed in part: for the endpoints of one peer, in [two steps](../dialling-on-a-saturated-node.md). Its scene in tests/known has held of late.
+**Status:** fixed in part: for the endpoints of one peer, in [two steps](../dialling-on-a-saturated-node.md). It can still be late on shared cores.
 
 **Found by** independent testing of the core under overload.
 
@@ -24,4 +24,6 @@ On a machine with twice as much work as cores, the median failure comes after 2.
 Letting it do both for them changed nothing (the last after 2.5 to 4.3 s in nine outages, against 2.5 to 3.9 s in six with 0.2.2), and was not kept. The next suspect is an old answer that waits unread, which bars the verdict.
 A few endpoints also failed under 1.5 s into an outage, with 0.2.2 too. After the second step the last failure came within 2.11 s in five runs of five, three of them on three shared cores.
 
-**Test.** `SaturationTimed.*` in tests/node/satufew_descriptors_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.
+**Test.** `SaturationTimed.*` in tests/node/saturation_test.cpp, which fail without the promotion and the chore. `APeerBoard.*` in tests/node/peer_board_test.cpp has the cases in which no verdict may be shared.
+
+**In 0.4.** tests/known/saturated-node-reports-failure-late showed in 1 run of 6, at 2.35 s, beside a build on the same four cores. So it is not required. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -1,6 +1,6 @@
 # On a ration, a mute fallback takes a turn before the one sound fabric lane
 
-**Status:** open. No fix was tried, for lack of time.
+**Status:** fixed in part: it is rare, and left only where each endpoint has a peer of its own.
 
 **Found by** independent testing of [the fix for a broken MTU](ration-misses-the-fallback-on-a-broken-mtu.md). 0.2.1 has it too, and that fix has probably made it more frequent.
 
@@ -12,7 +12,4 @@ Up to every endpoint also failed when an outage ended after 1.1 to 1.65 s with a
 **Cause**, by reading alone. With one descriptor, an endpoint tries lanes in turn, and a mute one takes a whole turn. After one such turn the fallback goes first, so the sound lane comes a turn later.
 Whichever order is chosen, some set of mute lanes comes first. The fix was kept, since a fabric with a broken MTU beside a sound fallback is the likelier fault.
 
-**Test.** tests/known/mute-fallback-takes-a-turn is expected to fail while the cores are busy.
-
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** No endpoint fails while its peer [answers another](../one-search-for-a-peer.md) of the same node, and tests/scenes/few-descriptors-find-the-sound-lane requires that. Rations [are gone](../a-cache-of-connections.md). With 250 different peers and 500 descriptors, one run of three had one failure, which was not traced. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -31,3 +31,5 @@ Seeds 2007805, 2095669 and 2108456 fail too: the work stands still beside a lane
 Those of 714867 and 907007 (`sim.AndOneThatWasLostWithItsConnection` and `sim.AndOneThatAnotherOvertook`) no longer guard the checker's fix: they fail without it on the protocol of 0.2.1, but pass either way on today's.
 None of the 250,000 seeds from 2000000 on tells the two checkers apart.
 The planted bug `not-asking-is-an-excuse` guards the checker. tests/known/rationed-origin-fails-a-moment-late runs all eight, and is expected to fail.
+
+**In 0.4.** Rations [are gone](../a-cache-of-connections.md), and the weather now has a small cache of connections. Of the eight seeds, 1861608 still fails, 16 ms late. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -1,6 +1,6 @@
 # A saturated node fails a few endpoints in an outage of 1.8 s
 
-**Status:** fixed in part: after [two steps](../dialling-on-a-saturated-node.md) its scene in tests/known has held of late, but a few endpoints still failed where each had a peer of its own.
+**Status:** fixed in part: a few endpoints failed where each of thousands had a peer of its own, which has not been measured again.
 
 **Found by** the measurements for [late failures on such a node](k22-saturated-node-reports-failure-late.md).
 
@@ -17,3 +17,5 @@ In five runs of three outages none failed, where 67 to 90 had in each of three.
 **What the first step left.** Later steps of the handshake wait for the thread too, and only one of those waits is excused. With two runs on four cores, a few endpoints failed there, or had news that was too old by the time they ran.
 
 **Test.** `LateReturn.*` in tests/protocol/peer_clock_test.cpp, of which the first was seen to fail without the fix. For the second, `OnASaturatedThread.*`. The scene with 2,000 endpoints then held in five runs of five, three of them on three shared cores.
+
+**In 0.4.** tests/scenes/saturated-node-survives-an-outage requires the scene with one peer. With the 2,000 endpoints spread over 250 peers, none failed in two runs. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -1,6 +1,6 @@
 # Senders dialled a receiver that was short of CPU until it failed them all
 
-**Status:** fixed.
+**Status:** fixed in part: up to a hundred blocks in a run still fail.
 
 **Found by** an independent model that tested stress.
 
@@ -11,3 +11,5 @@
 **Fix.** The receiver tells how far it lags, and senders wait that long. A dial waits behind older work. See [one dial schedule](../one-dial-schedule.md) for what did not help.
 
 **Test.** `ATargetThatLags.*` in tests/protocol, and `ANodeThatLags.*` in tests/node.
+
+**What is left.** With release 0.4 on a busy machine, 7, 20, 76 and 108 blocks and resets failed in four runs, each of which completed some 8,000 in six of its starved seconds. Beside the last two, d1fd20d7 had 2 and 12. So it has probably got worse, and that was not traced.

@@ -1,6 +1,6 @@
 # A crowd that is very short of descriptors or of CPU can fail a living peer
 
-**Status:** open.
+**Status:** fixed in part: a few seeds fail a moment late, and a missed lane has not been ruled out.
 
 **Found by** the simulator, once its endpoints [shared a peer](../one-search-for-a-peer.md). It has not been seen on sockets.
 
@@ -11,3 +11,5 @@
 **Fix.** None was tried. The speaker could go to the head of that line.
 
 **Test.** tests/known/throng-misses-a-sound-lane is expected to fail.
+
+**In 0.4.** The three seeds above hold. Of 3,000 in `crush` weather none misses a lane, and 2471 fails 11 ms late. In `throng` weather 880 is late by under 1 ms, and too few were run to meet a missed lane, which was one in 5,000. [The old scenes](../requiring-the-old-scenes.md) has the method.

@@ -1,6 +1,6 @@
 # With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault
 
-**Status:** fixed in part: at 300 Mbit/s, one peer in a thousand may still fail.
+**Status:** fixed, for descriptors. Hundreds of separate nodes [can still fail](first-contact-on-a-full-link.md) on such a link.
 
 **Found by** independent testing of the core under load.
 
@@ -22,7 +22,6 @@ So was giving every opening with a voucher 500 ms, [as in a flood](flood-keeps-o
 There was no time for a further attempt, nor to measure it again after [the last change to the sharing of lanes](new-trains-use-slow-lanes-badly.md).
 
 **Test.** `FewDescriptors.ATargetMayEndATurnAsSoonAsOnePieceHasLanded`, `ButNotWhileTheRepliesToItsGetsAreStillOnTheirWay` and `AnEndpointWaitsForACrowdedTargetWithOneConnection` in tests/protocol/few_descriptors_test.cpp, which fail without the fix.
-How many turns end at once has no test of its own. What is left is shown by tests/known/turns-on-a-slow-link, which is expected to fail, and seldom does.
+How many turns end at once has no test of its own.
 
-**Since [one search for a peer](../one-search-for-a-peer.md),** no endpoint fails while its peer answers another of the same node. The scene in tests/known has such endpoints, and has held.
-By reading, the bug is left where each is alone with its peer. The scene does not show that.
+**In 0.4.** No endpoint fails while its peer [answers another](../one-search-for-a-peer.md) of the same node, and tests/scenes/few-descriptors-share-a-full-link requires that. With 250 senders that were each a process, at a quarter of the rate and of the descriptors, two runs had 174 and 85 failures. But one with 16,384 descriptors had 158, so turns are not what fails them. [The old scenes](../requiring-the-old-scenes.md) has the method.

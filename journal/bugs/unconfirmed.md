@@ -9,7 +9,7 @@ These were seen on older code, or inferred from the design. None has a test.
 - While its only lane was being damaged and its cores were shared with a compiler, a block of 2 MiB once stood still for 1,050 ms, where the history allows 1,000. On cores of their own, the longest of 50 such episodes was 743 ms.
 - Over Soft-RoCE, [some steps broke the rules on time](../rdma-lanes.md), which may be the emulator's doing. Its kernel can also panic.
 - Memory [grew by 8%](../08-the-history-check.md) in one soak test, and an idle peer [took 30.6 KiB](../measuring-release-0.3.md) among 512 nodes, where the bound is 14.
-- Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md). Two tests of slow lanes have failed by chance: [one in 24 runs under TSan](../one-rule-for-a-late-lane.md#what-is-left), and [the other once](../a-gate-that-can-be-trusted.md).
+- Some of the simulator's seeds [may pass only by chance, or by its jitter](../which-rules-earn-their-place.md).
 - After a peer and its neighbour on a bridge both restarted, one or two transfers by a typed address gave `peer_restarted` though the peer was back.
 - On a target with an eighth of a core and 1,500 busy endpoints, 400 of 600 first contacts failed in one run, and 201 with 0.3.0.
 - After a restore of etcd, a replaced holder whose virtual machine's clock stood still might [pass for a new one](corrected-clock-misleads-reached-claims.md).

@@ -130,7 +130,7 @@ Stile three, unless it says otherwise. [pair.md](../../docs/internals/pair.md) d
 
 ## Between two namespaces, at 11ebdc34
 
-Commit 11ebdc34 with a cluster key, in turn with release 0.2.2, on 32 cores of an AMD EPYC (Zen 3), by [the manual's method](../../docs/performance.md#the-method). Medians of three runs, with ranges.
+Commit 11ebdc34 with a cluster key, in turn with release 0.2.2, on 32 cores of an AMD EPYC (Zen 3), by [release 0.3's method](release-0.3.md#the-method). Medians of three runs, with ranges.
 
 | | Stile | Stile 0.2.2 | Plain sockets | UCX | libfabric |
 |---|---|---|---|---|---|

@@ -135,14 +135,14 @@ void Feeder::handle_timeout(Instant now) noexcept {
     // Otherwise the reset's own failure will tell.
     const bool was_listening = now - std::exchange(outage_at_, kNever) <= Recovery::kLongestTick;
     if (was_listening && state_ == State::resetting && issued_.size() == 1 &&
-        !recovery_.is_in_outage()) {
+        !recovery_.is_in_outage() && !node::FailureReport::of(endpoint_).is_held) {
       last_failure_ = {.code = Errc::peer_failed, .silence = TransferOptions::kLeastDeadline};
       failure_ = explain(Errc::peer_failed);
       begin_outage(now);
     }
   }
   if (!recovery_.is_in_outage()) return;
-  recovery_.count(now);
+  recovery_.count(now, node::FailureReport::of(endpoint_));
   end_expired();
 }
 

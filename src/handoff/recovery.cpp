@@ -16,6 +16,7 @@ constexpr unsigned kMostAttempts = 16;
 
 Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report) noexcept {
   Failure failure{.code = code};
+  owed_ += std::exchange(held_, {});
   if (std::exchange(advances_, report.advances) != report.advances && attempts_ < kMostAttempts) {
     ++attempts_;
     failure.has_moved = true;
@@ -37,15 +38,20 @@ Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report)
 
 void Recovery::begin_outage(Instant now) noexcept {
   counted_to_ = now;
-  counted_ = {};
+  counted_ = held_ = owed_ = {};
 }
 
-Duration Recovery::uncounted(Instant now) const {
+Duration Recovery::tick(Instant now) const {
   return std::clamp<Duration>(now - counted_to_.value_or(now), {}, kLongestTick);
 }
 
-Duration Recovery::count(Instant now) noexcept {
-  const Duration more = uncounted(now);
+Duration Recovery::uncounted(Instant now) const {
+  return held_ + owed_ + tick(now);
+}
+
+Duration Recovery::count(Instant now, const node::FailureReport& report) noexcept {
+  Duration more = std::exchange(owed_, {});
+  (report.is_held ? held_ : more) += tick(now);
   counted_to_ = now;
   counted_ += more;
   return more;

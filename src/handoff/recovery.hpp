@@ -44,17 +44,22 @@ class Recovery {
   void end_outage() noexcept { counted_to_.reset(); }
 
   // During an outage.
-  /// Gives the silence since the last call.
-  Duration count(Instant now) noexcept;
+  /// Gives the silence since the last call. While its own node holds the reset back, the peer has
+  /// not been asked, so that time counts only if the reset then fails.
+  Duration count(Instant now, const node::FailureReport& report) noexcept;
   /// The silence since the outage began, as of the last count.
   [[nodiscard]] Duration counted() const { return counted_; }
-  /// And what count() would add.
+  /// And the most that count() may add for the time so far.
   [[nodiscard]] Duration uncounted(Instant now) const;
   [[nodiscard]] Instant counted_to() const { return counted_to_.value_or(kNever); }
 
  private:
+  [[nodiscard]] Duration tick(Instant now) const;
+
   std::optional<Instant> counted_to_;
   Duration counted_{};
+  Duration held_{};                       // Since the last failure,
+  Duration owed_{};                       // and before it, but not yet counted.
   std::uint64_t started_afresh_for_ = 0;  // A process.
   std::uint32_t advances_ = 0;            // As in the last FailureReport.
   unsigned attempts_ = 0;                 // That have moved payload, since forget_attempts().

@@ -54,14 +54,20 @@ Duration PeerClock::most_at(Duration moment) const {
   return advanced(most_.theirs, moment - most_.ours) + share_of(kDrift, moment - most_.ours);
 }
 
+Duration PeerClock::least_if_slewed_by(Bound bound, Duration moment) {
+  const Duration since = moment - bound.ours;
+  return advanced(bound.theirs, since) - share_of(kDrift + kSlew, since);
+}
+
 Duration PeerClock::least_if_slewed_at(Duration moment) const {
-  return least_at(moment) - share_of(kSlew, moment - least_.ours);
+  return std::max(least_if_slewed_by(least_, moment), least_if_slewed_by(fresh_, moment));
 }
 
 void PeerClock::improve(const PeerClock& newer) {
   const Duration moment = newer.least_.ours;
   if (newer.least_at(moment) > least_at(moment)) least_ = newer.least_;
   if (newer.most_at(moment) < most_at(moment)) most_ = newer.most_;
+  if (newer.least_if_slewed_at(moment) > least_if_slewed_by(fresh_, moment)) fresh_ = newer.least_;
   if (least_at(moment) > most_at(moment)) *this = newer;
 }
 

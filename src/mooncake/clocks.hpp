@@ -19,7 +19,7 @@ namespace stile::mooncake {
 class PeerClock {
  public:
   PeerClock(Duration asked_at, Duration reading, Duration answered_by)
-      : least_{answered_by, reading}, most_{asked_at, reading} {}
+      : least_{answered_by, reading}, most_{asked_at, reading}, fresh_(least_) {}
 
   [[nodiscard]] Duration least_at(Duration moment) const;
   [[nodiscard]] Duration most_at(Duration moment) const;
@@ -36,8 +36,11 @@ class PeerClock {
     Duration theirs;
   };
 
+  [[nodiscard]] static Duration least_if_slewed_by(Bound bound, Duration moment);
+
   Bound least_;
   Bound most_;
+  Bound fresh_;  // A slew spoils a bound so fast that a recent one beats the quickest.
 };
 
 }  // namespace stile::mooncake

@@ -54,40 +54,38 @@ const memory::Driver* driver_for(const detail::ProcessLocal<node::Outbound>& out
 
 // Transfers and outboxes, whose endpoints are soft, must finish what they have accepted. And a
 // peer's directory is read to find its successor.
-Status judge_drain(node::Outbound& outbound, RemoteAddress at) {
+node::Recipient recipient_of(node::Outbound& outbound, RemoteAddress at) {
   if (outbound.submissions().is_soft() || at.key == node::Directory::kKey) return {};
   const node::Leaving& leaving = outbound.context().leaving;
-  const std::uint64_t named = outbound.peer().incarnation;
-  const bool goes_by_address = at.owner == 0 && leaving.has(named);
-  const std::uint64_t met = goes_by_address ? raw(outbound.last_met()) : 0;
-  return leaving.admit(goes_by_address ? (met != 0 ? met : named) : at.owner, outbound.peer());
-}
-
-Status admit(node::Outbound& outbound, RemoteAddress at) {
-  return outbound.context().leaving.any() ? judge_drain(outbound, at) : Status();
+  const Address& peer = outbound.peer();
+  if (at.owner != 0) return {&leaving, at.owner, &peer};
+  // It may have met a successor, but only a drain is worth the endpoint's lock to find that out.
+  const bool is_leaving = leaving.any() && leaving.has(peer.incarnation);
+  const std::uint64_t met = is_leaving ? raw(outbound.last_met()) : 0;
+  return {&leaving, met != 0 ? met : peer.incarnation, &peer};
 }
 
 Status submit(const detail::ProcessLocal<node::Outbound>& outbound, Kind kind,
               const Request& request, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
-  if (kind == Kind::request) {
-    if (Status open = admit(*outbound, request.at); !open) return open;
-  }
+  const auto to = kind == Kind::request ? recipient_of(*outbound, request.at) : node::Recipient();
   return outbound->submit(kind, tag.has_value(), 1,
-                          [&](std::size_t) { return tagged(request, tag); });
+                          [&](std::size_t) { return tagged(request, tag); }, {.recipient = &to});
 }
 
-/// For the entries of one batch.
+/// For the entries of one batch, of which the first goes to `first`.
 template <typename Make>
-Status submit_entries(node::Outbound& outbound, bool is_tagged, std::size_t count, const Make& make,
+Status submit_entries(node::Outbound& outbound, RemoteAddress first, bool is_tagged,
+                      std::size_t count, const Make& make,
                       node::RequestCopies::Copy* copy = nullptr) {
+  const node::Recipient to = recipient_of(outbound, first);
   if (!node::PageLists::would_have_any(count, make))
-    return outbound.submit(Kind::request, is_tagged, count, make, {copy});
-  if (Status room = outbound.submissions().check_room(count); !room) return room;
+    return outbound.submit(Kind::request, is_tagged, count, make, {copy, nullptr, &to});
+  if (Status room = outbound.submissions().check_room(count, to); !room) return room;
   node::PageLists lists(count, make);
   const std::span<const Request> requests = lists.requests();
   return outbound.submit(Kind::request, is_tagged, requests.size(),
-                         [&](std::size_t at) { return requests[at]; }, {copy, &lists});
+                         [&](std::size_t at) { return requests[at]; }, {copy, &lists, &to});
 }
 
 template <typename Transfer>
@@ -95,10 +93,10 @@ Status submit_batch(const detail::ProcessLocal<node::Outbound>& outbound,
                     std::span<const Transfer> batch, OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   if (batch.empty()) return tag ? submit(outbound, Kind::flush, {}, tag) : Status();
-  if (Status open = admit(*outbound, request_for(batch.front()).at); !open) return open;
+  const RemoteAddress first = request_for(batch.front()).at;
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, first, tag.has_value(), batch.size(), [&](std::size_t at) {
     Request request = request_for(batch[at]);
     request.device = devices[at];
     request.batch_continues = at + 1 < batch.size();
@@ -117,7 +115,7 @@ Status submit_one(const detail::ProcessLocal<node::Outbound>& outbound, const Tr
 Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opcode opcode,
                       std::span<const StridedCopy> batch, OptionalTag tag) {
   if (outbound.inherited() || batch.empty()) return submit_batch<Put>(outbound, {}, tag);
-  if (Status open = admit(*outbound, batch.front().remote); !open) return open;
+  const RemoteAddress first = batch.front().remote;
   for (const StridedCopy& copy : batch) {
     for (const Stride stride : {copy.local_stride, copy.remote_stride}) {
       if (!stride || stride.suits(copy.size_bytes)) continue;
@@ -130,7 +128,7 @@ Status submit_strided(const detail::ProcessLocal<node::Outbound>& outbound, Opco
   }
   node::Whereabouts devices;
   if (Status found = devices.find(driver_for(outbound), batch); !found) return found;
-  return submit_entries(*outbound, tag.has_value(), batch.size(), [&](std::size_t at) {
+  return submit_entries(*outbound, first, tag.has_value(), batch.size(), [&](std::size_t at) {
     const StridedCopy& copy = batch[at];
     Request request{
         .opcode = opcode, .at = copy.remote, .length = copy.size_bytes, .local = copy.local};
@@ -152,7 +150,6 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
                    OptionalTag tag) {
   if (outbound.inherited()) return Birth::refusal();
   const RemoteAddress first = batch.empty() ? RemoteAddress() : request_for(batch.front()).at;
-  if (Status open = admit(*outbound, first); !open) return open;
   const bool notifies = call.service == Service::notifications;
   if (const std::size_t most = notifies ? kMaxNotificationBytes : kMaxCallBytes;
       call.request.size() > most) {
@@ -178,7 +175,7 @@ Status submit_call(const detail::ProcessLocal<node::Outbound>& outbound,
     request.page = is_page(request, batch.size());
     return request;
   };
-  return submit_entries(*outbound, tag.has_value(), batch.size() + 1, make, &copy);
+  return submit_entries(*outbound, first, tag.has_value(), batch.size() + 1, make, &copy);
 }
 
 Status refuse_release() {

@@ -26,6 +26,11 @@ Duration longest_lead() {
 
 }  // namespace
 
+// The bounds are the same in both directions.
+Duration least_on_origin(Duration targets) {
+  return targets < 0ns ? most_on_origin(targets) : least_on_target(targets);
+}
+
 std::size_t BootClock::copy_before(Duration deadline, Bytes from, std::byte* to) {
   if (boot_time() >= deadline) return 0;
   std::ranges::copy(from, to);

@@ -12,6 +12,10 @@
 
 namespace stile::protocol {
 
+/// The least that can have passed on the origin's clock while so much did on the target's, which
+/// may be negative. Either may be slewed.
+[[nodiscard]] Duration least_on_origin(Duration targets);
+
 /// The origin's end, for one session.
 class LeaseGrantor {
  public:

@@ -13,16 +13,7 @@ namespace stile::protocol {
 
 Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning,
                Debts& debts)
-    : tuning_(tuning),
-      debts_(debts),
-      queue_(tuning.piece_bytes, counters_),
-      paths_(fallbacks),
-      dialer_(paths_, clock_, counters_, raw(id)),
-      id_(id) {
-  STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
-  STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);
-  STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
-}
+    : OriginState(id, fallbacks, tuning, debts) {}
 
 void Origin::issue(const Request& request) {
   // The target may forget an endpoint that has no connection. With everything
@@ -190,6 +181,8 @@ void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
 }
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
+  // A question that goes down with it has been asked, so the next dial is not the first.
+  if (channel.is_up() && is_waiting()) excuse_delay_in_asking(now);
   const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
   if (channel.references) forget_references(*channel.references, now);
   dialer_.lose(channel, now);
@@ -327,10 +320,19 @@ void Origin::tend_lanes(Instant now, Duration late) {
     STILE_RARE_IF(streams_.carry(), "streams: the work stands still");
     streams_.close_all();
   }
-  // A prompt answer shows that a new connection would get through.
-  if (now - stuck_since() >= kCloggedAfter && now - clock_.proved_at() < kLongestTimeout) {
-    if (OriginChannel* const clog = find_clog(paths_, queue_.floor(), tuning_.piece_bytes, now))
-      paths_.hang_up(*clog);
+  // A prompt answer shows that a new connection would get through. Behind a deeper queue, the old
+  // ones are all that shows that the peer lives.
+  if (now - stuck_since() >= kCloggedAfter && now - clock_.proved_at() < kTcpRecovery) {
+    if (now - clock_.proved_at() < kLongestTimeout) {
+      if (OriginChannel* const clog = find_clog(paths_, queue_.floor(), tuning_.piece_bytes, now))
+        paths_.hang_up(*clog);
+    }
+    // On a link that is shared out by credits, the queue is not ours and a copy waits for its turn.
+    while (OriginChannel* const stale =
+               meters_ ? nullptr : find_stale_backlog(paths_, tuning_.piece_bytes, now)) {
+      STILE_RARE("lanes: a stale backlog is dropped");
+      paths_.hang_up(*stale);
+    }
   }
   // No news comes of a peer that is heard.
   if (!is_in_doubt(now)) dialer_.forget_news();
@@ -375,18 +377,6 @@ void Origin::follow_up(OriginChannel* running) {
   }
 }
 
-Sequence Origin::in_use() const {
-  Sequence oldest = Sequence::none;
-  for (const auto& each : paths_.channels()) {
-    oldest = std::min(oldest, each->in_use.oldest());
-    if (!each->references || each->references->is_stuck) continue;
-    oldest = std::min(oldest, each->references->in_use());
-    if (each->references->lent.has_any_from(queue_.head()) && each->lender->is_reading_in_vain())
-      oldest = queue_.head();
-  }
-  return oldest;
-}
-
 void Origin::retire() {
   // A duplicate may have settled an operation while a thread is still inside a write
   // from its buffer, or a failure while one is copying into it. The caller gets it back after that.
@@ -404,22 +394,6 @@ void Origin::disconnect() {
 void Origin::yield(Instant now) {
   if (!is_at_work()) return disconnect();
   dialer_.yield(now);
-}
-
-Usage Origin::usage() const {
-  Usage usage{.used_at = idle() || is_set_aside() ? clock_.since() : kNever};
-  if (is_at_work()) usage.unheard_from = dialer_.unheard_from(clock_.since());
-  usage.lanes = std::ranges::count(paths_.lanes(), false, &Path::fallback);
-  for (const auto& channel : paths_.channels()) {
-    usage.connections += channel->is_closed() || channel->dial.is_queued() ? 0 : 1;
-    usage.is_kept_waiting |= channel->dial.is_kept_waiting();
-    if (!channel->is_up()) continue;
-    ++usage.established;
-    const Instant up_at = channel->dial.began_at() + channel->dial.took();
-    if (channel->heard.an_answer() && progress_at_ > up_at)
-      usage.served_since = std::min(usage.served_since, up_at);
-  }
-  return usage;
 }
 
 void Origin::trim() {
@@ -445,54 +419,6 @@ void Origin::trim(OriginChannel& channel) {
   if (!channel.references) return;
   channel.references->replies.trim();
   channel.references->pulls.trim();
-}
-
-void Origin::add_to(Snapshot& totals) const {
-  totals.counters += counters_;
-  totals.fence_waits += fence_timer_.waits();
-}
-
-void Origin::describe(EndpointSnapshot& snapshot) const {
-  const auto unsettled = [&](Range range) {
-    std::uint64_t count = 0;
-    for (Sequence at = std::max(range.begin, queue_.floor()); at < range.end; ++at) {
-      count += queue_.is_settled(at) ? 0 : 1;
-    }
-    return count;
-  };
-  snapshot.fence_waits = fence_timer_.waits();
-  if (is_held()) snapshot.held = Held::by_target;
-  if (is_set_aside() || (has_work() && dialer_.has_no_descriptor()))
-    snapshot.held = Held::by_own_node;
-  snapshot.queued_operations = queue_.tail() - std::max(unsent_, queue_.floor());
-  snapshot.unacknowledged_operations = unsettled({queue_.floor(), unsent_});
-
-  for (const Path& lane : paths_.lanes()) {
-    if (lane.gone) break;
-    LaneSnapshot& out = snapshot.lanes.emplace_back();
-    out.fallback = lane.fallback;
-    out.sent_bytes = lane.sent_bytes;
-    const Rate rate = lane.poor_spells == 2 ? lane[way_].shown_rate() : lane[way_].rate();
-    if (lane[way_].is_measured()) out.bytes_per_second = rate.bytes_per_second();
-    out.round_trip = lane.rtt.minimum();
-    const OriginChannel* channel = lane.current;
-    out.generation = raw(channel != nullptr ? channel->generation : lane.generation);
-    if (channel == nullptr) {
-      out.state = lane.redials.have_failed() ? LaneState::down : LaneState::idle;
-    } else if (!channel->is_up()) {
-      out.state = LaneState::connecting;
-    } else {
-      out.state = channel->health();
-    }
-  }
-  for (const auto& channel : paths_.channels()) {
-    if (!channel->is_up() || raw(channel->lane) >= snapshot.lanes.size()) continue;
-    LaneSnapshot& out = snapshot.lanes[raw(channel->lane)];
-    ++out.streams;
-    for (auto at = channel->flights.head(); at != channel->flights.tail(); ++at) {
-      out.unacknowledged_operations += unsettled(channel->flights[at].range);
-    }
-  }
 }
 
 }  // namespace stile::protocol

@@ -1,5 +1,6 @@
 // The sending half of the protocol, for one endpoint. It has no sockets, threads
-// or clock: a driver tells it what happened and asks it what to do.
+// or clock: a driver tells it what happened and asks it what to do. Its state, and
+// the questions that change nothing, are in origin_state.hpp.
 //
 // Calls must not overlap. But bytes are moved *between* a begin_ call and its
 // end_ call, and meanwhile any call may be made that is not for the same channel.
@@ -15,51 +16,18 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "protocol/credit.hpp"
-#include "protocol/credits/credit_link.hpp"
-#include "protocol/debts.hpp"
-#include "protocol/dialer/dialer.hpp"
-#include "protocol/endpoint_queue.hpp"
-#include "protocol/fence_timer.hpp"
-#include "protocol/lease.hpp"
-#include "protocol/multipath/extra_streams.hpp"
-#include "protocol/multipath/loss_detector.hpp"
-#include "protocol/multipath/probation.hpp"
-#include "protocol/multipath/slow_lane_alarm.hpp"
-#include "protocol/multipath/striper.hpp"
-#include "protocol/origin_channel.hpp"
-#include "protocol/search/deep_queue.hpp"
-#include "protocol/silence_clock.hpp"
-#include "protocol/tuning.hpp"
-#include "protocol/usage.hpp"
-#include "protocol/wire.hpp"
-#include "stile/snapshot.hpp"
+#include "protocol/origin_state.hpp"
 
 namespace stile::protocol {
 
-class Meter;
-struct Meters;
-
-class Origin {
+class Origin : public OriginState {
  public:
-  struct Failure {
-    Errc code{};
-    bool forgotten = false;           ///< The same process answers, but has lost the session.
-    bool hung_put = false;            ///< As in wire::Header, and so a reset has failed.
-    bool stalled = false;             ///< It has answered, but nothing has settled.
-    bool unsent = false;              ///< `rejected` was refused here, as another process's.
-    std::optional<Request> rejected;  ///< The piece that the target refused, if that is the cause.
-  };
-
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
   Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning, Debts& debts);
-  Origin(const Origin&) = delete;
-  Origin& operator=(const Origin&) = delete;
 
   /// Before anything is issued. It goes on as if that process, which proves who it is, had been
   /// met.
@@ -69,23 +37,12 @@ class Origin {
   }
   /// Likewise. Whoever answers a reset, no work of any kind is sent to another process.
   void dedicate_to(Incarnation process) { sole_owner_ = process; }
-  /// From then on no write that has failed can begin to land.
-  [[nodiscard]] Instant writes_expire_at() const {
-    return std::max(doubt_.expires_at, all_expired_at_);
-  }
-  [[nodiscard]] Incarnation last_met() const { return last_met_; }
-  /// A process has welcomed it since the last reset, and any other that does so fails it.
-  [[nodiscard]] bool is_bound() const { return incarnation_ != Incarnation::unknown; }
-  /// That process, or else the owner of the first handle since the last reset, or else unknown.
-  /// Whomever the driver lets answer, no work is sent to any but its owner.
-  [[nodiscard]] Incarnation wanted() const { return is_bound() ? incarnation_ : owner_; }
   /// The process that it wants is lost, and another answers in its place. Work that waits gets
   /// peer_restarted, or bad_key if its owner was never met.
   void handle_replaced();
   /// The driver lets that process succeed a lost one, though it may be only a neighbour. Its keys
   /// guard its memory, but a call has none. So it gets no call until the application names it.
   void presume(Incarnation successor) { presumed_ = successor; }
-  [[nodiscard]] bool presumes(Incarnation process) const { return process == presumed_; }
   void vouch_for(Incarnation process) {
     if (process == presumed_) presumed_ = Incarnation::unknown;
   }
@@ -96,7 +53,7 @@ class Origin {
   /// One that could complete the reset was put off, so the peer's two seconds count from now.
   void wait_for_successor(Instant now) { clock_.wait_for_own_turn(now); }
 
-  /// Likewise. See Refusals::soft.
+  /// Before anything is issued. See Refusals::soft.
   void make_soft() { queue_.make_soft(); }
 
   // What the application issues. Nothing leaves before handle_issued(). What throws has
@@ -119,11 +76,6 @@ class Origin {
   [[nodiscard]] Errc pass_over(const Request* request) { return queue_.pass_over(request); }
   /// After issue(): every fabric lane is to be dialled, though one would carry the work.
   void widen() { dialer_.widen(); }
-  [[nodiscard]] bool is_wide() const { return dialer_.is_wide(); }
-  /// The one that it dials first.
-  [[nodiscard]] LaneId preferred_lane() const {
-    return LaneId{static_cast<std::uint8_t>(dialer_.preferred_lane())};
-  }
   /// Until it has widened, a silence that is no longer than this is no sign of trouble.
   void set_usual_delay(Duration delay) {
     usual_delay_ = std::chrono::floor<decltype(usual_delay_)>(std::min(delay, kLapse));
@@ -135,15 +87,6 @@ class Origin {
   void hold();
   /// True if it was held. If it has work, handle_issued() must follow.
   [[nodiscard]] bool release();
-  /// It is held, and all that has left is settled. So it has no timer, and dials nothing.
-  [[nodiscard]] bool is_set_aside() const { return queue_.floor() >= held_from_ && has_work(); }
-  /// For the target.
-  [[nodiscard]] bool has_work() const { return queue_.waiting(); }
-  [[nodiscard]] bool has_bulk() const { return unsent_bytes_ > tuning_.bundle_bytes; }
-  /// Issued, and not settled.
-  [[nodiscard]] std::uint64_t open_bytes() const { return unsent_bytes_ + flight_bytes(); }
-  /// Ever, headers included. It wraps.
-  [[nodiscard]] std::uint32_t settled_bytes() const { return settled_bytes_; }
   /// Its node is overloaded, and answers take up to so long. Until a silence has, it keeps to the
   /// one question that it has asked: more would only join the same queue. Zero ends that.
   void set_grace(Duration grace) { grace_ = std::chrono::ceil<decltype(grace_)>(grace); }
@@ -152,15 +95,6 @@ class Origin {
   /// Its peer's machine has answered nobody `since` then. That counts as its own silence, though it
   /// has only just been released. It is left time to try every lane.
   void share_silence(Instant since, Instant now);
-  /// Most of its lanes have ended their last dial or connection, as a dead process's host does.
-  [[nodiscard]] bool is_refused() const;
-  /// When the peer's process last spoke by a connection that it still has, even in a handshake.
-  [[nodiscard]] Instant spoke_at() const;
-  [[nodiscard]] bool is_connected() const { return paths_.any_up(); }
-  /// When the floor last rose, or work began to wait.
-  [[nodiscard]] Instant moved_at() const { return progress_at_; }
-  /// When anything last came by a connection that it still has, even a step of a handshake.
-  [[nodiscard]] Instant heard_at() const;
 
   // origin_credits.cpp: credits for bulk bytes.
   /// After end_read() of `count` bytes, for a channel whose link has a scheduler.
@@ -169,16 +103,9 @@ class Origin {
   /// After a read's copies, handle_issued(), handle_timeout(), and when that link's waker is
   /// called.
   void follow_gets(Priority priority, Instant now);
-  /// All that has left is settled, and the rest waits for its receiver's link.
-  [[nodiscard]] bool awaits_bulk_credit() const {
-    return meters_ && queue_.floor() == unsent_ && lacks_bulk_credit();
-  }
 
   // For a driver that stages requests for a device, by the queue's calls for that.
   [[nodiscard]] EndpointQueue& queue() { return queue_; }
-  [[nodiscard]] Sequence unsent() const { return unsent_; }
-  /// The oldest operation whose buffer a thread is reading or writing, or none.
-  [[nodiscard]] Sequence in_use() const;
   /// These gets had their replies, and fail all the same.
   void handle_unlanded(Range gets, Errc reason) noexcept;
   /// A lane needed the bytes of these puts, and the device will not give them.
@@ -253,22 +180,8 @@ class Origin {
   /// `has_unread_bytes` is asked of channels that are up, and have long seemed quiet.
   void handle_timeout(Instant now, Duration worked = {},
                       bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
-  [[nodiscard]] Instant deadline() const { return std::min(deadline_, queue_.held_until()); }
-  /// Its two seconds are running: handle_issued() has found work that needs the target.
-  [[nodiscard]] bool is_waiting() const { return deadline_ != kNever; }
-  /// When a reset that waits for old writes to expire will complete, or never.
-  [[nodiscard]] Instant held_until() const { return queue_.held_until(); }
-  /// When its two seconds began.
-  [[nodiscard]] Instant silent_since() const { return clock_.since(); }
-  /// How often the floor has risen over payload. It wraps.
-  [[nodiscard]] std::uint32_t advances() const { return advances_; }
-  /// When they end, with all that is waited for.
-  [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
-  [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
-  [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
-  /// The process last met has answered something that was asked then, or later.
-  [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
-  /// So it has for another endpoint, by a lane of ours. The two seconds begin no earlier.
+  /// The process last met has answered another endpoint, by a lane of ours, what was asked then.
+  /// The two seconds begin no earlier.
   void handle_siblings_proof(Instant asked_at) {
     clock_.handle_siblings_proof(asked_at);
     if (!clock_.is_yet_to_ask()) dialer_.target_lag().handle_overtaken(asked_at - clock_.since());
@@ -280,65 +193,27 @@ class Origin {
   }
   /// While the peer denies this one's key, nothing that others hear puts its deadline off.
   void set_denied(bool denied) { clock_.set_denied(denied); }
-  /// The driver knows that they are over, though our own delays have hidden it. The endpoint fails,
-  /// unless an answer waits to be read.
+  /// The driver knows that the two seconds are over, though our own delays have hidden it. The
+  /// endpoint fails, unless an answer waits to be read.
   void give_up(bool (*has_unread_bytes)(const OriginChannel&));
 
   /// A channel that is new, closed, or has something to write or to check.
   [[nodiscard]] OriginChannel* poll_wakeup() { return paths_.poll_wakeup(); }
   /// In the order of issue. The driver clears them.
   [[nodiscard]] std::vector<Completion>& completions() { return completions_; }
-  /// Requests, flushes and resets that have completed, ever.
-  [[nodiscard]] std::uint64_t retired() const { return queue_.retired(); }
-  /// All before it has been applied, or has failed. Progress is a rise in this.
-  [[nodiscard]] Sequence floor() const { return queue_.floor(); }
-  /// While it is waiting: since when there has been none.
-  [[nodiscard]] Instant unmoved_since() const { return std::min(progress_at_, held_since()); }
-  [[nodiscard]] bool is_resetting() const { return queue_.is_resetting(); }
-  [[nodiscard]] const std::optional<Failure>& failure() const { return failure_; }
 
-  /// More waits to be sent than a lane takes at once.
-  [[nodiscard]] bool has_backlog() const { return !failure_ && has_bulk() && unsent_ < held_from_; }
   /// How many more threads the node could give it. Below zero, the node is short of cores.
   void set_spare_threads(std::int8_t count) { streams_.set_own_spare_threads(count); }
   /// That of the thread which is calling, as in wire::Ack.
   void set_thread_load(std::uint8_t load) { streams_.set_own_load(load); }
-  /// At which this connection's path is believed to carry puts. A slow one's trials presume more.
-  [[nodiscard]] Rate rate(const OriginChannel& channel) const {
-    return paths_[channel][Direction::out].sober_rate(tuning_.piece_bytes);
-  }
-  /// Work waits, and there is no lane or no answer. The timer then decides when to dial
-  /// again, and its lateness has to show how long the handshakes are being kept waiting.
-  [[nodiscard]] bool is_in_doubt(Instant now) const {
-    return is_at_work() && (now - clock_.since() >= kLapse || !paths_.any_up());
-  }
-  /// Work has waited so long that what comes next may be a failover.
-  [[nodiscard]] bool is_overdue(Instant now) const {
-    return is_at_work() && now - stuck_since() >= kLapse;
-  }
-  /// Small requests, and pieces that have been cut from large ones, that have yet to leave.
-  [[nodiscard]] std::uint64_t unsent_pieces() const {
-    return std::max(queue_.cut_end(), unsent_) - unsent_;
-  }
-  /// Since when it has waited for nothing but room for a notification, or kNever.
-  [[nodiscard]] Instant held_since() const { return is_held() ? credit_.held_since() : kNever; }
-  /// Everything has completed.
-  [[nodiscard]] bool idle() const { return queue_.empty(); }
-  [[nodiscard]] bool has_channels() const { return !paths_.channels().empty(); }
   /// Closes an idle endpoint's connections. They come back with the next work.
   void disconnect();
   /// Closes them even if it has work, so that another endpoint may have a turn.
   void yield(Instant now);
-  [[nodiscard]] Usage usage() const;
   /// It takes effect when the lanes are next tended, which is soon while work waits.
   void set_pressure(Pressure pressure) { dialer_.set_pressure(pressure); }
-  [[nodiscard]] Pressure pressure() const { return dialer_.pressure(); }
   /// Likewise.
   void set_queue(LaneId lane, const QueueGauge::Reading& queue) { dialer_.set_queue(lane, queue); }
-  /// That lane may always take so long where others do not, so its round trip proves no queue.
-  [[nodiscard]] bool may_only_be_longer(LaneId lane, Duration round_trip) const {
-    return dialer_.may_only_be_longer(lane, round_trip);
-  }
   /// Likewise, and it lasts until the endpoint is idle. While the peer answers other endpoints,
   /// this one dials one connection at a time, and does not fail for want of an answer.
   void set_saturation(const Saturation& saturation) {
@@ -349,22 +224,6 @@ class Origin {
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
   static void trim(OriginChannel& channel);
-
-  [[nodiscard]] const Counters& counters() const { return counters_; }
-  /// A later dial on its lane has said hello too. A target that hears that first hangs up on it.
-  [[nodiscard]] bool may_be_overtaken(const OriginChannel& channel) const {
-    const OriginChannel* const other = paths_.other(channel);
-    return channel.state == OriginChannel::State::greeting && other != nullptr &&
-           other->state != OriginChannel::State::dialling && other->generation > channel.generation;
-  }
-  [[nodiscard]] std::uint64_t sent_bytes(LaneId lane) const {
-    return paths_.lanes()[raw(lane)].sent_bytes;
-  }
-  /// Of those, what went by lanes that were the peer's fallbacks at the time.
-  [[nodiscard]] std::uint64_t fallback_bytes() const { return fallback_bytes_; }
-  void describe(EndpointSnapshot& snapshot) const;
-  /// Adds to the totals, but for those of the lanes, which its driver numbers.
-  void add_to(Snapshot& totals) const;
 
  private:
   // origin.cpp: the session and its deadlines.
@@ -384,21 +243,13 @@ class Origin {
   void make_room_for_completion(bool tagged);
   void retire();
   void set_deadline(Instant now);
-  /// A pacing delay that the target has asked for is no sign of trouble.
-  [[nodiscard]] Instant stuck_since() const { return std::max(progress_at_, rested_at_); }
 
   // origin_hold.cpp.
-  [[nodiscard]] bool is_at_work() const { return has_work() && !is_set_aside(); }
   void stand_still();
   [[nodiscard]] bool is_in_grace(Instant now) const;
   [[nodiscard]] bool is_sparing(Instant now) const;
 
   // origin_identity.cpp: whose the work is, and writes in doubt.
-  /// Writes had left for that process when their era failed, and no reset has been answered since.
-  struct Doubt {
-    Incarnation process = Incarnation::unknown;
-    Instant expires_at{};
-  };
   void note_owner(Incarnation owner, Sequence first);
   void note_call(Sequence sequence);
   void check_owner();
@@ -426,20 +277,11 @@ class Origin {
   [[nodiscard]] std::size_t window_bytes() const;
   [[nodiscard]] std::size_t window_room() const;
   [[nodiscard]] bool owes_flush() const;
-  [[nodiscard]] std::size_t flight_bytes() const;
   void pace_lanes(Instant now);
   [[nodiscard]] bool is_paced() const;
   void follow_backlog(Instant now);
 
   // origin_stripe.cpp: which lanes take it.
-  struct Stripe {
-    Range range;
-    std::size_t bytes = 0;
-    std::size_t left_bytes = 0;
-    PathSet::Mask takers{};
-    bool by_reference = false;
-    bool behind_a_fence = false;  ///< That had yet to be passed when it began to leave.
-  };
   [[nodiscard]] Striper striper() const { return {paths_, tuning_, way_}; }
   void invite_lanes(OriginChannel* running);
   [[nodiscard]] Stripe plan_stripe(Range run) const;
@@ -495,14 +337,8 @@ class Origin {
   void confirm_loans(Instant now);
 
   // origin_credits.cpp.
-  struct MetersDeleter {
-    void operator()(Meters* meters) const;
-  };
   [[nodiscard]] Meters& meters();
   [[nodiscard]] bool is_metered() const;
-  /// How much payload a bundle may have ahead of that operation. It may not leave if this is zero.
-  [[nodiscard]] std::uint64_t credit_for(Sequence sequence) const;
-  [[nodiscard]] bool lacks_bulk_credit() const;
   void begin_train();
   [[nodiscard]] bool handle_bulk_credit(Bytes body, Instant now);
   void take_credit(Meter& meter, const wire::BulkCredit& credit, Instant now);
@@ -517,77 +353,7 @@ class Origin {
   [[nodiscard]] bool handle_outcomes(OriginChannel& channel, Bytes body);
   [[nodiscard]] bool handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
                                               Instant now);
-  [[nodiscard]] bool lacks_credit() const;
-  [[nodiscard]] bool is_held() const { return credit_.is_known() && lacks_credit(); }
   void follow_hold(Instant now);
-
-  const Tuning& tuning_;
-  Debts& debts_;
-  Counters counters_;
-  EndpointQueue queue_;
-  PathSet paths_;
-  SilenceClock clock_;
-  Dialer dialer_;
-  LossDetector detector_{paths_, tuning_};
-  Probation::State probation_;
-  [[no_unique_address]] ExtraStreams streams_{paths_, tuning_, counters_};
-  Direction way_ = Direction::out;  // Of the next block to leave, or else the last.
-  LaneId last_lane_{};
-  std::chrono::duration<std::uint32_t, std::micro> usual_delay_{};
-  SlowLaneAlarm alarm_;
-  std::vector<Completion> completions_;  // It has room for those that are owed.
-  FenceTimer fence_timer_;
-  [[no_unique_address]] Credit credit_;
-  bool has_news_ = false;  // More than a reply's bytes has been read, and not followed up.
-  bool oldest_is_pressing_ = false;  // The piece at the floor waits for no pacing delay.
-  std::uint32_t questions_ = 0;      // Hellos, probes, copies of operations and ticks. It wraps.
-
-  // The session.
-  const EndpointId id_;
-  Incarnation incarnation_ = Incarnation::unknown;
-  Incarnation last_met_ = Incarnation::unknown;  // The same, but a reset does not forget it.
-  SessionId session_ = SessionId::unknown;
-  Instant known_at_{};  // Once all is settled: the target had the session then, or later.
-  Sequence era_start_ = Sequence::first;
-  Era era_ = Era::none;
-  bool session_in_doubt_ = false;  // Since `known_at_`. All that has ever left is settled.
-  bool has_work_ = false;          // Since the last reset.
-  bool successor_answered_ : 1 = false;
-  bool last_met_takes_lists_ : 1 = false;
-  Errc rejection_ = Errc::ok;
-  Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
-  std::optional<Failure> failure_;
-  Incarnation owner_ = Incarnation::unknown;  // The first that a handle has named since the reset,
-  Sequence owned_from_{};                     // and where.
-  Sequence first_call_ = Sequence::none;      // Since the reset.
-  Incarnation presumed_ = Incarnation::unknown;
-  Incarnation sole_owner_ = Incarnation::unknown;  // With one, all work counts as calls do.
-  LeaseGrantor lease_;
-  Doubt doubt_;
-  Instant all_expired_at_{};  // The writes that any reset has left in doubt.
-
-  // Sending.
-  Sequence unsent_ = Sequence::first;  // Nothing from here on has ever left.
-  Sequence held_from_ = Sequence::none;
-  std::uint64_t unsent_bytes_ = 0;
-  std::uint64_t fallback_bytes_ = 0;
-  std::uint32_t completions_owed_ = 0;
-  std::uint32_t unflushed_bytes_ = 0;    // Sent since we last asked for an acknowledgement.
-  wire::Room room_;                      // As the target last had it.
-  Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
-  [[no_unique_address]] Stripe stripe_;  // The block that the lanes are sharing out.
-  std::chrono::duration<std::uint16_t, std::milli> grace_{};
-  bool is_sparing_ = false;
-  std::uint32_t settled_bytes_ = 0;
-  Rate pace_{0};  // At which work has been settling since it began to wait.
-  std::uint32_t advances_ = 0;
-  std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
-
-  std::unique_ptr<Meters, MetersDeleter> meters_;  // Once it has met a contested link.
-
-  Instant progress_at_{};  // Or when work began to wait.
-  Instant rested_at_{};    // When it last had nothing in flight, and nothing unanswered.
-  Instant deadline_ = kNever;
 };
 
 }  // namespace stile::protocol

@@ -50,7 +50,7 @@ bool Origin::handle_frame_with_credit(OriginChannel& channel, wire::Frame frame,
 }
 
 // All that has left is settled, and the next is a notification that may not.
-bool Origin::lacks_credit() const {
+bool OriginState::lacks_credit() const {
   if (queue_.floor() != unsent_ || unsent_ >= queue_.cut_end()) return false;
   const Operation& next = queue_[unsent_];
   return next.opcode == Opcode::notify && !credit_.covers(next.length);

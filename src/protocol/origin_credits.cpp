@@ -15,7 +15,7 @@ constexpr std::uint64_t kMostDemandBytes = std::uint64_t{1} << 40U;
 
 }  // namespace
 
-void Origin::MetersDeleter::operator()(Meters* meters) const {
+void OriginState::MetersDeleter::operator()(Meters* meters) const {
   delete meters;
 }
 
@@ -28,7 +28,7 @@ bool Origin::is_metered() const {
   return meters_ && (way_ == Direction::in ? meters_->gets : meters_->puts).is_on();
 }
 
-std::uint64_t Origin::credit_for(Sequence sequence) const {
+std::uint64_t OriginState::credit_for(Sequence sequence) const {
   if (!meters_ || sequence < unsent_) return UINT64_MAX;
   const Operation& operation = queue_[sequence];
   if (operation.is_bulk()) return meters_->puts.room(counters_.payload_bytes);
@@ -37,7 +37,7 @@ std::uint64_t Origin::credit_for(Sequence sequence) const {
 }
 
 // The next operation would leave but for that.
-bool Origin::lacks_bulk_credit() const {
+bool OriginState::lacks_bulk_credit() const {
   return meters_ && unsent_ >= queue_.floor() && unsent_ < std::min(queue_.cut_end(), held_from_) &&
          credit_for(unsent_) == 0;
 }
@@ -98,8 +98,12 @@ wire::Demand Origin::put_demand() {
 // Credit comes by one connection, whose thread would always be first. A node's cards would then be
 // shared out by chance.
 PathSet::Mask Origin::next_metered_taker(const PathSet::Mask& free) const {
-  for (std::size_t step = 1; step <= free.size(); ++step) {
-    if (const std::size_t place = (meters_->last_place + step) % free.size(); free[place])
+  const PathSet::Mask named = paths_.those_that(free, [&](const Path& each) {
+    return way_ != Direction::in && meters_->puts.prefers(each.current->lane);
+  });
+  const PathSet::Mask& among = named.any() ? named : free;
+  for (std::size_t step = 1; step <= among.size(); ++step) {
+    if (const std::size_t place = (meters_->last_place + step) % among.size(); among[place])
       return PathSet::Mask().set(place);
   }
   return free;

@@ -44,7 +44,10 @@ bool Origin::is_in_grace(Instant now) const {
   const auto is_asking = [](const auto& each) {
     return !each->is_closed() && (!each->is_up() || !each->is_silent());
   };
-  return now - std::max(progress_at_, heard_at()) < grace_ &&
+  // Each step of a failover would otherwise renew the grace of the connection that has failed.
+  const OriginChannel* const oldest = is_sparing_ ? nullptr : oldest_asker();
+  const Instant heard = oldest != nullptr && oldest->is_up() ? oldest->heard.at() : heard_at();
+  return now - std::max(progress_at_, heard) < grace_ &&
          std::ranges::any_of(paths_.channels(), is_asking);
 }
 
@@ -60,7 +63,7 @@ void Origin::share_silence(Instant since, Instant now) {
   clock_.backdate(std::max(since, now - kPeerDeadline + 3 * kAskAgain));
 }
 
-bool Origin::is_refused() const {
+bool OriginState::is_refused() const {
   int balance = 0;
   for (const Path& lane : paths_.lanes()) {
     if (lane.gone) continue;
@@ -70,7 +73,7 @@ bool Origin::is_refused() const {
   return balance > 0;
 }
 
-Instant Origin::spoke_at() const {
+Instant OriginState::spoke_at() const {
   Instant at{};
   for (const auto& channel : paths_.channels()) {
     if (!channel->is_closed() && channel->state != OriginChannel::State::dialling)
@@ -79,7 +82,19 @@ Instant Origin::spoke_at() const {
   return at;
 }
 
-Instant Origin::heard_at() const {
+const OriginChannel* OriginState::oldest_asker() const {
+  const auto rank = [](const OriginChannel& each) {
+    return std::pair(each.is_up() ? each.owed_since() : kNever, each.dial.began_at());
+  };
+  const OriginChannel* oldest = nullptr;
+  for (const auto& channel : paths_.channels()) {
+    if (!channel->is_closed() && (oldest == nullptr || rank(*channel) < rank(*oldest)))
+      oldest = channel.get();
+  }
+  return oldest;
+}
+
+Instant OriginState::heard_at() const {
   Instant at{};
   for (const auto& channel : paths_.channels()) {
     if (!channel->is_closed()) at = std::max(at, channel->heard.at());

@@ -50,7 +50,7 @@ std::size_t Origin::window_room() const {
   return bytes - std::min(bytes, flight_bytes());
 }
 
-std::size_t Origin::flight_bytes() const {
+std::size_t OriginState::flight_bytes() const {
   std::size_t bytes = 0;
   for (const auto& channel : paths_.channels()) bytes += channel->flights.bytes();
   return bytes;

@@ -1,5 +1,6 @@
 #include "protocol/silence_clock.hpp"
 
+#include "protocol/lease.hpp"
 #include "protocol/markers.hpp"
 
 namespace stile::protocol {
@@ -11,8 +12,7 @@ void SilenceClock::handle_welcome(Duration boot_clock, Instant greeted_at, Insta
 }
 
 Instant SilenceClock::earliest_time_of(Duration boot_clock, Instant now) const {
-  const Duration elapsed = boot_clock - boot_clock_;
-  return std::min(now, greeted_at_ + elapsed - std::chrono::abs(elapsed) / kDriftAllowance);
+  return std::min(now, greeted_at_ + least_on_origin(boot_clock - boot_clock_));
 }
 
 void SilenceClock::handle_report(Duration target_clock, Duration boot_clock, Instant probed_at,
@@ -29,8 +29,10 @@ void SilenceClock::handle_report(Duration target_clock, Duration boot_clock, Ins
     if (answers_probe) written_at = std::max(written_at, std::min(probed_at, now));
   } else if (!answers_probe || probed_at + own_wait + kLongestWayBack < heard_us_at_) {
     // It answers no question of this silence, so only the welcome can tell its age.
-    if (greeted_at_ != kNever) handle_proof(earliest_time_of(boot_clock, now) + own_wait, now);
-    return;
+    if (greeted_at_ == kNever) return;
+    const Instant counts_from = earliest_time_of(boot_clock, now) + own_wait + kLongestWayBack;
+    // So rough a date begins no new silence, or the answer to a probe that follows would be old.
+    return counts_from >= now ? restart(now) : put_off_to(counts_from);
   }
   STILE_RARE_IF(written_at + kLongestWayBack < now, "origin: an old answer comes late");
   // Going back and forth would add up the allowances.

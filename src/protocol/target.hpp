@@ -286,6 +286,8 @@ class Target {
   [[nodiscard]] TargetReferences& references(TargetChannel& channel);
   [[nodiscard]] bool take_references(TargetChannel& channel);
   void drop_reference(TargetChannel& channel, const Arrival& put);
+  [[nodiscard]] bool is_pulling_on_time(const TargetChannel& channel, Instant now) const;
+  [[nodiscard]] bool is_pulling_on_time(Instant now) const;
   [[nodiscard]] bool is_being_pulled(Sequence put) const;
   void hurry_duplicate_of(const Arrival& put);
   void wake_those_that_can_pull(const TargetChannel& running);

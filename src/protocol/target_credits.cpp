@@ -22,8 +22,8 @@ MeteredOrigin& Target::metered(CreditScheduler& scheduler, const TargetChannel& 
 // `ran_dry` says that it is in a bundle, and that the network has yet to bring the rest.
 void Target::observe_link(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now) {
   const CreditLink link = host_.sockets.credit_link(channel);
-  if (link.scheduler == nullptr) return;
-  link.scheduler->observe_bytes(count, link.is_meterable, now);
+  if (link.scheduler == nullptr || link.card == 0) return;
+  link.scheduler->observe_bytes(count, link.is_meterable, now, link.card);
   if (ran_dry && link.is_meterable &&
       link.scheduler->is_trickle(now - channel.bundle_opened_at, channel.round_trip)) {
     link.scheduler->handle_trickle(metered(*link.scheduler, channel).member, channel.priority, now,

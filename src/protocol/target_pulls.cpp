@@ -145,6 +145,20 @@ bool Target::has_hung_put() noexcept {
   return (landings_ && landings_->has_hung_put()) || std::ranges::any_of(channels_, is_hung);
 }
 
+bool Target::is_pulling_on_time(const TargetChannel& channel, Instant now) const {
+  return host_.sockets.has_ended_pulls(channel) ||
+         now < channel.references->pulls.overdue_at(tuning_.retransmit_after +
+                                                    2 * channel.round_trip);
+}
+
+// Only what is due is pulled, so the floor is about to rise.
+bool Target::is_pulling_on_time(Instant now) const {
+  return std::ranges::any_of(channels_, [&](const auto& each) {
+    return each->is_open() && each->references && !each->references->pulls.empty() &&
+           !host_.sockets.is_neglected(*each) && is_pulling_on_time(*each, now);
+  });
+}
+
 bool Target::is_being_pulled(Sequence put) const {
   return std::ranges::any_of(channels_, [&](const auto& each) {
     return each->references && each->references->pulls.contains(put);
@@ -218,8 +232,7 @@ void Target::report_on_references(const TargetChannel& channel, wire::LaneReport
     report.arrived_bytes += references.waiting.payload_bytes();
     return;
   }
-  report.busy = host_.sockets.has_ended_pulls(channel) ||
-                now < pulls.overdue_at(tuning_.retransmit_after + 2 * channel.round_trip);
+  report.busy = is_pulling_on_time(channel, now);
   report.pull_is_overdue = !report.busy;
   STILE_RARE_IF(report.pull_is_overdue, "target: a pull is reported to stand still");
   const std::int64_t quiet_us = report.busy ? 0 : (now - pulls.moved_at()) / 1us;

@@ -148,8 +148,9 @@ std::uint32_t Target::first_written() const {
 
 // The socket of a channel that is being read is left alone: asking would wait for the copy.
 wire::LaneReport Target::report_on(TargetChannel& channel, Instant now) {
-  const bool stuck =
-      needs_memory(channel) || channel.wait == Wait::output || host_.sockets.is_neglected(channel);
+  // To lose its work for that would put the oldest behind later work that has no room either.
+  const bool starves = needs_memory(channel) && !is_pulling_on_time(now);
+  const bool stuck = starves || channel.wait == Wait::output || host_.sockets.is_neglected(channel);
   const std::size_t unread = channel.reading || stuck ? 0 : host_.sockets.unread_bytes(channel);
   const std::uint64_t arrived = channel.read_bytes + unread;
   if (arrived > std::max(std::exchange(channel.seen_bytes, arrived), channel.read_bytes))

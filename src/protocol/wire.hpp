@@ -290,7 +290,8 @@ struct BulkCredit {
   std::uint64_t limit = 0;  ///< No bulk put first leaves once the count has reached this.
   /// For a bundle, and for what a train may send unasked. Zero ends the need for credit.
   std::uint32_t quantum_bytes = 0;
-  std::uint32_t unused = 0;
+  std::uint16_t lanes = 0;  ///< A bit for each on which it is best spent. Zero: any.
+  std::uint16_t unused = 0;
 };
 
 static_assert(sizeof(Demand) == 24 && sizeof(BulkCredit) == 16);

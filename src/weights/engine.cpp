@@ -49,10 +49,10 @@ Result<std::shared_ptr<Record>> Engine::add(Holding::Request request) {
   const Error reason(Errc::cancelled,
                      fmt::format("the fetch gave way to version {} of weights '{}'",
                                  request.version, request.name));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const Instant now = clock_now();
   auto holding = std::make_unique<Holding>(
-      Holding::Shared{node_, doorbell_, callers_doorbell_, mail_, *commitments_},
+      Holding::Shared{node_, doorbell_, callers_doorbell_, mail_, digester_, *commitments_},
       std::move(request), std::move(*shelf), now);
   const Holding::Request& ours = holding->request();
   Status quiet;
@@ -66,9 +66,17 @@ Result<std::shared_ptr<Record>> Engine::add(Holding::Request request) {
   forget_closed();
   doorbell_.ring();
   if (!quiet) return tl::unexpected(quiet.error());
+  if (!writes) {
+    // Only now has every fetch into these tensors stopped.
+    lock.unlock();
+    if (const Status taken = holding->take_digests(offers_digester_); !taken)
+      return tl::unexpected(taken.error());
+    lock.lock();
+  }
   std::shared_ptr<Record> record = holding->record();
   record->engine = weak_from_this();
   holdings_.emplace(ours.name, std::move(holding));
+  doorbell_.ring();
   return record;
 }
 
@@ -105,6 +113,8 @@ void Engine::close() {
   }
   doorbell_.ring();
   if (thread_.joinable()) thread_.join();
+  digester_.close();
+  offers_digester_.close();
 }
 
 void Engine::forget_closed() {

@@ -49,10 +49,13 @@ class Engine final : public std::enable_shared_from_this<Engine>, private CallHa
   std::mutex changing_;
   std::optional<Serving> serving_;
   std::thread thread_;
+  /// A sound driver can pause for seconds, and only the caller of offer() waits for this one.
+  Digester offers_digester_{30s};
 
   std::mutex mutex_;
   bool closed_ = false;
   Mail mail_;
+  Digester digester_{memory::CopierOptions().timeout};
   std::map<std::string, std::unique_ptr<Holding>> holdings_;
 };
 

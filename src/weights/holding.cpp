@@ -57,6 +57,8 @@ void Holding::handle(const Address& from, const Message& message, Instant now) {
 
 void Holding::advance(Instant now) {
   const node::AcceptedStep step;
+  settle_dispute(now);
+  if (record_->is_closed) return;
   take_reads(now);
   member_->advance(now);
   record_->landed_bytes = member_->stock().have_bytes;
@@ -66,10 +68,53 @@ void Holding::advance(Instant now) {
   if (!record_->is_done) conclude(now);
 }
 
+Result<std::optional<std::size_t>> Holding::find_changed_chunk(ByteRange range) {
+  const std::size_t first = range.offset / kChunkBytes;
+  std::vector<ChunkDigest> found(chunks_in(range.size_bytes));
+  if (const Status read = shared_.digester.digest(request_.layout, shelf_, first, found); !read)
+    return tl::unexpected(read.error());
+  const auto changed = std::ranges::mismatch(found, shelf_.digests().subspan(first)).in1;
+  if (changed == found.end()) return std::nullopt;
+  return first + static_cast<std::size_t>(changed - found.begin());
+}
+
+std::string Holding::name_tensors_of(std::size_t chunk) const {
+  const Layout& layout = request_.layout;
+  const std::uint64_t end = std::min((chunk + 1) * kChunkBytes, layout.total_bytes());
+  const std::string& first = layout.tensors()[layout.index_at(chunk * kChunkBytes)].name;
+  const std::string& last = layout.tensors()[layout.index_at(end - 1)].name;
+  if (first == last) return fmt::format("tensor '{}'", first);
+  return fmt::format("a tensor from '{}' to '{}'", first, last);
+}
+
+// The follower's own program may have done it, so its word is not enough.
+void Holding::settle_dispute(Instant now) {
+  const std::optional<std::size_t> chunk = member_->take_dispute();
+  if (!chunk || !find_changed_chunk({*chunk * kChunkBytes, 1}).value_or(std::nullopt)) return;
+  const Error error(Errc::invalid_argument,
+                    fmt::format("{} of weights '{}' was changed while version {} was being served "
+                                "from it; no peer took the changed bytes; close an offer or a "
+                                "fetch before its tensors change",
+                                name_tensors_of(*chunk), request_.name, request_.version));
+  close(error, tl::unexpected(error), now);
+}
+
+// Only what has been checked joins the prefix, and so is passed on.
 void Holding::take_reads(Instant now) {
   const std::optional<Source> source = member_->source();
   if (!reader_ || !source || source->era != reader_->source().era) return;
-  for (std::size_t landed = reader_->poll(); landed > 0; --landed) {
+  while (const std::optional<ByteRange> landed = reader_->poll()) {
+    const Result<std::optional<std::size_t>> changed = find_changed_chunk(*landed);
+    if (!changed) {
+      last_failure_ = changed.error();
+      return member_->handle_failed_read();
+    }
+    if (const std::optional<std::size_t> chunk = *changed) {
+      last_failure_ = Error(Errc::peer_failed,
+                            fmt::format("{} at {} has changed since it was offered",
+                                        name_tensors_of(*chunk), source->address.to_string()));
+      return member_->handle_mismatch(*chunk);
+    }
     member_->handle_landed(now);
     last_failure_.reset();
   }
@@ -85,7 +130,7 @@ void Holding::issue_reads(Instant now) {
   }
   if (!source) return;
   if (!reader_) {
-    reader_.emplace(shared_.node, shared_.doorbell, request_.layout, *source);
+    reader_.emplace(shared_.node, shared_.doorbell, request_.layout, shelf_.digests(), *source);
     const std::lock_guard lock(record_->mutex);
     record_->source = source->address;
   }
@@ -150,13 +195,13 @@ void Holding::cancel(const Error& reason, Instant now) {
 }
 
 // Memory is made safe before anything that could run out of it.
-void Holding::close(const Error& reason, Instant now) {
+void Holding::close(const Error& reason, const Status& verdict, Instant now) {
   if (record_->is_closed) return;
-  const bool is_whole = member_->stock().is_whole();
+  const bool is_whole = member_->stock().is_whole() && verdict;
   manifest_reader_.reset();
   const Status stopped = stop_reading();
   const Status revoked = shelf_.revoke();
-  record_->closing = stopped ? revoked : stopped;
+  record_->closing = !stopped ? stopped : !revoked ? revoked : verdict;
   record_->is_closed = true;
   if (!record_->is_done) finish(is_whole || !stopped ? stopped : Status(tl::unexpected(reason)));
   try {

@@ -6,6 +6,7 @@
 
 #include "node/drain/commitments.hpp"
 #include "stile/device.hpp"
+#include "weights/digester.hpp"
 #include "weights/mail.hpp"
 #include "weights/member.hpp"
 #include "weights/reader.hpp"
@@ -22,6 +23,7 @@ class Holding {
     Doorbell& doorbell;
     Doorbell* callers_doorbell;
     Mail& mail;
+    Digester& digester;
     const node::Commitments& commitments;
   };
   struct Request {
@@ -42,18 +44,27 @@ class Holding {
   [[nodiscard]] const Request& request() const { return request_; }
   [[nodiscard]] bool is_writing() const { return !record_->is_done; }
 
+  /// Of an offer, before its first advance(): these bytes are the version.
+  [[nodiscard]] Status take_digests(Digester& digester) {
+    return digester.digest(request_.layout, shelf_, 0, shelf_.digests());
+  }
+
   void handle(const Address& from, const Message& message, Instant now);
   void advance(Instant now);
   [[nodiscard]] Instant deadline() const { return member_->deadline(); }
 
   /// A fetch that lacks any byte fails with `reason`, and is closed.
   void cancel(const Error& reason, Instant now);
-  void close(const Error& reason, Instant now);
+  void close(const Error& reason, Instant now) { close(reason, {}, now); }
 
  private:
   [[nodiscard]] bool may_follow(const Address& member) const;
   void join(OfferId offer, Instant now);
+  void close(const Error& reason, const Status& verdict, Instant now);
+  [[nodiscard]] Result<std::optional<std::size_t>> find_changed_chunk(ByteRange range);
+  [[nodiscard]] std::string name_tensors_of(std::size_t chunk) const;
   void take_reads(Instant now);
+  void settle_dispute(Instant now);
   void issue_reads(Instant now);
   [[nodiscard]] Status stop_reading();
   void conclude(Instant now);

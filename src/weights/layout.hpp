@@ -13,6 +13,14 @@ namespace stile::weights {
 
 using Digest = std::array<std::uint64_t, 2>;
 
+/// The run is read, checked and passed on in whole chunks. Only the last may be shorter.
+inline constexpr std::uint64_t kChunkBytes = 64 << 10;
+using ChunkDigest = std::uint64_t;
+
+[[nodiscard]] constexpr std::size_t chunks_in(std::uint64_t size_bytes) {
+  return (size_bytes + kChunkBytes - 1) / kChunkBytes;
+}
+
 class Layout {
  public:
   struct Tensor {

@@ -16,13 +16,19 @@ bool Member::suits(const Header& header) const {
 
 bool Member::is_fellow(const Header& header) const {
   return header.offer.number != 0 && header.offer.number == stock_.offer.number &&
-         header.layout == stock_.layout && header.have_bytes <= stock_.total_bytes;
+         header.layout == stock_.layout && header.have_bytes <= stock_.total_bytes &&
+         (header.have_bytes % kChunkBytes == 0 || header.have_bytes == stock_.total_bytes);
 }
 
 void Member::handle(const Address& from, const Message& message, Instant now) {
   if (from.incarnation == stock_.self || state_ > State::whole) return;
   const Header& header = message.header;
   if (header.kind == Kind::leave) return relay_.handle_leave(from.incarnation);
+  if (header.kind == Kind::dispute) {
+    if (is_fellow(header) && header.serial < stock_.have_bytes)
+      disputed_ = header.serial / kChunkBytes;
+    return;
+  }
   if (message.is_answer()) return handle_answer(from, message, now);
   // The seed's referral of the next newcomer can overtake its answer to this one.
   if (stock_.offer.number == 0 && header.is_referred != 0 && suits(header))
@@ -77,6 +83,12 @@ std::optional<Source> Member::source() const {
 
 std::optional<ByteRange> Member::next_read(Instant now) {
   return state_ == State::fetching ? follower_->next_read(now) : std::nullopt;
+}
+
+void Member::handle_mismatch(std::size_t chunk) {
+  if (const std::optional<Source> from = source())
+    stock_.post(from->address, Kind::dispute, chunk * kChunkBytes);
+  handle_failed_read();
 }
 
 void Member::advance(Instant now) {

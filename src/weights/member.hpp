@@ -48,6 +48,10 @@ class Member {
   /// Of the oldest read of the source's present era.
   void handle_landed(Instant now) { follower_->handle_landed(stock_, now); }
   void handle_failed_read() { follower_->handle_failed_read(stock_); }
+  /// That read has failed too: this chunk of it is not what was offered.
+  void handle_mismatch(std::size_t chunk);
+  /// A chunk of its own prefix, of which a follower has said that.
+  [[nodiscard]] std::optional<std::size_t> take_dispute() { return std::exchange(disputed_, {}); }
 
   /// After each batch of events, and at the deadline.
   void advance(Instant now);
@@ -78,6 +82,7 @@ class Member {
   Instant handover_ends_at_{};
   Stranger stranger_;
   std::optional<std::uint64_t> other_version_;
+  std::optional<std::size_t> disputed_;
 };
 
 /// The answer of a node that has no member for that ask.

@@ -24,17 +24,23 @@ struct OfferId {
   std::uint64_t ties = 0;    ///< Its Layout::ties().
 };
 
-/// A member's region with the key of each tensor's, and then its manifest. All are revoked before
-/// the memory is put to another use, so a read by these keys gives that offer's bytes or fails.
+/// A member's region with the key of each tensor's, the offer's digest of each chunk, and then its
+/// manifest. All are revoked before Stile puts the memory to another use.
 struct Catalogue {
   RegionKey key{};
   std::uint64_t manifest_offset = 0;
   std::uint64_t manifest_bytes = 0;
 };
 
+/// In a catalogue.
+[[nodiscard]] inline std::uint64_t digest_offset(const Layout& layout, std::size_t chunk) {
+  return layout.tensors().size() * sizeof(RegionKey) + chunk * sizeof(ChunkDigest);
+}
+
 enum class Kind : std::uint8_t {
   ask,      ///< To be served, or to go on being.
   leave,    ///< The sender follows the receiver no more.
+  dispute,  ///< The chunk that begins at `serial` did not match its digest.
   serve,    ///< An answer, which is repeated as the sender's prefix grows.
   refer,    ///< An answer: ask the first of `members` instead.
   decline,  ///< An answer: the sender has nothing for the asker.
@@ -56,7 +62,7 @@ struct Bottleneck {
 using Upstream = std::array<std::uint64_t, 4>;
 
 struct Header {
-  std::uint8_t format = 1;
+  std::uint8_t format = 2;
   Kind kind = Kind::ask;
   Claim claim = Claim::turn;
   /// Of an ask: the receiver is thought to be fed by others, so it will do though it has no more.

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "stile/region.hpp"
+#include "weights/layout.hpp"
 #include "weights/tuning.hpp"
 
 namespace stile::weights {
@@ -18,6 +19,7 @@ class ReadWindow {
   static constexpr std::uint64_t kLeastBytes = 512 << 10;
   static constexpr std::uint64_t kMostBytes = 64 << 20;
   static constexpr Duration kQueueTime = 10ms;
+  static_assert(kLeastBytes / 8 >= kChunkBytes);
 
   explicit ReadWindow(std::uint64_t position = 0) : landed_(position), asked_(position) {}
 
@@ -28,7 +30,8 @@ class ReadWindow {
       reads_.back().filled_it = true;
       return std::nullopt;
     }
-    const ByteRange range{asked_, std::min(available - asked_, limit_ / 8)};
+    const std::uint64_t chunks = (limit_ / 8 + kChunkBytes / 2) / kChunkBytes;
+    const ByteRange range{asked_, std::min(available - asked_, chunks * kChunkBytes)};
     reads_.push_back({range.size_bytes, now});
     asked_ += range.size_bytes;
     return range;

@@ -1,12 +1,14 @@
 #include "weights/reader.hpp"
 
 #include <algorithm>
-#include <array>
+#include <utility>
 
 namespace stile::weights {
 
-Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, Source source)
+Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<ChunkDigest> digests,
+               Source source)
     : layout_(layout),
+      digests_(digests),
       source_(std::move(source)),
       keys_(layout.tensors().size()),
       completions_(&doorbell),
@@ -19,7 +21,11 @@ Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, Source sour
 }
 
 void Reader::read(ByteRange range) {
+  const std::size_t chunk = range.offset / kChunkBytes;
   gets_.clear();
+  gets_.push_back(
+      {std::as_writable_bytes(digests_.subspan(chunk, chunks_in(range.size_bytes))),
+       {source_.catalogue.key, digest_offset(layout_, chunk), source_.address.incarnation}});
   const std::uint64_t end = range.offset + range.size_bytes;
   const std::vector<Layout::Tensor>& tensors = layout_.tensors();
   for (std::size_t index = layout_.index_at(range.offset);
@@ -32,8 +38,8 @@ void Reader::read(ByteRange range) {
     gets_.push_back({tensor.memory.subspan(from, to - from),
                      {keys_[index], from, source_.address.incarnation}});
   }
-  const Status issued = gets_.empty() ? endpoint_.ping(Tag{}) : endpoint_.get(gets_, Tag{});
-  if (issued) return;
+  const Status issued = endpoint_.get(gets_, Tag{});
+  if (issued) return issued_.push_back(range);
   if (issued.error().code() == Errc::try_again) {
     refused_ = range;
   } else {
@@ -41,20 +47,19 @@ void Reader::read(ByteRange range) {
   }
 }
 
-std::size_t Reader::poll() {
-  std::size_t landed = 0;
-  std::array<Completion, 32> completions;
-  while (const std::size_t count = error_ ? 0 : completions_.poll(completions)) {
-    for (const Completion& completion : std::span(completions).first(count)) {
-      if (!completion.ok()) {
-        error_ = endpoint_.error().value_or(Error(completion.code));
-        return landed;
-      }
-      if (std::exchange(has_keys_, true)) ++landed;
+std::optional<ByteRange> Reader::poll() {
+  Completion completion;
+  while (!error_ && completions_.poll({&completion, 1}) > 0) {
+    if (!completion.ok()) {
+      error_ = endpoint_.error().value_or(Error(completion.code));
+    } else if (std::exchange(has_keys_, true)) {
+      const ByteRange landed = issued_.front();
+      issued_.pop_front();
+      return landed;
     }
   }
   if (refused_ && !error_) read(*std::exchange(refused_, std::nullopt));
-  return landed;
+  return std::nullopt;
 }
 
 ManifestReader::ManifestReader(Node& node, Doorbell& doorbell, const Address& member,

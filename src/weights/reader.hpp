@@ -1,6 +1,7 @@
 // Reads ranges of a set from one source, at bulk priority. Once it is destroyed nothing more lands.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "stile/node.hpp"
@@ -10,24 +11,27 @@ namespace stile::weights {
 
 class Reader {
  public:
-  /// `layout` and `doorbell` must outlive it.
-  Reader(Node& node, Doorbell& doorbell, const Layout& layout, Source source);
+  /// `layout`, `doorbell` and `digests` must outlive it. Each read brings those of its chunks.
+  Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<ChunkDigest> digests,
+         Source source);
 
   [[nodiscard]] const Source& source() const { return source_; }
   /// It has the source's keys, and the endpoint has taken every read.
   [[nodiscard]] bool is_ready() const { return has_keys_ && !refused_ && !error_; }
   void read(ByteRange range);
-  /// How many more reads have landed. They do so in order.
-  [[nodiscard]] std::size_t poll();
+  /// The next read that has landed. They do so in order.
+  [[nodiscard]] std::optional<ByteRange> poll();
   /// No later read lands.
   [[nodiscard]] const std::optional<Error>& error() const { return error_; }
 
  private:
   const Layout& layout_;
+  std::span<ChunkDigest> digests_;
   Source source_;
   std::vector<RegionKey> keys_;
   bool has_keys_ = false;
   std::vector<Get> gets_;
+  std::deque<ByteRange> issued_;
   std::optional<ByteRange> refused_;  // For lack of room in the endpoint's queue.
   std::optional<Error> error_;
   CompletionQueue completions_;

@@ -3,8 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-
-#include "weights/packing.hpp"
+#include <bit>
 
 namespace stile::weights {
 
@@ -12,7 +11,8 @@ Result<Shelf> Shelf::open(Node& node, const Layout& layout, bool is_written) {
   Shelf shelf;
   for (const Layout::Tensor& tensor : layout.tensors()) {
     if (tensor.memory.empty()) {
-      pack(shelf.bytes_, RegionKey{});
+      shelf.words_.push_back(0);
+      shelf.places_.emplace_back();
       continue;
     }
     // A get into memory that is not writable would end the process. Nobody learns this key.
@@ -27,13 +27,17 @@ Result<Shelf> Shelf::open(Node& node, const Layout& layout, bool is_written) {
     const std::optional<int> device = region->device();
     if (device && std::ranges::count(shelf.devices_, *device) == 0)
       shelf.devices_.push_back(*device);
-    pack(shelf.bytes_, region->handle().key);
+    shelf.words_.push_back(std::bit_cast<std::uint64_t>(region->handle().key));
+    shelf.places_.push_back(device);
     shelf.regions_.push_back(std::move(*region));
   }
   const std::vector<std::byte> manifest = layout.manifest();
-  const std::size_t manifest_offset = shelf.bytes_.size();
-  shelf.bytes_.insert(shelf.bytes_.end(), manifest.begin(), manifest.end());
-  Result<Region> region = node.register_region(shelf.bytes_, Rights::read);
+  shelf.chunks_ = chunks_in(layout.total_bytes());
+  const std::size_t manifest_offset = digest_offset(layout, shelf.chunks_);
+  shelf.words_.resize((manifest_offset + manifest.size()) / sizeof(std::uint64_t) + 1);
+  const MutableBytes bytes = std::as_writable_bytes(std::span(shelf.words_));
+  std::ranges::copy(manifest, bytes.subspan(manifest_offset).begin());
+  Result<Region> region = node.register_region(bytes, Rights::read);
   if (!region) return tl::unexpected(region.error());
   shelf.catalogue_ = {region->handle().key, manifest_offset, manifest.size()};
   shelf.regions_.push_back(std::move(*region));

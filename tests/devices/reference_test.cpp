@@ -50,6 +50,18 @@ class ByReference : public Cards, public Scene {
     }
   }
 
+  /// Likewise, but it is enough that the origin has lent it. Nothing else has then filled `to`.
+  void lend_a_put() {
+    const auto lent_bytes = [&] { return origin.snapshot().counters.referenced_bytes; };
+    targets_card.hold(true);
+    for (const std::uint64_t before = lent_bytes(); lent_bytes() == before;) {
+      std::ranges::fill_n(stand_in::as_a_card_sees(to.data()), kBytes, std::byte{0});
+      must(peer.put(from, to_at, Tag{}));
+      await("it is lent, or completes",
+            [&] { return lent_bytes() > before || origin.completions().wait(1ms); });
+    }
+  }
+
   const Bytes zeros = allocate(kBytes);
   const Bytes from = block(kBytes, 1);
   const Bytes to = allocate(kBytes);
@@ -99,9 +111,10 @@ TEST_F(ByReference, APutWhoseReadStandsStillIsStagedAndSentAsBytes) {
 
 TEST_F(ByReference, ItDoesNotCompleteWhileItsOwnMoverIsStillCopyingIt) {
   warm_up();
-  hold_a_put(peer);
+  // From the start, since a held put is soon sent again, whether or not this thread has a core.
   origins_card.close_to(Card::Stage::closing);
   origins_card.read_in_vain(true);
+  lend_a_put();
   origins_card.lend(false);
   await("its duplicate is applied", [&] { return holds(to, 1); });
   EXPECT_FALSE(origin.completions().wait(200ms));

@@ -31,7 +31,34 @@ TEST_F(AnyDriverWeights, PassBetweenHostsAndDevicesByARelay) {
   EXPECT_TRUE(holds(small, 2));
 }
 
+TEST_F(AnyDriverWeights, AreNotTakenOnceTheyHaveChangedOnTheDevice) {
+  const Bytes changed = block(kBlockBytes + 1, 1);
+  const std::vector<OfferedTensor> tensors{{"large", changed}, {"small", block(5, 2)}};
+  const Offer early = must(seeds.offer("policy", tensors, 1));
+  write(changed.subspan(kBlockBytes / 2, 8), pattern(8, 3));
+  const Fetch refused = fetch(workers, target, allocate(kBlockBytes + 1), allocate(5));
+  await("the seed has withdrawn its offer", [&] { return early.is_closed(); });
+  EXPECT_THAT(early.close(), FailsWith(Errc::invalid_argument, "tensor 'large'"));
+  EXPECT_LE(refused.landed_bytes(), kBlockBytes / 2);
+  EXPECT_THAT(refused.close(), Succeeds());
+}
+
+TEST_F(AnyDriverWeights, MayBeMoreThanTheBuffersThroughWhichTheyAreChecked) {
+  constexpr std::size_t kBytes = 12 * kMiB + 3;
+  const std::vector<OfferedTensor> tensors{{"large", block(kBytes, 1)}, {"small", block(5, 2)}};
+  must(seeds.offer("policy", tensors, 1));
+  const Bytes large = allocate(kBytes, Where::host);
+  EXPECT_THAT(fetch(workers, target, large, allocate(5)).wait(), Succeeds());
+  EXPECT_TRUE(holds(large, 1));
+}
+
 using DeviceWeights = AnyDriverWeights;
+
+TEST_F(DeviceWeights, AreNotOfferedFromADeviceThatHasFailed) {
+  set_health(stand_in::Health::failed);
+  EXPECT_THAT(seeds.offer("policy", offered, 2), FailsWith(Errc::device_failed, "GPU"));
+  set_health(stand_in::Health::sound);
+}
 
 TEST_F(DeviceWeights, FailIfTheirDeviceHangsInACopy) {
   const std::vector<OfferedTensor> on_host{{"large", block(kBlockBytes, 1, Where::host)},

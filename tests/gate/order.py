@@ -11,7 +11,7 @@ import zlib
 LONG = re.compile(
     r"""history\. | install\. | python\. | sim\. | chaos\. | fabric_model\.Model\.
     | hostile\.BoundTimed\. | libfabric\.Fence\. | registry\.Restores\. | starvation\.RunningOut
-    | known\.(broken-mtu|few-descriptors|full-link|siege|uneven-crowd|whole-crowd) | \./dev""",
+    | known\.(broken-mtu|few-descriptors|siege|uneven-crowd|whole-crowd) | \./dev""",
     re.VERBOSE,
 )
 # A sanitizer's tests take longer, so they are spread over only so much of the stage.

@@ -20,7 +20,7 @@ HISTORY = "history"
 TIMED = "timed"
 # They wait for events and not for clocks, so they may fill every core.
 UNTIMED = "untimed"
-# They show bugs that are still open, and are expected to fail. Some judge time.
+# Scenes of many endpoints, most of which show bugs that are still open. Some judge time.
 KNOWN = "known"
 STAGES = (HISTORY, TIMED, UNTIMED, KNOWN)
 

@@ -77,6 +77,11 @@ if(TARGET stile_python AND NOT STILE_SANITIZE)
   add_test(NAME history.WeightsKeepTheirPromisesUnderKillsAndPauses
            COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_weights.py
                    ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/weights.jsonl)
+  add_test(NAME history.FirstContactsKeepTheirTwoSecondsAmongLatePeers
+           COMMAND ${STILE_TEST_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/run_contacts.py
+                   ${PROJECT_BINARY_DIR}/python ${CMAKE_CURRENT_BINARY_DIR}/contacts)
+  set_tests_properties(history.FirstContactsKeepTheirTwoSecondsAmongLatePeers PROPERTIES
+    SKIP_RETURN_CODE 77 TIMEOUT 300 LABELS history PROCESSORS 2 COST 50)
   set_tests_properties(history.WeightsKeepTheirPromisesUnderKillsAndPauses PROPERTIES
     SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2)
   set_tests_properties(history.TransfersKeepTheirPromisesUnderRealFaults

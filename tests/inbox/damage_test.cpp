@@ -128,6 +128,14 @@ TEST_F(Damage, ThatWipesEveryRecordUnderAServerIsReportedAndTheFileKept) {
   EXPECT_THAT(log, testing::HasSubstr("discarding"));
 }
 
+TEST_F(Damage, ThatNamesATakerWhichNeverAttachedIsReportedUnderAServer) {
+  leave_four_blocks();
+  const InboxServer server = must(serve());
+  std::fstream(path).seekp(kRecords).put(26 << 2 | 2);
+  EXPECT_THAT(must(Inbox::attach(socket)).receive(kPatience),
+              FailsWith(Errc::invalid_argument, "is damaged"));
+}
+
 TEST_F(Damage, ToABlockThatWaitsUnderAServerIsAnErrorForOneReceive) {
   leave_four_blocks();
   const InboxServer server = must(serve());
@@ -142,7 +150,33 @@ TEST_F(Damage, ToABlockThatWaitsUnderAServerIsAnErrorForOneReceive) {
 TEST_F(Damage, IsNotSeenInATakerThatDiedBeforeItHadCountedItsBlock) {
   leave_four_blocks();
   wipe(4096 + 104, 8);                                 // As after a kill, it has not been sealed.
-  std::fstream(path).seekp(kRecords).put(1 << 2 | 2);  // Program 1 has it.
+  std::fstream(path).seekp(4096 + 112).put(1);         // One program has attached,
+  std::fstream(path).seekp(kRecords).put(1 << 2 | 2);  // and has the oldest block.
+  const InboxServer server = must(serve());
+  EXPECT_EQ(drain(), (Ids{1, 2, 3}));
+}
+
+TEST_F(Damage, ThatNamesATakerWhichNeverAttachedIsFoundAfterAKill) {
+  RunningAgent agent(
+      agent_in(directory, {"--inbox", socket, "--inbox-slots", "4", "--inbox-block-size", "512"}));
+  deliver_four(agent.address);
+  must(must(Inbox::attach(socket)).status());
+  agent.program.signal(SIGKILL);
+  agent.program.finish();
+  const std::string whole = contents();
+  const auto give_the_oldest_to = [&](int program) {
+    std::string bytes = whole;
+    for (int slot = 0; slot < 4; ++slot) {
+      char& state = bytes[kRecords + slot * kRecordBytes];
+      if (state == 1) state = static_cast<char>(program << 2 | 2);
+    }
+    std::ofstream(path) << bytes;
+  };
+  for (const int program : {0, 2, 26}) {
+    give_the_oldest_to(program);
+    EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "4 blocks should wait")) << program;
+  }
+  give_the_oldest_to(1);
   const InboxServer server = must(serve());
   EXPECT_EQ(drain(), (Ids{1, 2, 3}));
 }

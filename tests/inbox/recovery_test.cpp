@@ -109,6 +109,18 @@ TEST_F(AScriptedOutbox, AddsUpOutagesOnlyWhileNoPieceLands) {
   EXPECT_TRUE(block->done);
 }
 
+TEST_F(AScriptedOutbox, CountsTheTimeForWhichItsResetIsHeldOnlyIfThatThenFails) {
+  const auto block = send();
+  complete({.code = Errc::peer_failed}, 2s);
+  found.is_held = true;
+  for (const Instant end = now + 10s; now < end && !block->done;)
+    sender.feed(now = sender.due_at());
+  ASSERT_FALSE(block->done);
+  found.is_held = false;
+  complete({.code = Errc::peer_failed});
+  EXPECT_EQ(block->error.value_or(Error(Errc::ok)).code(), Errc::peer_failed);
+}
+
 using ATypedOutbox = Boxes;
 
 TEST_F(ATypedOutbox, ReachesASuccessorThatKeptOnlyItsFirstPort) {

@@ -41,6 +41,6 @@ target_link_libraries(mpi_pairs PRIVATE PkgConfig::open_mpi)
 add_dependencies(libfabric_tests mpi_pairs)
 
 add_test(NAME libfabric.OpenMpisLossyJobsAreRefused
-  COMMAND ${PROJECT_SOURCE_DIR}/tests/known/rig/launch.sh ${CMAKE_CURRENT_SOURCE_DIR}/mpi/refusals
+  COMMAND ${PROJECT_SOURCE_DIR}/tests/rig/launch.sh ${CMAKE_CURRENT_SOURCE_DIR}/mpi/refusals
           ${PROJECT_BINARY_DIR})
 set_tests_properties(libfabric.OpenMpisLossyJobsAreRefused PROPERTIES TIMEOUT 420 PROCESSORS 4)

@@ -89,6 +89,13 @@ TEST(MooncakeClocks, TheBestBoundOfEachSideIsKeptUnlessTheyCross) {
   EXPECT_EQ(clock.most_at(30s), 110s);
 }
 
+TEST(MooncakeClocks, ASlewedOneIsJudgedByASlowReadingThatIsRecentNotAQuickOneThatIsOld) {
+  PeerClock clock(10s, 100s, 10s);
+  clock.improve({14'980ms, 104'990ms, 15s});
+  EXPECT_EQ(clock.least_at(15s), 104'995ms);
+  EXPECT_EQ(clock.least_if_slewed_at(15s), 104'990ms);
+}
+
 TEST(MooncakeClocks, NoReadingOverflows) {
   for (const Duration reading : {Duration::min(), Duration::max()}) {
     const PeerClock clock(10s, reading, 11s);

@@ -2,6 +2,8 @@
 // load, between processes.
 #include <gmock/gmock.h>
 
+#include <future>
+#include <memory>
 #include <thread>
 
 #include "node/drain/farewells.hpp"
@@ -9,6 +11,7 @@
 #include "stile/stile.hpp"
 #include "support/checks.hpp"
 #include "support/result_matchers.hpp"
+#include "support/slow_page.hpp"
 
 namespace stile::test {
 namespace {
@@ -101,6 +104,22 @@ TEST_F(Maintenance, ADrainWaitsForAPeersOperations) {
   drain_until_busy();
   while (!target.drain(1ms)) take_notifications();
   EXPECT_TRUE(memory == source);
+}
+
+// Its thread stands still as it reads the batch. If it were accepted then, the drain would have
+// succeeded with work to come.
+TEST_F(Maintenance, ACallThatHadBegunBeforeADrainAndEndsAfterItIsRefused) {
+  must(must(push()).wait());
+  const SlowPage page;
+  const std::span room = page.with_the_page_before();
+  const std::span puts(reinterpret_cast<Put*>(room.data()), room.size() / sizeof(Put));
+  std::ranges::uninitialized_fill(puts, Put{std::span(source).first(8), at});
+  page.close();
+  auto issued = std::async(std::launch::async, [&] { return endpoint.put(puts); });
+  await("the call stands still", SlowPage::is_awaited);
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
+  page.open();
+  EXPECT_THAT(issued.get(), FailsWith(Errc::peer_restarted, "draining"));
 }
 
 TEST_F(Maintenance, ADrainWaitsForAPeersBlocksThatHaveNoSlot) {

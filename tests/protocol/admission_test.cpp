@@ -53,6 +53,8 @@ TEST_F(ANode, NorIsABusyOneUnlessHandshakesCouldRunOutOfTime) {
   hear(100, 300ms, 8);
   EXPECT_FALSE(admission.is_limited(Work::contact));
   hear(1, 450ms);
+  EXPECT_FALSE(admission.is_limited(Work::contact)) << "that may have been an outage";
+  hear(1, 450ms);
   EXPECT_TRUE(admission.is_limited(Work::contact));
 }
 
@@ -62,7 +64,7 @@ TEST_F(ANode, TakesNeitherItsOwnLatenessNorALaneFaultForAFullQueue) {
   const Instant since = now;
   for (int lost = 0; lost < 3; ++lost) admission.observe_dial(kCard, 1s, 1ms, now);
   hear(10, 300ms);
-  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, since, now));
+  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, kCard, since, now));
   EXPECT_FALSE(admission.is_limited(Work::contact));
   EXPECT_EQ(admission.grace(kCard, now), 0ns);
 }
@@ -86,10 +88,10 @@ TEST_F(ANode, TakesASilenceForALostDialOnlyIfThatMachineAnswersLaterQuestions) {
   meet_a_queue();
   const Instant since = now;
   hear(1, 300ms);
-  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, since, now));
+  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, kCard, since, now));
   hear(1, 300ms);
-  EXPECT_FALSE(admission.observe_silence(Work::contact, PeerKey{7}, since, now));
-  EXPECT_TRUE(admission.observe_silence(Work::contact, kCard, since, now));
+  EXPECT_FALSE(admission.observe_silence(Work::contact, PeerKey{7}, kCard, since, now));
+  EXPECT_TRUE(admission.observe_silence(Work::contact, kCard, kCard, since, now));
 }
 
 TEST_F(ANode, LiftsItsLimitBehindSuchAQueueOnceItHasLittleToDoAgain) {

@@ -332,13 +332,12 @@ TEST(ASplitThatHeals, IsCaughtUpWithInTwentyFiveSecondsAtFourFifths) {
   for (const Duration split : {1200ms, 3000ms, 10'000ms}) expect_to_catch_up(80, split, 25s);
 }
 
-// See journal/bugs/healed-split-overloads-a-link.md.
-TEST(ASplitThatHeals, KnownIssueOnABusyLinkSomeWhoMetItsEndFailInItsBacklog) {
+TEST(ASplitThatHeals, FailsNobodyInItsBacklogOnABusyLink) {
   Bottleneck link(40);
   link.split(2s);
   link.run(1s);
   link.advance(3s);
-  EXPECT_GT(link.failed_with(100ms), 0);
+  EXPECT_EQ(link.failed_with(100ms), 0);
 }
 
 // See journal/bugs/healed-split-overloads-a-link.md.

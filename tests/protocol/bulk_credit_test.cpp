@@ -17,8 +17,9 @@ class Metered : public testing::Test, public OriginRig {
     report(0);
   }
 
-  void give(std::uint64_t up_to_piece, std::uint32_t quantum_bytes = kPieceBytes) {
-    const wire::BulkCredit credit{up_to_piece * kPieceBytes, quantum_bytes};
+  void give(std::uint64_t up_to_piece, std::uint32_t quantum_bytes = kPieceBytes,
+            std::uint16_t lanes = 0) {
+    const wire::BulkCredit credit{up_to_piece * kPieceBytes, quantum_bytes, lanes};
     tell(0, forge::frame(wire::FrameType::credit, bytes_of(credit)));
   }
 
@@ -54,6 +55,19 @@ TEST_F(Metered, SharesItsPiecesAmongItsLanes) {
   give(3);
   for (const unsigned index : {0, 1, 2})
     EXPECT_EQ(origin.sent_bytes(LaneId{static_cast<std::uint8_t>(index)}), kPieceBytes);
+}
+
+TEST_F(Metered, SpendsACreditOnTheLaneThatItNames) {
+  const std::uint64_t before = origin.sent_bytes(LaneId{2});
+  give(3, kPieceBytes, 1U << 2U);
+  EXPECT_EQ(origin.sent_bytes(LaneId{2}) - before, 2 * kPieceBytes);
+}
+
+TEST_F(Metered, OrOnAnotherIfThatOneIsDead) {
+  kill(lane(2));
+  std::ignore = take_sent();
+  give(3, kPieceBytes, 1U << 2U);
+  EXPECT_THAT(take_sent(), ElementsAre(2, 3));
 }
 
 TEST_F(Metered, SendsTheRestOnceCreditsAreOver) {

@@ -63,5 +63,48 @@ TEST_F(AClog, IsLeftOnALinkThatIsOnlySlow) {
   EXPECT_EQ(clog(), nullptr);
 }
 
+class AStaleBacklog : public AClog {
+ protected:
+  AStaleBacklog() {
+    channel(0).route = channel(1).route = 1;
+    write(0, {10_s, 12_s});
+    channel(0).suspicion.confirm();
+    paths.orphan_flights(channel(0));
+    channel(0).delivery.note_arrival(now - 100ms);
+    channel(1).heard.note(/*is_answer=*/true, now - 100ms);
+  }
+  [[nodiscard]] OriginChannel* stale(Duration later = {}) const {
+    return find_stale_backlog(paths, kPiece, now + later);
+  }
+};
+
+TEST_F(AStaleBacklog, IsWhatAConnectionStillSendsOfTheWorkThatItLost) {
+  EXPECT_EQ(stale(), &channel(0));
+  channel(0).progress.note_arrived(kPiece + 1);
+  EXPECT_EQ(stale(), nullptr);
+}
+
+TEST_F(AStaleBacklog, IsLeftWhileNoOtherConnectionWorks) {
+  channel(1).suspicion.confirm();
+  EXPECT_EQ(stale(), nullptr);
+}
+
+TEST_F(AStaleBacklog, IsLeftUnlessTheyAreKnownToShareALink) {
+  channel(1).route = 2;
+  EXPECT_EQ(stale(), nullptr);
+  channel(0).route = channel(1).route = 0;
+  EXPECT_EQ(stale(), nullptr);
+}
+
+TEST_F(AStaleBacklog, IsLeftOnceTheOthersAreNotHeard) {
+  channel(0).delivery.note_arrival(now + 1s);
+  EXPECT_EQ(stale(1s), nullptr);
+}
+
+TEST_F(AStaleBacklog, IsLeftIfItTakesNothingOfTheLink) {
+  channel(1).heard.note(/*is_answer=*/true, now + 1s);
+  EXPECT_EQ(stale(1s), nullptr);
+}
+
 }  // namespace
 }  // namespace stile::protocol

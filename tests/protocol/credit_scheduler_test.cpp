@@ -1,8 +1,9 @@
-// The scheduler of credits, before a model of a link: one queue, first in, first out.
+// The scheduler of credits, before a model of a link: a queue for each card, first in, first out.
 #include <gmock/gmock.h>
 
 #include <deque>
 #include <list>
+#include <random>
 
 #include "protocol/credits/meter.hpp"
 
@@ -51,8 +52,10 @@ class ContestedLink : public testing::Test {
     longest_queue = {};
     for (const Instant until = now + time; now < until; now += 100us) {
       for (Sender& each : senders) send(each);
-      for (; !queue_.empty() && queue_.front().due <= now; queue_.pop_front())
-        receive(queue_.front());
+      for (std::deque<Packet>& queue : queues_) {
+        for (; !queue.empty() && queue.front().due <= now; queue.pop_front())
+          receive(queue.front());
+      }
     }
     return static_cast<double>(carried_bytes_ - before) / static_cast<double>(link.bytes_in(time));
   }
@@ -66,6 +69,7 @@ class ContestedLink : public testing::Test {
   [[nodiscard]] bool is_metering() const { return schedulers[0].is_metering(now); }
 
   Rate link = kGigabit;
+  std::uint8_t cards = 1;  ///< They share that rate evenly, and have one lane each.
   bool sends_to_many = false;
   Instant now{1h};
   Duration longest_queue{};
@@ -78,7 +82,15 @@ class ContestedLink : public testing::Test {
     std::uint64_t bytes;
     std::optional<wire::Demand> demand;
     Instant due;
+    unsigned card;
   };
+
+  unsigned card_for(const Sender& sender) {
+    for (std::uint8_t lane = 0; lane < cards; ++lane) {
+      if (sender.meter.prefers(LaneId{lane})) return lane;
+    }
+    return static_cast<unsigned>(random_() % cards);
+  }
 
   // Without credits, TCP keeps two pieces of each in the queue.
   void send(Sender& sender) {
@@ -98,9 +110,11 @@ class ContestedLink : public testing::Test {
       demand = sender.meter.make_demand(sender.sent, sender.wanted);
       sender.asked_at = now;
     }
-    link_free_at_ = std::max(link_free_at_, now) + link.time_for(bytes);
-    longest_queue = std::max(longest_queue, link_free_at_ - now);
-    queue_.push_back({&sender, bytes, demand, link_free_at_});
+    const unsigned card = card_for(sender);
+    Instant& free_at = card_free_at_.at(card);
+    free_at = std::max(free_at, now) + link.time_for(bytes * cards);
+    longest_queue = std::max(longest_queue, free_at - now);
+    queues_.at(card).push_back({&sender, bytes, demand, free_at, card});
   }
 
   void receive(const Packet& packet) {
@@ -108,7 +122,8 @@ class ContestedLink : public testing::Test {
     CreditScheduler& scheduler = sender.member.scheduler();
     carried_bytes_ += packet.bytes;
     sender.arrived += packet.bytes;
-    scheduler.observe_bytes(packet.bytes, !sender.is_old, now);
+    scheduler.observe_bytes(packet.bytes, !sender.is_old, now,
+                            static_cast<CardLanes>(1U << packet.card));
     if (sender.is_old) return;
     if (packet.demand) {
       return scheduler.handle_demand(sender.member, *packet.demand, sender.priority, {[](void*) {}},
@@ -118,8 +133,9 @@ class ContestedLink : public testing::Test {
     sender.meter.handle_credit(scheduler.credit_of(nullptr, now));
   }
 
-  std::deque<Packet> queue_;
-  Instant link_free_at_{};
+  std::array<std::deque<Packet>, 3> queues_;
+  std::array<Instant, 3> card_free_at_{};
+  std::minstd_rand random_;
   std::uint64_t carried_bytes_ = 0;
 };
 
@@ -146,6 +162,14 @@ TEST_F(ContestedLink, StaysFullWithAShortQueueAndEqualShares) {
   EXPECT_LT(longest_queue, 3ms);
   const auto [least, most] = std::ranges::minmax_element(senders, {}, &Sender::arrived);
   EXPECT_LT(most->arrived, least->arrived * 11 / 10);
+}
+
+TEST_F(ContestedLink, OfThreeCardsStaysFullWithShortQueues) {
+  cards = 3;
+  add_endless(32);
+  run(2s);
+  EXPECT_GT(run(3s), 0.99);
+  EXPECT_LT(longest_queue, 6ms);
 }
 
 TEST_F(ContestedLink, GivesAShortTrainMostOfItself) {

@@ -347,8 +347,10 @@ TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLane
   }
   // The fallback, which has never been reached, has the one long turn first.
   const auto fabric_dials = [&] { return rig.dials(0) + rig.dials(1) + rig.dials(2); };
+  const Instant by = rig.now + kLongestDial + kSlowestTick;
   for (const std::size_t count = fabric_dials(); fabric_dials() == count; rig.advance(kStep))
-    ASSERT_FALSE(rig.origin.failure());
+    ASSERT_LT(rig.now, by);
+  ASSERT_FALSE(rig.origin.failure());
   const std::array before{rig.dials(0), rig.dials(1), rig.dials(2), rig.dials(3)};
   rig.advance(kTcpRecovery);
   for (unsigned lane = 0; lane < before.size(); ++lane) EXPECT_GT(rig.dials(lane), before[lane]);

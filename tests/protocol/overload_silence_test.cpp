@@ -88,6 +88,18 @@ TEST_F(ASilentPeerOfAnOverloadedNode, OrIfOnlyAFewPeersAreLate) {
   begin_contact();
   wait(3s, {kCard});
   EXPECT_GT(dials(), 12U);
+  expect_failure_after(2s);
+}
+
+TEST_F(ASilentPeerOfAnOverloadedNode, FailsInTwoSecondsIfItsHostRefusesAndOnlyAFewPeersAreLate) {
+  overload();
+  begin_contact();
+  const Claim& next = ask(3);
+  ASSERT_EQ(next.state(), State::waiting);
+  wait(100ms, {kCard}, Host::refuses);
+  EXPECT_EQ(next.state(), State::placed);
+  wait(3s, {kCard}, Host::refuses);
+  expect_failure_after(2s);
 }
 
 TEST_F(ASilentPeerOfAnOverloadedNode, HasItsFallbackDialledSecond) {
@@ -167,6 +179,100 @@ TEST_F(ASilentPeerOfAnOverloadedNode, OrIfItsHostRefuses) {
   begin_contact();
   wait(20s, {kCard}, Host::refuses);
   expect_failure_after(2s);
+}
+
+/// Twelve peers of one machine answer from behind a queue that others keep. The node has little to
+/// do.
+class ASilentPeerBehindALongQueue : public ASilentPeerOfAnOverloadedNode {
+ protected:
+  static constexpr PeerKey kOtherCard{2};
+
+  void SetUp() override {
+    drive(10ms);
+    hear(1, 1ms);
+    for (int dial = 0; dial < 16; ++dial) admission.observe_dial(kCard, 1ms, 1ms, now);
+  }
+  /// With a loss in each round, if it `loses`.
+  void hear_others(Duration time, bool loses = false) {
+    for (const Instant until = now + time; now < until && !rig.from.origin.failure(); drive(5ms)) {
+      const Addressee from{PeerKey{20 + next_peer++ % 12}, kCard};
+      admission.observe({Of::connect, Work::train, from, kCard, delay}, now);
+      if (has_a_clear_lane)
+        admission.observe({Of::connect, Work::train, from, kOtherCard, 1ms}, now);
+      if (loses) admission.observe_dial(kCard, 500ms, 250ms, now);
+    }
+  }
+  void expect_a_full_search_and_no_excuse(bool loses) {
+    begin_contact();
+    hear_others(20s, loses);
+    EXPECT_GT(dials(), 8U);
+    expect_failure_after(2s);
+  }
+
+  std::uint64_t next_peer = 0;
+  Duration delay = 250ms;
+  bool has_a_clear_lane = false;
+};
+
+TEST_F(ASilentPeerBehindALongQueue, IsSparedAndExcusedIfThatLosesPackets) {
+  hear_others(1s, true);
+  begin_contact();
+  hear_others(1550ms, true);
+  EXPECT_EQ(dials(), 2U);
+  hear_others(9s, true);
+  expect_success();
+}
+
+TEST_F(ASilentPeerBehindALongQueue, OrIsTooLongForAHandshake) {
+  delay = 600ms;
+  hear_others(1s);
+  begin_contact();
+  hear_others(5s);
+  EXPECT_LE(dials(), 8U);
+  expect_success();
+}
+
+TEST_F(ASilentPeerBehindALongQueue, ButNotIfItLosesNone) {
+  hear_others(1s);
+  expect_a_full_search_and_no_excuse(false);
+}
+
+TEST_F(ASilentPeerBehindALongQueue, NorIfItsMachineHasAClearLane) {
+  has_a_clear_lane = true;
+  hear_others(1s, true);
+  expect_a_full_search_and_no_excuse(true);
+}
+
+TEST_F(ASilentPeerBehindALongQueue, NorForAllThatOneOutageHasLost) {
+  hear_others(1s);
+  drive(600ms);
+  for (int dial = 0; dial < 10; ++dial) admission.observe_dial(kCard, 600ms, 250ms, now);
+  hear_others(100ms);
+  EXPECT_FALSE(admission.is_limited(Work::contact));
+  expect_a_full_search_and_no_excuse(false);
+}
+
+TEST_F(ASilentPeerBehindALongQueue, ShowsNoLossByALaneThatHasFailed) {
+  hear_others(1s);
+  const Instant since = now;
+  hear_others(500ms);
+  admission.observe({Of::answer, Work::contact, {PeerKey{20}, kCard}, kCard, 250ms}, now);
+  EXPECT_FALSE(admission.observe_silence(Work::contact, kCard, kOtherCard, since, now));
+  EXPECT_TRUE(admission.observe_silence(Work::contact, kCard, kCard, since, now));
+}
+
+TEST_F(ASilentPeerBehindALongQueue, ThatWasLastMetLongAgoGetsOneGraceAndThenAFullSearch) {
+  hear_others(1s);
+  drive(10s);
+  begin_contact();
+  wait(390ms);
+  EXPECT_EQ(dials(), 1U);
+  wait(50ms);
+  EXPECT_GE(dials(), 4U);
+  EXPECT_FALSE(admission.congestion(kCard, now).is_full);
+  wait(3s);
+  expect_failure_after(2s);
+  EXPECT_TRUE(admission.congestion(kCard, now).is_full) << "it may have grown too long to answer";
 }
 
 /// Their node has one place for them all, and its last answers came from behind a full queue.

@@ -195,6 +195,18 @@ TEST_F(ReferencesAtATarget, AnUnansweredReadIsSilenceThoughProbesArrive) {
   EXPECT_EQ(report.quiet_us, 5000U);
 }
 
+TEST_F(ReferencesAtATarget, ALaneWithNoRoomIsBusyForAsLongAsEarlierWorkIsBeingPulled) {
+  rig.node_budget_bytes = 0;
+  rig.tell(first, forge::bundle(2_s, {referenced_put(1, 0x20000).fenced_at(2_s)}));
+  EXPECT_FALSE(report_on_first().busy);
+  TargetEnd& third = connect(2);
+  rig.tell(third, forge::bundle(1_s, {referenced_put(0, 0x10000)}));
+  ASSERT_NE(poll(third), nullptr);
+  EXPECT_TRUE(report_on_first().busy);
+  rig.advance(10ms);
+  EXPECT_FALSE(report_on_first().busy);
+}
+
 TEST_F(ReferencesAtATarget, ALoanKeepsItsPinUntilItIsConfirmed) {
   rig.tell(first, forge::bundle(1_s, {flagged(forge::get(slot(0), kPieceBytes))}));
   const Transcript::Reply reply = first.take().replies.at(0);

@@ -21,6 +21,13 @@ class Silence : public testing::Test, public OriginRig {
     return forge::ack_with(1_s,
                            {.clock = 1h + written, .lanes = {&busy, 1}, .answers_probe = true});
   }
+  /// By the target's boot clock, it was written so long after the welcome.
+  static Buffer unasked_report(Duration written) {
+    const wire::LaneReport busy{.generation = Generation{1}, .busy = true};
+    const wire::Ack ack{.floor = 1_s, .rejected = Sequence::none, .lanes = 1, .clock = written};
+    return forge::frame(wire::FrameType::ack,
+                        bytes_of(ack) + bytes_of(Duration(1h)) + bytes_of(busy));
+  }
   void trickle(OriginEnd& end) {
     end.trickled = true;
     run(&end);
@@ -83,12 +90,38 @@ TEST_F(Silence, NorByTheFirstAnswerSinceAResetIfItsProbeIsFromBeforeTheLastProgr
   EXPECT_EQ(fails_after(), progress + 2s);
 }
 
+// It was written 1 s after the add, by a clock that is slewed to gain a fifth on ours.
+TEST_F(Silence, NorByAnOldReportWhoseClockIsFast) {
+  advance(1500ms);
+  tell(second(), unasked_report(1200ms));
+  const Duration took = fails_after();
+  EXPECT_GE(took, 1s + 2s);
+  EXPECT_LE(took, 1s + kLongestWayBack + 2s);
+}
+
 TEST_F(Silence, NorByPartOfAChunkOnEachLaneInTurn) {
   for (const unsigned index : {0, 1, 2}) {
     advance(600ms);
     trickle(ends.at(index));
   }
   EXPECT_LE(fails_after(), 2250ms);
+}
+
+TEST_F(Silence, IsNotPutOffByTheRedialOfALaneThatHadBeenAsked) {
+  trickle(first());
+  const Duration answered = now - began;
+  advance(kLapse - 1ms);
+  now += 10ms;  // The loss is seen before the next tick.
+  for (unsigned at = 0; at < 3; ++at) {
+    OriginChannel& lost = *std::exchange(ends.at(at).channel, nullptr);
+    origin.handle_closed(lost, now);
+  }
+  while (OriginChannel* const dial = origin.poll_wakeup()) {
+    if (dial->driver != nullptr) continue;
+    dial->dial.await_thread();
+    origin.handle_dialling(*dial, now);
+  }
+  EXPECT_EQ(origin.silent_since() - began, answered);
 }
 
 TEST_F(Silence, IsEndedByProgressHoweverLateThatIs) {
@@ -125,6 +158,13 @@ TEST_F(Silence, AndByTheFirstAnswerOfAllThoughOtherBytesCameJustAfterItsProbeLef
   tell(first(), answer(1660ms));
   const Duration answered = now - began;
   EXPECT_GE(fails_after(), answered + 2s);
+}
+
+TEST_F(Silence, AndByTheFirstAnswerOfAllThoughAReportOfUncertainAgeCameAheadOfIt) {
+  advance(1500ms);
+  const Duration answered = now - began;
+  tell(first(), unasked_report(1500ms) + answer(1500ms));
+  EXPECT_EQ(fails_after(), answered + 2s);
 }
 
 TEST_F(Silence, AndByATargetThatPutsOffALanesOnlyConnection) {

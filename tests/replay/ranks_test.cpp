@@ -22,12 +22,30 @@ TEST_F(Ranks, OnOneHostDeliverEveryTrainThroughThePortFaults) {
   EXPECT_EQ(run["faults_applied"], 3);
 }
 
+TEST_F(Ranks, SayWhereTheTimeWent) {
+  const Finished finished = bench(
+      "scenario fleet --ranks 4 --seconds 1 --block-bytes 4096 --waits --hot-receivers "
+      "--only control --json out.json");
+  ASSERT_EQ(finished.exit_status, 0) << finished.output;
+  const json timing = read_json("out.json")["control"]["timing"];
+  const json& all = timing["trains"]["all"];
+  EXPECT_EQ(all["trains"], 4 * 20);
+  // Every rank begins cold, and has only three peers to meet.
+  EXPECT_GE(all["cold"], 4);
+  EXPECT_GT(all["connect_ms"], 0);
+  EXPECT_GT(all["transfer_ms"], 0);
+  const json& usage = timing["hosts"][0]["usage"];
+  EXPECT_GT(usage["nodes"], 0);
+  EXPECT_GT(usage["harness"], 0);
+  EXPECT_GT(usage["cores"], 0);
+}
+
 TEST_F(Ranks, OnTwoHostsLeaveRecordsThatPassOnlyTogether) {
   const std::vector<Address> free = loopback_addresses(2);
   const auto run_host = [&](int index) {
     return bench(fmt::format(
         "scenario fleet --hosts {},{} --host-index {} --ranks 2 --no-key "
-        "--seconds 1 --block-bytes 4096 --only run --record {}.json",
+        "--seconds 1 --block-bytes 4096 --only run --waits --record {}.json",
         free[0].lanes[0].socket.to_string(), free[1].lanes[0].socket.to_string(), index, index));
   };
   auto other = std::async(std::launch::async, run_host, 1);
@@ -37,6 +55,7 @@ TEST_F(Ranks, OnTwoHostsLeaveRecordsThatPassOnlyTogether) {
 
   EXPECT_EQ(bench("judge 0.json 1.json --json out.json").exit_status, 0);
   EXPECT_EQ(read_json("out.json")["handoffs"]["done"], 4 * 80);
+  EXPECT_GT(read_json("out.json")["timing"]["round_trip_us"]["n"], 0);
   const Finished half = bench("judge 0.json");
   EXPECT_EQ(half.exit_status, 1);
   EXPECT_THAT(half.output, HasSubstr("the final records of hosts 1"));

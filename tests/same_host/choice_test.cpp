@@ -42,6 +42,26 @@ TEST_F(OnOneHost, SoAreGets) {
   EXPECT_GE(target.counters().referenced_bytes, counters().pulled_bytes);
 }
 
+TEST_F(OnOneHost, LongSpellsOfPutsAndOfGetsMayFollowEachOther) {
+  const Bytes into = buffer(kBlockBytes);
+  std::uint64_t seed = 0;
+  for (int spell = 0; spell < 3; ++spell) {
+    const std::uint64_t before = counters().referenced_bytes;
+    await("every lane has lent many times", [&] {
+      const std::vector<std::byte> sent = pattern(kBlockBytes, ++seed);
+      EXPECT_EQ(put_and_wait(origin, endpoint, sent, target.at(kSlot)), Errc::ok);
+      EXPECT_TRUE(target.holds(kSlot, sent));
+      return counters().referenced_bytes > before + 24 * kBlockBytes;
+    });
+    for (int block = 0; block < 4; ++block) {
+      fill_pattern(target.bytes(kSlot, kBlockBytes), ++seed);
+      must(endpoint.get(into, target.at(kSlot), Tag{seed}));
+      ASSERT_EQ(next().code, Errc::ok);
+      ASSERT_TRUE(target.holds(kSlot, into));
+    }
+  }
+}
+
 /// It would have joined long before the last of them.
 void expect_bytes(Node& origin, RemoteAddress to, const Address& peer, std::size_t size_bytes) {
   Endpoint endpoint = origin.connect(peer);

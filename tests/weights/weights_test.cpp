@@ -51,16 +51,24 @@ struct Rank {
     return fetch({seed.node.address()}, version);
   }
 
-  /// Starts a fetch that stops part of the way, until the seed's faults are cleared.
+  /// Starts a fetch that stops part of the way, until the seed's faults are cleared. Each new
+  /// connection passes a little more, so if this thread is late to stop them it must begin again.
   Fetch fetch_a_part(Rank& seed) {
-    must(seed.node.inject({.action = FaultAction::stall,
-                           .direction = FaultDirection::sent,
-                           .after_bytes = 1 * kMiB}));
-    Fetch part = fetch(seed);
-    await("some has landed", [&] { return part.landed_bytes() > 0; });
-    must(seed.node.inject({.action = FaultAction::stall}));
-    return part;
+    for (;;) {
+      const std::uint64_t before = asked_bytes();
+      must(seed.node.inject({.action = FaultAction::stall,
+                             .direction = FaultDirection::sent,
+                             .after_bytes = 1 * kMiB}));
+      Fetch part = fetch(seed);
+      await("some has landed", [&] { return part.landed_bytes() > 0; });
+      must(seed.node.inject({.action = FaultAction::stall}));
+      if (asked_bytes() - before < part.total_bytes() / 2) return part;
+      must(part.close());
+      seed.node.clear_faults();
+      for (auto& [name, bytes] : tensors) std::ranges::fill(bytes, std::byte{});
+    }
   }
+  [[nodiscard]] std::uint64_t asked_bytes() const { return node.snapshot().counters.payload_bytes; }
 
   Model tensors;
   Node node;
@@ -167,6 +175,50 @@ TEST_F(AFetch, NeverTakesAnotherVersion) {
   EXPECT_TRUE(worker.tensors == model(0));
 }
 
+TEST_F(AFetch, FailsIfOneBitHasChangedSinceTheOffer) {
+  for (const auto& [name, at] : {std::pair<std::string, std::size_t>{"bias", 0},
+                                 {"embedding", 5 * kMiB},
+                                 {"head", 69'999}}) {
+    const Offer offer = seed.offer();
+    seed.tensors[name][at] ^= std::byte{1};
+    const Fetch fetch = worker.fetch(seed);
+    await("the seed has withdrawn its offer", [&] { return offer.is_closed(); });
+    EXPECT_THAT(offer.close(), FailsWith(Errc::invalid_argument, "'" + name + "'"));
+    EXPECT_LT(fetch.landed_bytes(), fetch.total_bytes());
+    EXPECT_FALSE(fetch.done());
+  }
+}
+
+TEST_F(AFetch, SaysWhichTensorChangedWhenItFails) {
+  seed.offer();
+  seed.tensors["embedding"][kMiB] ^= std::byte{1};
+  EXPECT_THAT(worker.fetch({seed.node.address()}, 1, 2s).wait(),
+              FailsWith(Errc::peer_failed, "tensor 'embedding' at"));
+}
+
+TEST_F(AFetch, NoticesTwoSmallTensorsThatHaveChangedPlaces) {
+  Rank from(1, {{"a", 8}, {"b", 8}});
+  Rank to(0, {{"a", 8}, {"b", 8}});
+  const Offer offer = from.offer();
+  std::ranges::swap_ranges(from.tensors["a"], from.tensors["b"]);
+  const Fetch fetch = to.fetch(from);
+  await("the seed has withdrawn its offer", [&] { return offer.is_closed(); });
+  EXPECT_EQ(fetch.landed_bytes(), 0U);
+}
+
+TEST_F(AFetch, GoesAroundARelayWhoseTensorsHaveChanged) {
+  seed.offer();
+  const Fetch relayed = worker.fetch(seed);
+  ASSERT_THAT(relayed.wait(), Succeeds());
+  worker.tensors["embedding"][7 * kMiB] ^= std::byte{1};
+  Rank follower;
+  EXPECT_THAT(follower.fetch(worker).wait(), Succeeds());
+  EXPECT_TRUE(follower.tensors == seed.tensors);
+  await("the relay has stopped serving", [&] { return relayed.is_closed(); });
+  EXPECT_THAT(relayed.wait(), Succeeds());
+  EXPECT_THAT(relayed.close(), FailsWith(Errc::invalid_argument, "tensor 'embedding'"));
+}
+
 TEST_F(AFetch, HoldsUpItsSeedsDrainOnlyIfItBeganBeforeThat) {
   const Fetch earlier = worker.fetch(seed);
   await("the seed knows of it", [&] { return !seed.node.snapshot().origins.empty(); });
@@ -184,7 +236,7 @@ TEST_F(AFetch, HoldsUpItsSeedsDrainOnlyIfItBeganBeforeThat) {
 
 class APartialFetch : public testing::Test {
  protected:
-  // More than the seed's connections could pass before they stall, however many there are.
+  // Much more than the seed's first connections pass before they stall.
   const Sizes sizes{{"a", 31 * kMiB}, {"b", 33 * kMiB}};
   Rank seed{1, sizes};
   Rank worker{0, sizes};
@@ -226,6 +278,31 @@ TEST_F(APartialFetch, BeginsAgainIfOtherBytesAreOfferedAsItsVersion) {
   seed.node.clear_faults();
   EXPECT_THAT(part.wait(), Succeeds());
   EXPECT_TRUE(worker.tensors == seed.tensors);
+}
+
+TEST_F(APartialFetch, TakesAndPassesOnNothingOfAStepThatCameBeforeTheClose) {
+  Rank follower(0, sizes);
+  const Fetch behind = follower.fetch(worker);
+  await("the relay has served some", [&] { return behind.landed_bytes() > 0; });
+  fill_pattern(seed.tensors["b"], 99);  // Beyond all that has been asked for.
+  seed.node.clear_faults();
+  await("the seed has withdrawn its offer", [&] { return offer.is_closed(); });
+  EXPECT_LE(part.landed_bytes(), 31 * kMiB);
+  EXPECT_TRUE(untouched(follower.tensors["b"]));
+  EXPECT_THAT(offer.close(), FailsWith(Errc::invalid_argument, "tensor 'b'"));
+
+  seed.offer();
+  EXPECT_THAT(part.wait(), Succeeds());
+  EXPECT_THAT(behind.wait(), Succeeds());
+  EXPECT_TRUE(worker.tensors == seed.tensors && follower.tensors == seed.tensors);
+}
+
+TEST_F(APartialFetch, IsOfferedAsItStandsOnceItHasStopped) {
+  seed.node.clear_faults();
+  worker.offer(2);
+  Rank follower(0, sizes);
+  EXPECT_THAT(follower.fetch(worker, 2).wait(), Succeeds());
+  EXPECT_TRUE(follower.tensors == worker.tensors);
 }
 
 TEST_F(APartialFetch, IsFinishedBeforeItsOwnNodeHasDrained) {

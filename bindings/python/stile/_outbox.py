@@ -190,6 +190,7 @@ class Outbox(Closing):
 
         With `until="released"` it waits until the receiver has released them too. An error's
         `unreleased` then names each block, since the last such flush, of which that is not known.
+        Blocks that `Delivery.cancel()` has withdrawn are left out.
         """
         if _awaits_releases(until):
             released = _ReleaseFlush(self._work, self._kept)

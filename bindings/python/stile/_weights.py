@@ -47,7 +47,8 @@ class _Held(Closing):
     def close(self) -> None:
         """On return the node neither reads nor writes the tensors, and they may change.
 
-        It raises DeviceFailed if a GPU has hung in a copy. The set is closed all the same.
+        It raises DeviceFailed if a GPU has hung in a copy, and InvalidArgument if a peer has found
+        that they changed too early. The set is closed all the same.
         """
         try:
             self._core.close()

@@ -97,6 +97,7 @@ class BlockLender {
     if (!socket) return errno == EAGAIN;
     if (is_our_user_or_root(socket) && programs_.size() < kMostPrograms) {
       programs_.push_back({std::move(socket), ++programs_ever_});
+      file_.note_program(programs_ever_);
     }
     return true;
   } catch (const std::bad_alloc&) {

@@ -59,7 +59,7 @@ SlotsFile::SlotsFile(SharedRegion region, std::filesystem::path path, std::size_
       block_bytes_(block_bytes) {}
 
 std::size_t SlotsFile::slots_offset(std::size_t slots) {
-  static_assert(sizeof(Header) == 112 && sizeof(Record) == 1056);
+  static_assert(sizeof(Header) == 120 && sizeof(Record) == 1056);
   constexpr std::size_t kPageBytes = Header::kBytes;
   return kPageBytes + (slots * sizeof(Record) + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
@@ -134,6 +134,10 @@ bool SlotsFile::add(const Arrival& arrival) const {
   });
 }
 
+void SlotsFile::note_program(std::uint64_t program) const {
+  std::ignore = os::try_access(region_.memory(), [&] { header().programs = program; });
+}
+
 std::uint64_t SlotsFile::arrived() const {
   std::uint64_t count = 0;
   std::ignore = os::try_access(region_.memory(), [&] { count = header().arrived; });
@@ -188,12 +192,17 @@ Status SlotsFile::verify(const Arrival& block) const {
                                     block.sender->to_string()));
 }
 
+bool SlotsFile::names_a_taker(std::uint64_t word) const {
+  return phase_of(word) == Phase::taken && number_of(word) >= 1 &&
+         number_of(word) <= header().programs;
+}
+
 // Without checks a cleared or reused slot says nothing, and only a wiped record is known for one.
 bool SlotsFile::was_taken(std::uint64_t ordinal) const {
   const Record& record = records()[slot_of(ordinal)];
   const std::uint64_t seen = record.state;
-  if (has_checks()) return phase_of(seen) == Phase::taken && record.ordinal == ordinal;
-  return record.sender[0] != '\0' && seen != state(Phase::sealed, ordinal);
+  if (!has_checks()) return record.sender[0] != '\0' && seen != state(Phase::sealed, ordinal);
+  return names_a_taker(seen) && record.ordinal == ordinal;
 }
 
 Result<Arrival> SlotsFile::take(std::uint64_t program,
@@ -221,13 +230,15 @@ Result<Arrival> SlotsFile::take(std::uint64_t program,
 }
 
 std::uint64_t SlotsFile::taker_of(std::uint64_t ordinal) const {
-  std::uint64_t seen = state(Phase::empty, 0);
+  std::uint64_t program = 0;
   std::ignore = os::try_access(region_.memory(), [&] {
-    if (ordinal < header().arrived) seen = records()[slot_of(ordinal)].state;
-    if (phase_of(seen) == Phase::taken)
-      header().taken.compare_exchange_strong(ordinal, ordinal + 1);
+    if (ordinal >= header().arrived) return;
+    const std::uint64_t seen = records()[slot_of(ordinal)].state;
+    if (!names_a_taker(seen)) return;
+    program = number_of(seen);
+    header().taken.compare_exchange_strong(ordinal, ordinal + 1);
   });
-  return phase_of(seen) == Phase::taken ? number_of(seen) : 0;
+  return program;
 }
 
 void SlotsFile::clear(std::size_t slot) const {

@@ -48,6 +48,8 @@ class SlotsFile {
   /// One thread at a time. If it throws bad_alloc, nothing has changed. False if the file has been
   /// truncated.
   [[nodiscard]] bool add(const handoff::Arrival& arrival) const;
+  /// Before that program learns its number. They are numbered from 1.
+  void note_program(std::uint64_t program) const;
   [[nodiscard]] std::uint64_t arrived() const;
   /// Gives that block its checksum, if it still waits and lacks one, and says whether it did. Not
   /// while clear() runs.
@@ -79,6 +81,8 @@ class SlotsFile {
   [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
   [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot, std::uint64_t ordinal) const;
   [[nodiscard]] Status verify(const handoff::Arrival& block) const;
+  /// Of a state, in a file that has checks.
+  [[nodiscard]] bool names_a_taker(std::uint64_t word) const;
   /// Only for the block that the header's `taken` names.
   [[nodiscard]] bool was_taken(std::uint64_t ordinal) const;
   /// True if any block waits, or may: a damaged file cannot tell.

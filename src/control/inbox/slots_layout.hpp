@@ -45,6 +45,8 @@ struct SlotsFile::Header {
   /// All of that is in bytes that were unused, so programs of earlier releases still attach.
   std::uint64_t has_checks;
   std::uint64_t is_sealed;  ///< Unless zero, `taken` is exact.
+  /// How many have attached. No checksum covers a state, so this tells a taker from damage.
+  std::atomic<std::uint64_t> programs;
 };
 
 struct SlotsFile::Record {

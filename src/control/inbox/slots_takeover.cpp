@@ -176,7 +176,8 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
                               .boot_began_at_ns = boot.began_at_ns,
                               .boot_stamp_ns = boot.stamp_ns,
                               .has_checks = UINT64_MAX,
-                              .is_sealed = 0};
+                              .is_sealed = 0,
+                              .programs = 0};
   std::ranges::copy(std::as_bytes(std::span(RegionLabel::kLasting)),
                     file.region_.memory().data() - RegionLabel::kHeaderBytes);
   file.inode_ = inode_at(draft);

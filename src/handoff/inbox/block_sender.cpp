@@ -326,7 +326,7 @@ void BlockSender::count_silence(Instant now) {
   if (!busy_since_) busy_since_ = now;
   if (must_reset_ && !recovery_.is_in_outage()) recovery_.begin_outage(now);
   if (!recovery_.is_in_outage()) return;
-  silence_ += recovery_.count(now);
+  silence_ += recovery_.count(now, endpoint_.failure_report());
   if (commits_in_flight_ == 0 && silence_ >= deadline_) give_up(failure_);
 }
 

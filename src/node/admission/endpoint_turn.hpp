@@ -4,6 +4,7 @@
 #include <span>
 
 #include "lanes/record.hpp"
+#include "node/peers/peer_lanes.hpp"
 #include "node/threads/task.hpp"
 #include "protocol/admission/turn.hpp"
 #include "stile/address.hpp"
@@ -12,10 +13,14 @@ namespace stile::node {
 
 class EndpointTurn final : public protocol::Turn {
  public:
-  /// `peer` is its first lane, which tells it from other peers, and its machine from others.
+  /// The peer's first lane tells it from other peers, and its machine from others.
   EndpointTurn(Task& task, protocol::Origin& origin, protocol::Admission& admission,
-               const SocketAddress& peer, protocol::SharedDeadline& deadline)
-      : Turn(origin, admission, {key_of(peer, true), card_of(peer)}, deadline), task_(task) {}
+               const PeerLanes& peer, protocol::SharedDeadline& deadline,
+               protocol::TcpStateOf state_of)
+      : Turn(origin, admission, {key_of(peer.name(), true), card_of(peer.name())}, deadline),
+        task_(task),
+        peer_(peer),
+        state_of_(state_of) {}
   EndpointTurn(const EndpointTurn&) = delete;
   EndpointTurn& operator=(const EndpointTurn&) = delete;
   ~EndpointTurn() { withdraw(); }
@@ -34,8 +39,17 @@ class EndpointTurn final : public protocol::Turn {
   }
 
   void handle_placed() noexcept override { task_.wake(); }
+  [[nodiscard]] protocol::PeerKey card_on(protocol::LaneId lane) const override {
+    return card_of(peer_.socket(lane));
+  }
+  [[nodiscard]] protocol::TcpState tcp_state(
+      const protocol::OriginChannel& channel) const override {
+    return state_of_(channel);
+  }
 
   Task& task_;
+  const PeerLanes& peer_;
+  const protocol::TcpStateOf state_of_;
 };
 
 }  // namespace stile::node

@@ -22,7 +22,7 @@ inline constexpr Service kFarewellService{68};
 /// since the last, and has it look again.
 class Farewells final : public Task, public CallHandler {
  public:
-  /// A call that was admitted just before the news may take a moment more to reach its queue.
+  /// Slack for work that is on its way, such as a sender's first connection.
   static constexpr Duration kSettling = std::chrono::milliseconds(100);
 
   Farewells(Context& context, std::shared_ptr<Tally> tally,

@@ -42,4 +42,16 @@ class Leaving {
   std::unique_ptr<Table> owned_;
 };
 
+/// Whom a request is for. It is asked under the lock of the queue that takes the request, so a
+/// drain either finds it there or has it refused.
+struct Recipient {
+  [[nodiscard]] Status admit() const {
+    return leaving != nullptr ? leaving->admit(process, *peer) : Status();
+  }
+
+  const Leaving* leaving = nullptr;  ///< Null if no drain refuses it.
+  std::uint64_t process = 0;
+  const Address* peer = nullptr;
+};
+
 }  // namespace stile::node

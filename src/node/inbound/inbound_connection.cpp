@@ -46,6 +46,14 @@ std::uint8_t first_with_address_of(unsigned lane, std::span<const ports::Port> p
   return static_cast<std::uint8_t>(lane);
 }
 
+protocol::CardLanes fabric_lanes_with(unsigned first, std::span<const ports::Port> ports) {
+  unsigned lanes = 0;
+  for (unsigned at = 0; at < ports.size(); ++at) {
+    if (!ports[at].fallback && first_with_address_of(at, ports) == first) lanes |= 1U << at;
+  }
+  return static_cast<protocol::CardLanes>(lanes);
+}
+
 // It tells apart all the addresses of a /16. Two that share one only rest as if they were one.
 std::uint16_t machine_of(const SocketAddress& remote) {
   unsigned digest = 0;
@@ -74,6 +82,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
   if (lane < own->ports.size())
     spell_ = own->spell(lane, ports::crosses(own->ports[lane], own->host, remote_));
   first_on_link_ = first_with_address_of(lane, own->ports);
+  card_ = fabric_lanes_with(first_on_link_, own->ports);
 }
 
 protocol::CreditLink InboundConnection::credit_link() {
@@ -81,7 +90,8 @@ protocol::CreditLink InboundConnection::credit_link() {
   return {.scheduler = &context_.credits,
           .waker = {wake_task, static_cast<Task*>(this)},
           .is_meterable = (link_->features() & lanes::kCredits) != 0,
-          .sends_to_many = context_.trains.load(std::memory_order_relaxed) >= 2};
+          .sends_to_many = context_.trains.load(std::memory_order_relaxed) >= 2,
+          .card = card_};
 }
 
 bool InboundConnection::challenge() {

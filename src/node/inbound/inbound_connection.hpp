@@ -88,7 +88,8 @@ class InboundConnection final : public Connection {
   bool wants_a_thread_ = false;  // It is an extra stream, and still on the home of its lane.
   bool woken_ = false;           // By our own call into the protocol.
   bool blocked_ = false;
-  std::uint8_t first_on_link_ = 0;     // Lanes that have one address have one link.
+  std::uint8_t first_on_link_ = 0;  // Lanes that have one address have one link.
+  protocol::CardLanes card_ = 0;
   const lanes::Credentials* edition_;  // Of our address: the last that its origin is known to have.
   std::unique_ptr<HelloFrame> hello_ = std::make_unique<HelloFrame>();  // Until it has come.
 

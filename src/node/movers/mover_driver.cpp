@@ -57,6 +57,7 @@ std::optional<Reference> MoverDriver::lend(const Place& source) {
   const std::optional<Reference> reference = wants(source) ? mover_->lend(source) : std::nullopt;
   if (!reference) return reference;
   has_lent_.store(true, std::memory_order_release);
+  gathering_.note_lending();
   context_.movers.count_referenced(source.size());
   return reference;
 }

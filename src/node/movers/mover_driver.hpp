@@ -13,6 +13,7 @@
 #include "lanes/link.hpp"
 #include "lanes/scratch.hpp"
 #include "node/context.hpp"
+#include "node/movers/gathering.hpp"
 #include "node/movers/read_ahead.hpp"
 #include "node/regions/mover_pins.hpp"
 #include "protocol/pulls.hpp"
@@ -65,6 +66,8 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   [[nodiscard]] bool awaits_thread() const {
     return awaits_thread_.load(std::memory_order_relaxed);
   }
+  /// Only an origin heeds it: where a target lends, that cost more than it saved.
+  [[nodiscard]] Gathering& gathering() { return gathering_; }
   /// Empty, unless the mover is to blame for the connection's end.
   [[nodiscard]] std::string_view failure() const { return failure_; }
 
@@ -123,6 +126,7 @@ class MoverDriver final : public protocol::Lender, private movers::Owner {
   bool is_over_ = false;
   bool is_waiting_for_peer_ = false;
   bool is_taken_ = false;  // The outbox.
+  Gathering gathering_;
   std::atomic<bool> awaits_thread_{false};
   std::atomic<bool> has_lent_{false};  // `mover_` then stays as it is.
   Instant joins_at_{};                 // When it began to, or else the soonest that it may.

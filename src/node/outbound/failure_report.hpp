@@ -23,7 +23,7 @@ struct FailureReport {
   std::uint32_t advances = 0;
   /// Before a failure: for how long its work has had no answer.
   Duration silence{};
-  /// Before a failure: it waits for nothing but room for a notification.
+  /// Before a failure: it waits for nothing but room for a notification, or for admission.
   bool is_held = false;
   /// From then on no write that has failed can begin to land, even without a reset.
   Instant writes_expire_at{};

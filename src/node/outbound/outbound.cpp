@@ -256,8 +256,9 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     if (!turn_ && origin_.has_work()) {
-      turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_.name(),
-                                             peer_->search().deadline);
+      turn_ =
+          std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_,
+                                         peer_->search().deadline, OutboundConnection::tcp_state);
     }
     if (turn_) turn_->follow(now, OutboundConnection::has_unread_bytes);
     start_work(now);

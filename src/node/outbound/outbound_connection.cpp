@@ -41,6 +41,8 @@ Connection::Turn OutboundConnection::take_turn(std::uint32_t events) {
     turn.again = wrote == Step::all || got == Step::all || woken_;
     if (!turn.again || turn.bulk_bytes > 0 || clock_now() >= until) break;
   }
+  if (mover_ && turn.move == Move::stay)
+    turn.move = mover_->gathering().end_turn(turn.bulk_bytes > 0, turn.extra);
   if (turn.must_knock) knock_at_fallbacks();
   turn.interest = {.readable = true, .writable = blocked_ || connecting_};
   return turn;
@@ -57,7 +59,8 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
     if ((link_->features() & lanes::kNamesPriority) != 0) channel_.priority = priority;
     if (channel_.invited || !origin->has_backlog()) origin.top_up();
     origin->set_spare_threads(spare_threads());
-    origin->set_thread_load(thread_load());
+    // More streams would only gather on the same thread.
+    origin->set_thread_load(mover_ && mover_->gathering().only_lends() ? 0 : thread_load());
     turn.extra = channel_.is_extra();
     turn.train = origin->open_bytes() > 2 * context_.tuning.opening_bytes;
     turn.in_handshake = !channel_.is_up();

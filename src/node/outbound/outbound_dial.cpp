@@ -225,7 +225,7 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     moved_ = has_moved(origin);
     if (moved_ || !origin.meet(channel_, answerer)) return false;
     if (const Instant greeted_at = channel_.dial.greeted_at();
-        greeted_at != kNever && !origin->is_wide())
+        greeted_at != kNever && !origin->is_connected())
       context_.delays.observe(clock_now() - greeted_at, clock_now());
     channel_.lender = mover_.get();
     channel_.proved = protocol::Incarnation{answerer.address.incarnation};

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "node/calls/request_copies.hpp"
+#include "node/drain/leaving.hpp"
 #include "node/mutex.hpp"
 #include "node/outbound/page_lists.hpp"
 #include "node/peers/queue_budget.hpp"
@@ -41,6 +42,7 @@ struct Command {
 struct Luggage {
   RequestCopies::Copy* copy = nullptr;
   PageLists* lists = nullptr;
+  const Recipient* recipient = nullptr;  ///< This one is only for the call.
 
   [[nodiscard]] std::size_t numbers_for(std::size_t commands) const {
     return lists != nullptr ? lists->entries() : commands;
@@ -68,10 +70,10 @@ class SubmissionQueue {
   }
 
   /// Whether so many requests would be accepted now, before the caller pays for making them.
-  [[nodiscard]] Status check_room(std::size_t count) {
+  [[nodiscard]] Status check_room(std::size_t count, const Recipient& recipient) {
     if (count <= kPageCommands) return {};
     const std::lock_guard lock(mutex_);
-    return admit(Command::Kind::request, count, {});
+    return admit(Command::Kind::request, count, {.recipient = &recipient});
   }
 
   /// Before the endpoint is given out.
@@ -202,6 +204,9 @@ class SubmissionQueue {
 
   [[nodiscard]] Status admit(Command::Kind kind, std::size_t commands, Luggage luggage) {
     const std::size_t count = luggage.numbers_for(commands);
+    if (luggage.recipient != nullptr) {
+      if (Status open = luggage.recipient->admit(); !open) return open;
+    }
     if (error_ && (closed_ || kind == Command::Kind::request)) return tl::unexpected(*error_);
     if (soft_ && kind == Command::Kind::request && fenced_.load(std::memory_order_relaxed)) {
       return fail(Errc::invalid_argument,

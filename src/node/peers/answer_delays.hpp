@@ -19,13 +19,16 @@ namespace stile::node {
 
 class AnswerDelays {
  public:
+  /// An endpoint with no connection has had a hello answered. One that has widened counts too, or
+  /// the answers that were given up too soon would never be seen. If its first lane was dead, the
+  /// answer is another's, and prompt.
   void observe(Duration delay, Instant now) {
     const std::lock_guard lock(mutex_);
-    if (is_stale(now)) estimate_ = {};
-    // The first sample of an RttEstimator counts threefold.
-    if (estimate_.timeout() == Duration()) estimate_.observe(protocol::kUsualLag / 4);
-    estimate_.observe(std::min(delay, kLongest));
-    usual_.store(std::min(estimate_.timeout(), kLongest), std::memory_order_relaxed);
+    const Duration was = std::max(usual(now), protocol::kUsualLag);
+    // One stall must not make the next as dear, so it doubles at most.
+    const Duration next = delay > was ? std::min({protocol::with_margin(delay), 2 * was, kLongest})
+                                      : was - was / kAnswersPerFall;
+    usual_.store(next, std::memory_order_relaxed);
     observed_at_.store(now, std::memory_order_relaxed);
   }
   /// A sound lane seldom takes longer. Zero if no peer has been dialled lately.
@@ -59,6 +62,9 @@ class AnswerDelays {
  private:
   /// No failover waits for longer.
   static constexpr Duration kLongest = protocol::kLapse / 2;
+  /// So a few answers in a hundred come later. On busy machines their tail is far longer than a
+  /// mean and four deviations, which doubled the dials (journal/where-the-time-goes-in-a-fleet.md).
+  static constexpr int kAnswersPerFall = 128;
 
   [[nodiscard]] static protocol::QueueGauge::Machine machine_of(const Address& peer) {
     const auto& ip = peer.lanes.front().socket.ip;
@@ -69,7 +75,6 @@ class AnswerDelays {
   }
 
   Mutex mutex_;
-  protocol::RttEstimator estimate_;
   protocol::QueueGauge gauge_;
   std::atomic<bool> is_queued_{false};
   std::atomic<Duration> usual_{};

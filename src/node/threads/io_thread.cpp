@@ -324,6 +324,7 @@ IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
   if (next.move == Task::Move::home) return scheduler_.home(task.lane_);
   if (next.move == Task::Move::out)
     return scheduler_.find_room(task.lane_, Line::bulk, kAnyLoad, worked_at_);
+  if (next.move == Task::Move::gather) return scheduler_.gathering_place(task.lane_, worked_at_);
   return next.join;
 }
 

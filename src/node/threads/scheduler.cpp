@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint8_t kRunsInAHandshake = 4;
 /// With a load below this, a thread counts as free.
 constexpr float kLightLoad = 0.25F;
+/// Well below the load at which a thread sends connections away.
+constexpr float kHalfLoad = 0.5F;
 /// Below this, it has had nothing to do for some milliseconds.
 constexpr float kIdleShare = 0.05F;
 /// Threads that wait for a core for this much of their time would only be joined there by more.
@@ -140,6 +142,14 @@ IoThread* Scheduler::home(unsigned lane) {
   if (thread->has_started()) return thread;
   const std::lock_guard lock(mutex_);
   return is_running(*thread) ? thread : nullptr;
+}
+
+IoThread* Scheduler::gathering_place(unsigned lane, Instant now) const {
+  for (const auto& thread : threads()) {
+    if (!thread->has_started() || thread->cores_ != homes_[lane]->cores_) continue;
+    return thread->load_.at(now) < kHalfLoad && !thread->is_stuck(now) ? thread.get() : nullptr;
+  }
+  return nullptr;
 }
 
 // Only copying gets threads beyond the homes. Small work gets cheaper by waiting, so a crowd of

@@ -68,6 +68,8 @@ class Scheduler {
   // and cores, and not those of whoever happened to call.
   /// Null if it cannot be started.
   [[nodiscard]] IoThread* home(unsigned lane);
+  /// The first thread that has the lane's cores, or null if it is busy.
+  [[nodiscard]] IoThread* gathering_place(unsigned lane, Instant now) const;
   /// A thread for the lane that would have less than `load` with one more task, or null.
   [[nodiscard]] IoThread* find_room(unsigned lane, Line line, float load, Instant now);
   [[nodiscard]] Survey survey(Instant now) const;

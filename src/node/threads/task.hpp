@@ -48,8 +48,9 @@ class Task : public Queued {
   /// Only for one that has a lane.
   enum class Move : std::uint8_t {
     stay,
-    home,  ///< To its lane's first thread.
-    out,   ///< To a thread that has little else to do, if there is one.
+    home,    ///< To its lane's first thread.
+    out,     ///< To a thread that has little else to do, if there is one.
+    gather,  ///< To the first thread that has its lane's cores, if that has time.
   };
 
   struct Next {

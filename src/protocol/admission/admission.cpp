@@ -8,8 +8,6 @@ namespace {
 
 using State = Applicant::State;
 
-/// Losses that are further apart are those of any busy link.
-constexpr int kDialsBetweenLosses = 16;
 /// For each peer that says nothing on a path that loses nothing. Dead peers then leave the line
 /// ever faster, and live ones that start in their place add little.
 constexpr std::size_t kSpareTurns = 3;
@@ -56,6 +54,8 @@ void Admission::ask(Applicant& applicant, Work work, Addressee to, Instant now) 
   Intake& own = intake(work);
   serve(work, nullptr, now);
   if (!own.window.is_limited() || !is_held_for(to.machine, own.machines, own.window)) return;
+  // A train uses every lane, and a short queue that it overloads may well look clear.
+  if (work != Work::train && has_a_clear_lane(signs_.of(to.machine), now)) return;
   applicant.work_ = work;
   applicant.to_ = to;
   applicant.asked_at_ = now;
@@ -108,7 +108,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   using Of = Sample::Of;
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
-  note_sign(sample.from, sample.of == Of::bundle ? 0ns : delay.value_or(0ns), now);
+  note_sign(sample, delay.value_or(0ns), now);
   if (!delay) return sample.took;
   note_network(sample, *delay, now);
   Intake& own = intake(sample.work);
@@ -132,7 +132,7 @@ Duration Admission::observe(const Sample& sample, Instant now) {
   // leave more of it unused (journal/bugs/admission-starves-cold-trains.md).
   if (is_train && now - own.found_idle_at < sample.took) answer.is_busy = answer.is_lossy = false;
   if (sample.work == Work::message) {
-    dials_since_loss_ = std::min(dials_since_loss_ + 1, kDialsBetweenLosses);  // As a dial would.
+    note_dial(sample.card);  // As a dial would.
     if (!own.window.is_limited())
       answer.is_busy = answer.is_lossy =
           *delay >= Window::kNoQueue && shows_a_jam(answer.peer, now);
@@ -163,25 +163,37 @@ void Admission::note_network(const Sample& sample, Duration delay, Instant now) 
 void Admission::observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now) {
   const std::lock_guard lock(mutex_);
   bases_.weigh_loss(card, took, now);
-  if (took - round_trip < kAskAgain) {
-    dials_since_loss_ = std::min(dials_since_loss_ + 1, kDialsBetweenLosses);
-  } else {
-    note_loss(now);
-  }
+  cards_.note_answer(card, now - round_trip, now);
+  took - round_trip < kAskAgain ? note_dial(card) : note_loss(card, now - took, now);
 }
 
 // The dial that follows a lost one may be a second away, and by then the first contacts fail.
-bool Admission::observe_silence(Work work, PeerKey machine, Instant since, Instant now) {
+bool Admission::observe_silence(Work work, PeerKey machine, PeerKey card, Instant since,
+                                Instant now) {
   const std::lock_guard lock(mutex_);
-  if (!sees_a_queue(now) || !intake(work).machines.has_answered_since(machine, since + kAskAgain))
+  if (!sees_a_queue(now) || !intake(work).machines.has_answered_since(machine, since + kAskAgain) ||
+      cards_.of(card).asked_at < since + kAskAgain)
     return false;
-  note_loss(now);
+  note_loss(card, since, now);
   return true;
 }
 
-void Admission::note_loss(Instant now) {
-  if (std::exchange(dials_since_loss_, 0) < kDialsBetweenLosses)
-    lossy_until_ = now + Witnesses::kBelievedFor;
+void Admission::note_dial(PeerKey card) {
+  for (Losses* each : {&losses_, &setbacks_, &cards_.entry_for(card).losses}) each->note_dial();
+}
+
+void Admission::note_loss(PeerKey card, Instant asked_at, Instant now) {
+  CardSigns::Signs& signs = cards_.entry_for(card);
+  signs.losses.note_loss(asked_at, signs.resumed_at, now);
+  losses_.note_loss(asked_at, signs.resumed_at, now);
+  // A jam begins as an outage does. But no queue has stood before it with no need for a limit.
+  const bool had_stood = late_answers_since_ < asked_at - kTcpRecovery
+                             ? asked_at - late_answer_at_ < Witnesses::kBelievedFor
+                             : asked_at - earlier_late_answer_at_ < Witnesses::kBelievedFor;
+  const bool was_queued = had_stood && std::ranges::none_of(intakes_, [](const Intake& each) {
+                            return each.window.is_limited();
+                          });
+  setbacks_.note_loss(asked_at, was_queued ? signs.resumed_at : Instant{}, now);
 }
 
 // Established endpoints take their share of a link or a thread regardless, so a window that was

@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "protocol/admission/base_delays.hpp"
+#include "protocol/admission/card_signs.hpp"
 #include "protocol/admission/line.hpp"
 #include "protocol/admission/machine_signs.hpp"
 #include "protocol/admission/peer_count.hpp"
@@ -122,19 +123,28 @@ class Admission {
   /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
   /// The kernel's `round_trip` is zero if it has none.
   void observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now);
-  /// Nothing has come of a contact that began `since` then, not even a refusal. True if that shows
-  /// a lost dial, since its machine has answered later questions from behind a queue.
-  [[nodiscard]] bool observe_silence(Work work, PeerKey machine, Instant since, Instant now);
+  /// Nothing has come of what was sent to that card `since` then, not even from its kernel. True if
+  /// that shows a loss, since the card has answered later questions, from behind a queue.
+  [[nodiscard]] bool observe_silence(Work work, PeerKey machine, PeerKey card, Instant since,
+                                     Instant now);
 
   // silence.cpp: whether a silence is a full queue's doing, or an outage. The first three take no
   // lock unless there has been a queue.
-  enum class Congestion : std::uint8_t { none, somewhere, on_the_way };
+  struct Congestion {
+    bool is_anywhere = false;  ///< The node has a limit, or loses packets behind a queue.
+    bool is_long = false;      ///< A queue on the way to that machine, when it last answered.
+    bool is_full = false;      ///< That queue loses packets, or is too long for a handshake.
+  };
   [[nodiscard]] Congestion congestion(PeerKey machine, Instant now);
   /// That machine has answered, with no round trip that could be measured.
   void observe_sign(PeerKey machine, Instant now);
   /// A process there has said nothing since it `spoke_at`. Returns up to when that is put down to a
   /// queue, or zero.
   [[nodiscard]] Instant excuse_silence(PeerKey machine, Instant spoke_at, Instant now);
+  /// The same, for a peer that has been out of reach since then. If a queue has formed meanwhile,
+  /// it may be the backlog of an outage that has ended, and a handshake is given time to pass it.
+  [[nodiscard]] Instant excuse_return(PeerKey machine, Instant since, Instant spoke_at,
+                                      Instant now);
   /// What is left of the two seconds after this is time enough to try every lane.
   static constexpr Duration kLongSilence = kPeerDeadline - 3 * kAskAgain;
   /// An endpoint has had no sign from that machine `since` then, which is so long. Unless others
@@ -172,13 +182,17 @@ class Admission {
   void note_network(const Sample& sample, Duration delay, Instant now);
   /// To a full queue. A lane that has failed loses them too, but makes no queue.
   [[nodiscard]] bool loses_dials(Instant now) const {
-    return now < lossy_until_ && sees_a_queue(now);
+    return setbacks_.were_frequent(Witnesses::kBelievedFor, now) && sees_a_queue(now);
   }
-  void note_loss(Instant now);
+  void note_dial(PeerKey card);
+  void note_loss(PeerKey card, Instant asked_at, Instant now);
   [[nodiscard]] bool shows_a_jam(PeerKey late_peer, Instant now);
   [[nodiscard]] bool has_seen_a_queue(Instant now) const;
   [[nodiscard]] bool have_many_been_late(Instant now) const;
-  void note_sign(Addressee from, Duration delay, Instant now);
+  [[nodiscard]] bool has_a_clear_lane(const MachineSigns::Signs& machine, Instant now) const;
+  [[nodiscard]] bool is_full(const MachineSigns::Signs& machine, Duration within,
+                             Instant now) const;
+  void note_sign(const Sample& sample, Duration delay, Instant now);
   void remove(Applicant& applicant);
   static void place(Intake& own, Applicant& applicant, const Applicant* asker);
   [[nodiscard]] std::size_t places(Work work) const;
@@ -203,16 +217,20 @@ class Admission {
   std::atomic<Instant> is_queued_until_{};
   QueuedMachines queued_machines_;
   MachineSigns signs_;
+  CardSigns cards_;
   PeerCount peers_behind_queues_{kQueueLasts};
   Instant many_were_late_at_{};
   std::array<Instant, 256> asked_in_silence_{};  // By a hash of the peer.
-  Instant late_answer_at_{};                     // From any machine.
+  Instant late_answer_at_{};                     // From any machine,
+  Instant late_answers_since_{};                 // the first of that spell,
+  Instant earlier_late_answer_at_{};             // and the last of the one before.
   PeerCount late_peers_;                         // In answering messages.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.
-  int dials_since_loss_ = 0;
-  Instant lossy_until_{};
+  Losses losses_;
+  // The same, and each in an outage that no queue preceded, since one that follows is its backlog.
+  Losses setbacks_{0};  // A node may have begun in a jam.
 };
 
 }  // namespace stile::protocol

@@ -17,7 +17,10 @@ class MachineSigns {
     PeerKey machine{};
     Instant answered_at{};          ///< Any of its processes, or its kernel.
     Instant late_at{};              ///< When an answer last had a long delay,
-    Duration delay{};               ///< and how long.
+    Duration delay{};               ///< how long,
+    PeerKey late_card{};            ///< and by which card.
+    Instant deep_at{};              ///< When its kernel last took too long for a handshake.
+    PeerKey clear_card{};           ///< The last to be prompt that had not lately been late.
     Instant silent_since = kNever;  ///< It has been asked in vain from then on,
     Instant reported_at{};          ///< as was last reported then.
   };

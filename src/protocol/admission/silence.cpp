@@ -8,24 +8,48 @@ namespace {
 
 /// A delay that shows a long queue.
 constexpr Duration kLate = kLapse / 2;
-/// TCP goes on backing off for so long after the losses have ended.
-constexpr Duration kLossesLast = 8s;
+/// TCP goes on backing off for so long after the last loss was seen.
+constexpr Duration kLossesLast = 12s;
 /// For so long beyond its last word a process may only have been unlucky, while its machine answers
 /// from behind a queue that loses packets. It is time for TCP to retransmit four times.
 constexpr Duration kUnluckyFor = 10s;
 /// The same, if only other machines answer.
 constexpr Duration kUnluckyMachineFor = 3s;
+/// The most that a peer gets whose lanes may have come back.
+constexpr Duration kLongestBacklog = 1s;
 
 constexpr auto kIsLimited = [](const auto& intake) { return intake.window.is_limited(); };
 
 }  // namespace
 
-void Admission::note_sign(Addressee from, Duration delay, Instant now) {
-  MachineSigns::Signs& signs = signs_.note_answer(from.machine, now);
+void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
+  MachineSigns::Signs& signs = signs_.note_answer(sample.from.machine, now);
+  if (sample.of == Sample::Of::bundle) return;
+  CardSigns::Signs& card = cards_.note_answer(sample.card, now - sample.took, now);
+  if (sample.took < kLate && now - card.late_at >= Witnesses::kBelievedFor)
+    signs.clear_card = sample.card;
   if (delay < kLate) return;
-  if (peers_behind_queues_.note(from.peer, now) >= kPeersInAJam) many_were_late_at_ = now;
-  signs.late_at = late_answer_at_ = now;
+  if (peers_behind_queues_.note(sample.from.peer, now) >= kPeersInAJam) many_were_late_at_ = now;
+  if (now - late_answer_at_ >= kStableAfter) {
+    earlier_late_answer_at_ = late_answer_at_;
+    late_answers_since_ = now;
+  }
+  signs.late_at = card.late_at = late_answer_at_ = now;
   signs.delay = delay;
+  signs.late_card = sample.card;
+  if (sample.of == Sample::Of::connect && delay >= kHarmful) signs.deep_at = now;
+}
+
+// The usual search would find its peers by that, however full its other lanes are.
+bool Admission::has_a_clear_lane(const MachineSigns::Signs& machine, Instant now) const {
+  const CardSigns::Signs card = cards_.of(machine.clear_card);
+  return now - card.asked_at < Witnesses::kBelievedFor &&
+         now - card.late_at >= Witnesses::kBelievedFor;
+}
+
+bool Admission::is_full(const MachineSigns::Signs& machine, Duration within, Instant now) const {
+  return now - machine.deep_at < within ||
+         cards_.of(machine.late_card).losses.were_frequent(within, now);
 }
 
 void Admission::observe_sign(PeerKey machine, Instant now) {
@@ -45,33 +69,51 @@ bool Admission::have_many_been_late(Instant now) const {
 }
 
 Admission::Congestion Admission::congestion(PeerKey machine, Instant now) {
-  if (!has_seen_a_queue(now)) return Congestion::none;
+  if (!has_seen_a_queue(now)) return {};
   const std::lock_guard lock(mutex_);
-  if (!have_many_been_late(now)) return Congestion::none;
   const MachineSigns::Signs signs = signs_.of(machine);
-  const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
+  if (!have_many_been_late(now) || has_a_clear_lane(signs, now)) return {};
+  const bool is_anywhere = loses_dials(now) || std::ranges::any_of(intakes_, kIsLimited);
   // One prompt answer may have come between two bursts.
   const bool is_slow = signs.delay >= kLapse && now - signs.late_at < kQueueLasts &&
                        signs.answered_at - signs.late_at < kStableAfter;
-  if (is_slow || queued_machines_.are_all_slow(now - kQueueLasts)) return Congestion::on_the_way;
-  return loses_dials(now) || has_a_limit ? Congestion::somewhere : Congestion::none;
+  const bool is_ours = queued_machines_.are_all_slow(now - kQueueLasts);
+  if (!is_slow && !is_ours) return {.is_anywhere = is_anywhere};
+  // A queue that has outgrown the two seconds shows only as a silence.
+  return {.is_anywhere = is_anywhere,
+          .is_long = true,
+          .is_full = is_anywhere || is_full(signs, kQueueLasts, now) ||
+                     signs.silent_since != kNever ||
+                     (is_ours && losses_.were_frequent(kQueueLasts, now))};
 }
 
 Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now) {
   if (!has_seen_a_queue(now)) return {};
   const std::lock_guard lock(mutex_);
-  const bool is_lossy = lossy_until_ != Instant{} && now < lossy_until_ + kLossesLast;
-  if (!is_lossy || !have_many_been_late(now)) return {};
   const MachineSigns::Signs signs = signs_.of(machine);
   const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
+  // A jam begins as an outage does, and the limit then leaves few questions to be lost.
+  const Losses& losses = has_a_limit ? setbacks_ : losses_;
+  if (!losses.were_frequent(kLossesLast, now) && !is_full(signs, kLossesLast, now)) return {};
+  if (!have_many_been_late(now) || has_a_clear_lane(signs, now)) return {};
   Instant until{};
-  // A lane that has failed loses dials too, and bulk keeps a short queue on a healthy link.
+  // Bulk keeps a short queue full on a healthy link.
   if (now - signs.late_at < Witnesses::kBelievedFor &&
       (has_a_limit || signs.delay >= kLongestDoubt))
     until = std::min(signs.answered_at, spoke_at + kUnluckyFor);
   if (has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
     until = std::max(until, std::min(late_answer_at_, spoke_at + kUnluckyMachineFor));
   return until;
+}
+
+Instant Admission::excuse_return(PeerKey machine, Instant since, Instant spoke_at, Instant now) {
+  if (!has_seen_a_queue(now)) return {};
+  const std::lock_guard lock(mutex_);
+  if (late_answers_since_ < since + kStableAfter) return {};
+  const MachineSigns::Signs signs = signs_.of(machine);
+  const Instant by_its_machine =
+      std::min(signs.late_at - signs.delay, since + kRoundTripsPerDial * signs.delay);
+  return std::min(std::max(by_its_machine, spoke_at), since + kLongestBacklog);
 }
 
 // One endpoint for each peer is enough, since the rest share its clock.

@@ -14,6 +14,8 @@ constexpr int kTimeoutsWithoutProgress = 4;
 constexpr int kMostRetries = 2;
 /// By then a search has dialled every lane, the fallback too.
 constexpr Duration kFirstRound = kLongestDoubt + kHeartbeat;
+/// Among thousands of peers, a machine's last answer may be all that is known of its queue.
+constexpr Duration kGraceBehindAnOldQueue = 400ms;
 /// Time for TCP to retransmit three times, behind a queue that doubles its timeout.
 constexpr Duration kGraceInAJam = 3s;
 /// A first contact covers at most so many pieces, which is two blocks with their adds.
@@ -38,8 +40,8 @@ bool Turn::follow(Instant now, HasUnreadBytes has_unread_bytes) {
   const bool was_released = advance(now);
   if (is_making_contact() && !origin_.is_connected())
     contact_end_ = std::min(origin_.queue().tail(), origin_.floor() + kContactPieces);
-  origin_.set_grace(grace(now));
-  origin_.set_sparing(is_sparing(now));
+  note_first_dial();
+  spare_dials(now);
   if (origin_.is_waiting()) judge_silence(now);
   count_as(weigh(now));
   return was_released;
@@ -58,17 +60,20 @@ Duration Turn::grace(Instant now) const {
   return admission_.grace(to_.machine, now);
 }
 
-// Where the way is not known to be full, every lane has had its try by then, so a failover is as
-// quick as ever. A train's silences are for its loss detector to judge, once it has connected.
-bool Turn::is_sparing(Instant now) const {
-  using Congestion = Admission::Congestion;
-  if (origin_.is_connected() &&
-      !(kind_ == Work::contact || (kind_ == Work::message && admission_.is_limited(kind_))))
-    return false;
+// Where the way is not known to be full, every lane has its try first. A queue that loses nothing
+// only asks for time. A train's silences are for its loss detector to judge, once it has connected.
+void Turn::spare_dials(Instant now) {
+  const bool is_short = kind_ != Work::train;
   const bool is_silent = origin_.is_waiting() && now - origin_.silent_since() >= kFirstRound;
-  if (!is_silent && kind_ == Work::train) return false;
-  const Congestion congestion = admission_.congestion(to_.machine, now);
-  return congestion == Congestion::on_the_way || (congestion == Congestion::somewhere && is_silent);
+  const bool searches = !origin_.is_connected() || kind_ == Work::contact ||
+                        (kind_ == Work::message && admission_.is_limited(kind_));
+  const Admission::Congestion queue = searches && (is_short || is_silent)
+                                          ? admission_.congestion(to_.machine, now)
+                                          : Admission::Congestion{};
+  const Duration usual = grace(now);
+  const bool has_forgotten = usual == 0ns && is_short && queue.is_long && !queue.is_full;
+  origin_.set_grace(has_forgotten ? kGraceBehindAnOldQueue : usual);
+  origin_.set_sparing(queue.is_full || (queue.is_anywhere && is_silent));
 }
 
 // Behind a full queue two seconds may not hold a few round trips and a lost packet, so the clock is
@@ -80,9 +85,13 @@ void Turn::judge_silence(Instant now) {
   if (origin_.fails_at() - now > kLastChance + kLapse || origin_.is_refused()) return;
   if (kind_ != Work::train || !origin_.is_connected())
     origin_.handle_siblings_proof(admission_.excuse_silence(to_.machine, spoke_at_, now));
+  if (dialled_since_ == origin_.moved_at() && !was_reached_)
+    origin_.handle_siblings_proof(
+        admission_.excuse_return(to_.machine, dialled_since_, origin_.spoke_at(), now));
   const Instant since = std::max(origin_.silent_since(), origin_.heard_at());
   if (now - since >= Admission::kLongSilence &&
-      (admission_.is_limited(kind_) || held_at_ != kNever))
+      (admission_.is_limited(kind_) || held_at_ != kNever ||
+       admission_.congestion(to_.machine, now).is_long))
     admission_.report_silence(to_, since, now);
 }
 
@@ -199,12 +208,33 @@ void Turn::watch_place(Instant now) {
   enter(without_a_place(), now);
 }
 
+void Turn::note_first_dial() {
+  if (dialled_since_ != origin_.moved_at()) {
+    const OriginChannel* const first = origin_.is_connected() ? nullptr : origin_.oldest_asker();
+    if (first == nullptr) return;
+    dialled_since_ = origin_.moved_at();
+    first_card_ = card_on(first->lane);
+    was_reached_ = false;
+  }
+  const Instant heard_at = origin_.heard_at();
+  was_reached_ |= heard_at != Instant{} && heard_at - dialled_since_ < kStableAfter;
+}
+
+// The kernel of a process that is stopped still acknowledges. In a jam its answer is as likely
+// lost.
 void Turn::look_for_loss(Instant now) {
-  const Instant heard_since = kind_ == Work::message ? origin_.moved_at() : Instant{};
-  if (dials_ == Dials::unknown && admission_.sees_a_queue(now) && origin_.is_waiting() &&
-      now - origin_.moved_at() >= kAskAgain && origin_.heard_at() <= heard_since &&
-      admission_.observe_silence(kind_, to_.machine, origin_.moved_at(), now))
-    dials_ = Dials::are_lost;
+  const Instant since = origin_.moved_at();
+  if (dials_ != Dials::unknown || !admission_.sees_a_queue(now) || !origin_.is_waiting() ||
+      now - since < kAskAgain || origin_.heard_at() > (kind_ == Work::message ? since : Instant{}))
+    return;
+  const OriginChannel* const asker = origin_.oldest_asker();
+  const bool is_up = asker != nullptr && asker->is_up();
+  if (!is_up && dialled_since_ != since) return;
+  if (is_up && !admission_.is_limited(kind_) &&
+      tcp_state(*asker).unacknowledged_for < now - since - kFabricGrace)
+    return;
+  const PeerKey card = is_up ? card_on(asker->lane) : first_card_;
+  if (admission_.observe_silence(kind_, to_.machine, card, since, now)) dials_ = Dials::are_lost;
 }
 
 // Behind a full queue two seconds may not hold a handshake. So a contact that began before the
@@ -267,10 +297,12 @@ void Turn::count_as(Demand demand) {
 void Turn::handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now) {
   if (round_trip > 0ns) admission_.observe({Of::connect, kind_, to_, card, round_trip}, now);
   if (round_trip == 0ns) admission_.observe_sign(to_.machine, now);
-  // The first to get through may have followed others that were lost.
-  const bool is_first = origin_.is_waiting() && origin_.heard_at() == Instant{};
-  admission_.observe_dial(card, is_first ? std::max(took, now - origin_.moved_at()) : took,
-                          round_trip, now);
+  // The first to get through may have followed others that were lost. Another card may have failed.
+  const Instant since = origin_.moved_at();
+  const bool follows_a_loss = origin_.is_waiting() && origin_.heard_at() == Instant{} &&
+                              (dialled_since_ != since || first_card_ == card);
+  admission_.observe_dial(card, follows_a_loss ? std::max(took, now - since) : took, round_trip,
+                          now);
 }
 
 // Few are reported while all is well, since that takes the node's lock.

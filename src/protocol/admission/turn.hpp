@@ -54,6 +54,11 @@ class Turn : public Applicant {
   [[nodiscard]] Instant held_since() const { return origin_.is_set_aside() ? since_ : kNever; }
 
  protected:
+  /// The peer's, which that lane leads to.
+  [[nodiscard]] virtual PeerKey card_on(LaneId /*lane*/) const { return to_.machine; }
+  /// Of a channel that is up.
+  [[nodiscard]] virtual TcpState tcp_state(const OriginChannel& /*channel*/) const { return {}; }
+
   ~Turn() {
     admission_.leave(*this, {});
     count_as({});
@@ -101,7 +106,7 @@ class Turn : public Applicant {
   }
   void establish(Instant now);
   [[nodiscard]] Duration grace(Instant now) const;
-  [[nodiscard]] bool is_sparing(Instant now) const;
+  void spare_dials(Instant now);
   void judge_silence(Instant now);
   void follow_machine(Instant now);
   [[nodiscard]] bool take_place(Instant now);
@@ -110,6 +115,7 @@ class Turn : public Applicant {
   [[nodiscard]] bool ask(Instant now);
   [[nodiscard]] bool start(Phase phase, Instant now);
   void watch_place(Instant now);
+  void note_first_dial();
   void look_for_loss(Instant now);
   [[nodiscard]] bool may_try_later(Instant now) const;
   void enter(Phase phase, Instant now);
@@ -131,6 +137,7 @@ class Turn : public Applicant {
   Dials dials_ = Dials::unknown;
   bool was_placed_ = false;
   bool was_welcomed_ = false;
+  bool was_reached_ = false;  // By TCP, in good time for a handshake.
   std::uint8_t retries_ = 0;
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
   Instant lap_at_ = kNever;      // when it last had a whole bundle to go, or never.
@@ -144,6 +151,8 @@ class Turn : public Applicant {
   Instant spoke_at_{};             // The peer's process, as of its last silence.
   Instant held_at_ = kNever;       // When its present work last had to wait for a place.
   Instant asking_since_ = kNever;  // Its own silence, while it goes by its machine's.
+  Instant dialled_since_{};        // The wait in which
+  PeerKey first_card_{};           // its first dial went there.
 };
 
 }  // namespace stile::protocol

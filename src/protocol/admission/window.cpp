@@ -63,6 +63,15 @@ void Window::confirm(const Answer& late, Instant now) {
 }
 
 void Window::weigh_onset(const Answer& answer, Instant now) {
+  // A pause or an outage makes late only what had been asked before its end.
+  const auto persists = [&](Instant since) {
+    return answer.is_kernels || now - answer.round_trip >= since;
+  };
+  if (answer.delay >= harmful_) {
+    harmful_since_ = std::min(harmful_since_, now);
+  } else if (now - answer.round_trip >= harmful_since_) {
+    harmful_since_ = kNever;
+  }
   if (!is_late(answer.delay)) {
     score_ = std::max(score_ - 1, 0);
     return;
@@ -71,10 +80,11 @@ void Window::weigh_onset(const Answer& answer, Instant now) {
   if (score_ == 0) late_since_ = now;
   score_ = std::min(score_ + 1, kHighestScore);
   late_at_ = now;
-  // A pause or an outage makes late only what had been asked before its end.
-  const bool persists = answer.is_kernels || now - answer.round_trip >= late_since_;
-  if (!note_late(answer, now) || !persists || score_ < kScoreForOnset) return;
-  if (!answer.is_lossy && (!answer.is_busy || answer.delay < harmful_)) return;
+  if (!note_late(answer, now) || !persists(late_since_) || score_ < kScoreForOnset) return;
+  const bool is_harmful =
+      harmful_ == onset_ || (answer.delay >= harmful_ && persists(harmful_since_));
+  if (!answer.is_lossy && (!answer.is_busy || !is_harmful)) return;
+  harmful_since_ = kNever;
   limited_since_ = now;
   score_ = 0;
   size_ = kLeastSize;

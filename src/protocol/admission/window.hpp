@@ -75,6 +75,7 @@ class Window {
   // While there is no limit.
   int score_ = 0;  // Late answers, less prompt ones.
   Instant late_since_{};
+  Instant harmful_since_ = kNever;
 };
 
 }  // namespace stile::protocol

@@ -1,9 +1,14 @@
 // What a driver tells the protocol of the link that a connection comes in by.
 #pragma once
 
+#include <cstdint>
+
 namespace stile::protocol {
 
 class CreditScheduler;
+
+/// A bit for each of a node's fabric lanes that share one card.
+using CardLanes = std::uint16_t;
 
 /// Has a driver's task run soon. Any thread may call it, with any lock held.
 struct Waker {
@@ -16,6 +21,7 @@ struct CreditLink {
   Waker waker{};
   bool is_meterable = true;    ///< Its sender will keep to its credit.
   bool sends_to_many = false;  ///< This node has trains of its own, as in an all-to-all.
+  CardLanes card = 1;  ///< Zero if it has only a fallback, which adds nothing to the link's rate.
 };
 
 }  // namespace stile::protocol

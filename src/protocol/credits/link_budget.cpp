@@ -14,6 +14,7 @@ constexpr unsigned kMostSamplesWithSlack = 3;
 /// For so long, a rate that the link has shown proves that it is not full at a lower one.
 constexpr Duration kRateRemembered = 4s;
 constexpr Duration kLongestSample = 4s;
+constexpr unsigned kSamplesInMean = 8;
 /// Each attempt that fails leaves the link partly idle for a moment.
 constexpr Duration kShortestCreditBackoff = 1s;
 constexpr Duration kLongestCreditBackoff = 8s;
@@ -22,11 +23,11 @@ constexpr Duration kSuccessAfter = 2s;
 }  // namespace
 
 std::uint64_t LinkBudget::base_bytes() const {
-  return std::max<std::uint64_t>(rate_.bytes_in(kQueueTime), 2 * tuning_.piece_bytes);
+  return std::max<std::uint64_t>(rate_.bytes_in(kQueueTime), 2 * cards_ * tuning_.piece_bytes);
 }
 
 std::uint64_t LinkBudget::quantum_bytes() const {
-  const std::uint64_t pieces = base_bytes() / 4 / tuning_.piece_bytes;
+  const std::uint64_t pieces = base_bytes() / 4 / cards_ / tuning_.piece_bytes;
   return std::clamp<std::uint64_t>(pieces, 1, 64) * tuning_.piece_bytes;
 }
 
@@ -68,6 +69,7 @@ void LinkBudget::handle_trickle(std::size_t priority_index, bool sends_to_many, 
     if (now < backs_off_until_) return;
     state_ = State::watching;
     is_first_sample_ = true;
+    mean_samples_ = 0;
     begin_sample(now);
   }
   if (!sends_to_many) ++sample_.trickling;
@@ -81,7 +83,10 @@ void LinkBudget::begin_sample(Instant now) {
 void LinkBudget::end_sample(Instant now) {
   const std::uint64_t bytes = arrived_.bytes - sample_.before.bytes;
   const Rate rate = Rate::of(bytes, now - sample_.began);
-  // What has waited in the sockets, for us or for a lost packet, swells a sample or two.
+  // What has waited in the sockets, for us or for a lost packet, swells a few samples. It was
+  // missing from earlier ones, and so does not swell their mean.
+  mean_samples_ = std::min(mean_samples_ + 1, kSamplesInMean);
+  mean_rate_ = mean_rate_ / mean_samples_ * (mean_samples_ - 1) + rate / mean_samples_;
   const Rate sure_rate = std::min({rate, last_rates_[0], last_rates_[is_metering() ? 1 : 0]});
   last_rates_ = {rate, last_rates_[0]};
   // Beside those that send unasked, the others would starve.
@@ -93,7 +98,7 @@ void LinkBudget::end_sample(Instant now) {
   if (!is_contested || !is_orderly) {
     state_ = State::asleep;
   } else if (is_metering()) {
-    follow_rate(rate, sure_rate);
+    follow_rate(rate, std::min(sure_rate, mean_rate_));
     if (sure_rate >= rate_ / 16 * 15) rate_shown_at_ = now;
     if (samples_with_slack_ >= kMostSamplesWithSlack) give_up(now);
   } else if (!std::exchange(is_first_sample_, false) && is_full(sure_rate, now)) {
@@ -121,7 +126,8 @@ void LinkBudget::follow_rate(Rate rate, Rate sure_rate) {
     steady_slack_bytes_ = slack;
   } else if (2 * (base + slack) >= 3 * (base + steady_slack_bytes_)) {
     rate_ = std::max(rate, steady_rate_);
-    slack_bytes_ = steady_slack_bytes_;
+    // The slack so far has chased a rate that does not exist, and so is no reason to give up.
+    slack_bytes_ = steady_slack_bytes_ = std::min(steady_slack_bytes_, base);
   }
   samples_with_slack_ = slack_bytes_ > base ? samples_with_slack_ + 1 : 0;
 }

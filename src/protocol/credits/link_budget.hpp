@@ -10,6 +10,7 @@
 // and is added as *slack*. If that takes much, the queue is not ours, and TCP is left to it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -49,6 +50,8 @@ class LinkBudget {
   /// Before any other news. `contenders` have bytes to come. `is_short` says that one of them has
   /// been waiting for credit since the last call.
   void advance(Arrived arrived, std::size_t contenders, bool is_short, Instant now);
+  /// The link is so many cards, each of which needs a piece or two in its queue.
+  void set_cards(std::size_t count) { cards_ = std::max<std::size_t>(count, 1); }
   /// Once in a sample() for each endpoint, after advance().
   void handle_trickle(std::size_t priority_index, bool sends_to_many, Instant now);
 
@@ -93,7 +96,10 @@ class LinkBudget {
   Sample sample_;
   std::array<Rate, 2> last_rates_{Rate(0), Rate(0)};  // Of the samples before, the latest first.
   bool is_first_sample_ = true;
+  Rate mean_rate_{0};  // Of so many of the latest samples.
+  unsigned mean_samples_ = 0;
 
+  std::size_t cards_ = 1;
   Rate rate_{0};  // The link's.
   Instant rate_shown_at_{};
   std::int64_t slack_bytes_ = 0;

@@ -20,12 +20,14 @@ class Meter {
   /// by the answer to the next bundle.
   void handle_credit(const wire::BulkCredit& credit) {
     if (!is_on()) wanted_ = 0;
+    if (credit.limit >= limit_) lanes_ = credit.lanes;
     limit_ = std::max(limit_, credit.limit);
     quantum_bytes_ = credit.quantum_bytes;
   }
   /// The start of a train goes unasked, so short work never waits for a round trip.
   void begin_train(std::uint64_t sent) {
     train_from_ = sent;
+    lanes_ = 0;
     limit_ = std::max(limit_, sent + quantum_bytes_);
   }
 
@@ -34,6 +36,9 @@ class Meter {
     if (!is_on()) return UINT64_MAX;
     return std::min<std::uint64_t>(std::max(limit_, sent) - sent, quantum_bytes_);
   }
+
+  /// The target would have the credit spent on that lane.
+  [[nodiscard]] bool prefers(LaneId lane) const { return (lanes_ >> raw(lane) & 1U) != 0; }
 
   [[nodiscard]] wire::Demand make_demand(std::uint64_t sent, std::uint64_t wanted) {
     wanted_ = wanted;
@@ -47,6 +52,7 @@ class Meter {
   std::uint64_t train_from_ = 0;
   std::uint64_t wanted_ = 0;
   std::uint32_t quantum_bytes_ = 0;
+  CardLanes lanes_ = 0;
 };
 
 /// Apart, since most endpoints never meet a contested link.

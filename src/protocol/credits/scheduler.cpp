@@ -1,6 +1,7 @@
 #include "protocol/credits/scheduler.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 #include <utility>
 
@@ -24,10 +25,12 @@ std::uint64_t CreditScheduler::Member::unused_bytes() const {
   return std::clamp(limit_, demand_.sent, demand_.wanted) - demand_.sent;
 }
 
-void CreditScheduler::observe_bytes(std::size_t count, bool meterable, Instant now) {
+void CreditScheduler::observe_bytes(std::size_t count, bool meterable, Instant now,
+                                    CardLanes card) {
   if (now >= awake_until_.load(std::memory_order_relaxed)) return;
   bytes_.fetch_add(count, std::memory_order_relaxed);
   if (!meterable) unmetered_bytes_.fetch_add(count, std::memory_order_relaxed);
+  cards_.observe(card, now);
 }
 
 void CreditScheduler::handle_trickle(Member& member, Priority priority, Instant now,
@@ -70,7 +73,8 @@ wire::BulkCredit CreditScheduler::credit_of(const Member* member, Instant now) {
   if (!is_metering(now)) return {};
   const std::lock_guard lock(mutex_);
   return {.limit = member != nullptr ? member->limit_ : 0,
-          .quantum_bytes = static_cast<std::uint32_t>(budget_.quantum_bytes())};
+          .quantum_bytes = static_cast<std::uint32_t>(budget_.quantum_bytes()),
+          .lanes = member != nullptr ? member->card_ : CardLanes{}};
 }
 
 // Whoever is next has the credit with the next demand of anybody's.
@@ -97,13 +101,17 @@ void CreditScheduler::advance(Instant now) {
 
 void CreditScheduler::share_out(Instant now) {
   census_due_ = now + LinkBudget::kQueueTime;
+  const BusyCards::List cards = cards_.list(now);
+  budget_.set_cards(cards.size());
   const std::uint64_t quantum_bytes = budget_.quantum_bytes();
   for (;;) {
     const Census census = take_census(now);
     is_short_ = census.is_short;
     if (census.first == nullptr || census.unused_bytes >= budget_.bytes()) return;
     Member& member = choose(census);
-    if (member.unused_bytes() == 0) member.moved_at_ = now;
+    const bool had_none = member.unused_bytes() == 0;
+    if (had_none) member.moved_at_ = now;
+    member.card_ = had_none ? emptiest(cards, census) : CardLanes{};
     member.limit_ = std::max(member.limit_, member.demand_.sent) + quantum_bytes;
     member.served_in_ = ++turn_;
     tell(member);
@@ -121,7 +129,10 @@ CreditScheduler::Census CreditScheduler::take_census(Instant now) {
   for (Member& each : members_) {
     const std::uint64_t unused_bytes = each.unused_bytes();
     const Duration still_for = now - each.moved_at_;
-    if (still_for < lapses_after) census.unused_bytes += unused_bytes;
+    if (still_for < lapses_after) {
+      census.unused_bytes += unused_bytes;
+      if (each.card_ != 0) census.due_bytes[std::countr_zero(each.card_)] += unused_bytes;
+    }
     if (each.limit_ >= each.demand_.wanted || now - each.heard_at_ >= kHeardLately) continue;
     census.is_short = true;
     if (unused_bytes >= most_bytes || (unused_bytes > 0 && still_for >= slow_after)) continue;
@@ -144,6 +155,17 @@ CreditScheduler::Member& CreditScheduler::choose(const Census& census) {
     if (each != nullptr && each->served_in_ < oldest->served_in_) oldest = each;
   }
   return *oldest;
+}
+
+// Equals take turns.
+CardLanes CreditScheduler::emptiest(const BusyCards::List& cards, const Census& census) const {
+  if (cards.size() < 2) return 0;
+  const auto due_bytes = [&](CardLanes card) { return census.due_bytes[std::countr_zero(card)]; };
+  CardLanes best = cards[credits_given_ % cards.size()];
+  for (const CardLanes each : cards) {
+    if (due_bytes(each) < due_bytes(best)) best = each;
+  }
+  return best;
 }
 
 // A train's size includes what it has sent. By what is left, a sender that shows only a window of

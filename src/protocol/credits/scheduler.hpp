@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <mutex>
 
+#include "protocol/credits/cards.hpp"
 #include "protocol/credits/credit_link.hpp"
 #include "protocol/credits/link_budget.hpp"
 #include "protocol/wire.hpp"
@@ -45,6 +46,7 @@ class CreditScheduler {
     Waker waker_;
     wire::Demand demand_;
     Priority priority_ = Priority::normal;
+    CardLanes card_ = 0;  // For its unused credit. Zero: it spreads that over its lanes.
     std::uint64_t limit_ = 0;
     std::uint64_t began_in_ = 0;   // The turn in which its train began,
     std::uint64_t served_in_ = 0;  // and the last that it had.
@@ -58,7 +60,7 @@ class CreditScheduler {
   // These four take no lock, so a link that is not contested costs a read only a few loads.
   [[nodiscard]] bool is_metering(Instant now) const { return now < metering_until_.load(); }
   /// So many have arrived, by any connection. A sender that is not `meterable` has no credits.
-  void observe_bytes(std::size_t count, bool meterable, Instant now);
+  void observe_bytes(std::size_t count, bool meterable, Instant now, CardLanes card = 1);
   /// A bundle, or the replies to one, that the network has taken so long to bring in part.
   [[nodiscard]] bool is_trickle(Duration time, Duration round_trip) const {
     return time >= tuning_.trickle_time + 2 * round_trip;
@@ -78,6 +80,7 @@ class CreditScheduler {
   /// Of those that could use credit now.
   struct Census {
     std::uint64_t unused_bytes = 0;
+    std::array<std::uint64_t, kMaxLanes> due_bytes{};  ///< By each card's first lane.
     Member* first = nullptr;
     std::array<Member*, kPriorities> oldest{};      ///< Of each class,
     std::array<std::size_t, kPriorities> counts{};  ///< which has so many.
@@ -89,6 +92,7 @@ class CreditScheduler {
   void share_out(Instant now);
   [[nodiscard]] Census take_census(Instant now);
   [[nodiscard]] Member& choose(const Census& census);
+  [[nodiscard]] CardLanes emptiest(const BusyCards::List& cards, const Census& census) const;
   [[nodiscard]] bool goes_before(const Member& one, const Member& other) const;
   static void tell(Member& member);
 
@@ -97,6 +101,7 @@ class CreditScheduler {
   std::atomic<Instant> metering_until_{};
   alignas(64) std::atomic<std::uint64_t> bytes_{0};
   std::atomic<std::uint64_t> unmetered_bytes_{0};
+  BusyCards cards_;
 
   std::mutex mutex_;
   LinkBudget budget_;

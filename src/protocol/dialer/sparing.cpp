@@ -75,6 +75,18 @@ Instant Dialer::tend_sparingly(Instant now) {
     due = std::min(due, final_call_at);
   }
 
+  // A lane on which the peer has just spoken is worth more than any other, if its connection ends.
+  for (Path& lane : paths_.lanes()) {
+    const Dials own = dials(lane);
+    if (lane.gone || lane.current != nullptr || own.dialled_at < clock_.since_but_for_stops() ||
+        own.reached_at <= own.dialled_at || history_->spoke_at < own.reached_at)
+      continue;
+    const Instant again_at = own.dialled_at < final_call_at
+                                 ? std::min(own.dialled_at + kAskAgain, final_call_at)
+                                 : kNever;
+    if (again_at < due) std::tie(due, next) = std::pair(again_at, &lane);
+  }
+
   // Those that a handshake has overtaken would each cost as much again.
   for (const auto& channel : paths_.channels()) {
     if (!is_under_way(*channel) || channel->state != State::dialling || channel->has_connected())

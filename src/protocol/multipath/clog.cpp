@@ -38,4 +38,21 @@ OriginChannel* find_clog(const PathSet& paths, Sequence oldest, std::size_t piec
   return clog;
 }
 
+OriginChannel* find_stale_backlog(const PathSet& paths, std::size_t piece_bytes, Instant now) {
+  for (const Path& path : paths.all()) {
+    if (!path.is_up() || path.works()) continue;
+    OriginChannel& channel = *path.current;
+    // One that delivers nothing takes nothing from the others.
+    if (channel.route == 0 || channel.owed_bytes(Direction::out) < piece_bytes ||
+        now - channel.delivery.advanced_at() >= kTcpRecovery)
+      continue;
+    const auto shares_its_link = [&](const Path& other) {
+      return other.works() && other.current->route == channel.route &&
+             now - other.current->heard.at() < kTcpRecovery;
+    };
+    if (std::ranges::any_of(paths.all(), shares_its_link)) return &channel;
+  }
+  return nullptr;
+}
+
 }  // namespace stile::protocol

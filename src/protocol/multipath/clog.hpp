@@ -16,4 +16,11 @@ inline constexpr Duration kCloggedAfter = 400ms;
 [[nodiscard]] OriginChannel* find_clog(const PathSet& paths, Sequence oldest,
                                        std::size_t piece_bytes, Instant now);
 
+/// A connection that has lost its work goes on sending it. Where lanes share a slow link, that
+/// takes the link from the copies, and fills its queue. Gives one that has a piece or more to go,
+/// if another on its route works and is heard
+/// (journal/bugs/four-seeds-in-a-million-are-late.md).
+[[nodiscard]] OriginChannel* find_stale_backlog(const PathSet& paths, std::size_t piece_bytes,
+                                                Instant now);
+
 }  // namespace stile::protocol

@@ -34,6 +34,7 @@ def report(history):
     print(f"Gaps in scheduling excused {gaps} of the nodes' time.")
     stolen = _percentages(history, lambda life: life.stolen)
     print(f"The machine's host withheld a fifth of their cores' time in {stolen} of it.")
+    print(f"The longest wait with no lane was {outcomes.longest_silence_ns(history) / 1e6:.0f} ms.")
 
     findings = judge(history)
     for promise in promises_tested(history):

@@ -8,11 +8,11 @@ from .rules import Promise, rule
 from .timeline import Timeline
 
 PEER_TIMEOUT_NS = 2 * SECOND
+OVERDUE_NS = PEER_TIMEOUT_NS + 250 * MS  # Promise 6's own limit, to the caller's completion.
 # The allowances. Time for which a process was held up is added to them, as it was measured.
 CLOCK_ERROR_NS = 20 * MS
 LATENESS_NS = 300 * MS  # From a deadline to the caller having the completion.
 DISCOVERY_NS = 350 * MS  # To find that a lane works again. A 1.5 s outage leaves 500 ms.
-OVERDUE_NS = PEER_TIMEOUT_NS + LATENESS_NS
 
 
 @dataclass
@@ -110,12 +110,20 @@ def peer_failed_takes_two_seconds_and_an_outage(history):
             yield evidence
 
 
-def _long_steps(history):
-    return [s for s in history.finished() if s.stream and s.done_ns - s.issue.at_ns > OVERDUE_NS]
+def _long_steps(history, over_ns=OVERDUE_NS):
+    return [s for s in history.finished() if s.stream and s.done_ns - s.issue.at_ns > over_ns]
 
 
 def _waited_ns(timeline, step, start, end):
     return end - start - timeline.held_up(step.life).within(start, end)
+
+
+def longest_silence_ns(history):
+    """How near the run came to the next rule's limit. 0 if no step waited for two seconds."""
+    timeline = Timeline(history)
+    steps = _long_steps(history, PEER_TIMEOUT_NS)
+    waits = (_waited_ns(timeline, step, *span) for step in steps for span in timeline.silences(step))
+    return max(waits, default=0)
 
 
 @rule(Promise.NOTHING_HANGS, timed=True)

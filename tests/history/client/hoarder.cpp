@@ -4,6 +4,13 @@
 
 #include "client.hpp"
 
+#if defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+#include <sanitizer/allocator_interface.h>
+#define HISTORY_HAS_TSAN
+#endif
+#endif
+
 namespace history {
 namespace {
 
@@ -12,6 +19,12 @@ using namespace std::chrono_literals;
 constexpr std::size_t kPutBytes = std::size_t{16} << 20U;
 constexpr std::uint64_t kPuts = 16'384;
 
+#ifdef HISTORY_HAS_TSAN
+// TSan drops its shadow memory every few seconds, and refills it by more than the rule's limit.
+std::int64_t memory_kib() {
+  return static_cast<std::int64_t>(__sanitizer_get_current_allocated_bytes() >> 10U);
+}
+#else
 std::int64_t memory_kib() {
   std::ifstream status("/proc/self/status");
   std::int64_t kib = 0;
@@ -19,6 +32,7 @@ std::int64_t memory_kib() {
   if (!(status >> kib)) give_up("cannot tell how much memory is in use");
   return kib;
 }
+#endif
 
 void hoard(const std::stop_token& stop, Client& client, unsigned peer) {
   const std::vector<std::byte> source(kPutBytes);

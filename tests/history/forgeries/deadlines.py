@@ -82,10 +82,10 @@ def overdue(story):
     @caught_by(rule)
     @functools.wraps(story)
     def forgery(f):
-        forge(f, 290)
+        forge(f, 240)
         assert not any(rule(f.history)), f"{rule.__name__} is too early when {story.__name__}"
         f.restore()
-        forge(f, 310)
+        forge(f, 260)
 
     return forgery
 
@@ -184,6 +184,6 @@ def an_endpoint_waits_on_because_its_sibling_was_answered(f):
     wait.answer(100, socket=2)
     wait.answer(500)
     wait.answer(600)
-    wait.fails(2390)
+    wait.fails(2340)
     assert not any(outcomes.an_answer_excuses_only_one_endpoint(f.history)), "both were answered"
-    wait.fails(2410)
+    wait.fails(2360)

@@ -1,4 +1,4 @@
-"""Open MPI 4's lossy jobs end with a message, and its others run. For tests/known/rig."""
+"""Open MPI 4's lossy jobs end with a message, and its others run. For tests/rig."""
 
 import os
 import subprocess

@@ -1,0 +1,147 @@
+#include "weights/digester.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "lanes/record.hpp"
+
+namespace stile::weights {
+namespace {
+
+constexpr std::size_t kBuffers = 8;
+constexpr std::size_t kBufferBytes = 1 << 20;
+static_assert(kBufferBytes >= kChunkBytes);
+
+}  // namespace
+
+Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t first,
+                        std::span<ChunkDigest> digests) {
+  first_ = first;
+  digests_ = digests;
+  error_.reset();
+  std::ranges::fill(digests, 0);
+  try {
+    walk(layout, shelf);
+    submit();
+  } catch (const std::bad_alloc&) {
+    batch_.reset();
+    await_copies();  // The tensors may be freed once this has returned.
+    throw;
+  }
+  await_copies();
+  if (!error_) return {};
+  return fail(
+      Errc::device_failed,
+      fmt::format("a GPU's tensors could not be read to check them: {}", error_->message()));
+}
+
+void Digester::walk(const Layout& layout, const Shelf& shelf) {
+  const std::uint64_t end =
+      std::min((first_ + digests_.size()) * kChunkBytes, layout.total_bytes());
+  for (std::uint64_t position = first_ * kChunkBytes; position < end && !error_;) {
+    const std::size_t index = layout.index_at(position);
+    const Layout::Tensor& tensor = layout.tensors()[index];
+    const Bytes rest = tensor.memory.subspan(position - tensor.position);
+    const Bytes piece = rest.first(std::min(rest.size(), kChunkBytes - position % kChunkBytes));
+    if (const std::optional<int> device = shelf.device_of(index)) {
+      copy_out(*device, position, piece, position > tensor.position);
+    } else {
+      add(position, piece);
+    }
+    position += piece.size();
+  }
+}
+
+// A sum, since copies end in any order. The odd factor tells apart pieces that have changed places.
+void Digester::add(std::uint64_t position, Bytes piece) {
+  digests_[position / kChunkBytes - first_] +=
+      lanes::checksum(piece) * (2 * (position % kChunkBytes) + 1);
+}
+
+void Digester::copy_out(int device, std::uint64_t position, Bytes piece, bool continues) {
+  if (batch_ && (batch_->device != device || batch_->size_bytes + piece.size() > kBufferBytes))
+    submit();
+  if (!batch_) begin_batch(device);
+  if (!batch_) return;
+  std::vector<memory::DevicePages>& pages = batch_->copy.pages;
+  if (!continues || pages.empty())
+    pages.push_back({.address = reinterpret_cast<std::uintptr_t>(piece.data())});
+  pages.back().page_bytes += piece.size();
+  batch_->pieces.push_back({position, piece.size()});
+  batch_->size_bytes += piece.size();
+}
+
+void Digester::begin_batch(int device) {
+  std::unique_ptr<memory::Copier>& copier = copiers_[device];
+  if (!copier || (copier->has_failed() && copier->has_drained() && submitted_.empty())) {
+    auto started = memory::Copier::start(
+        *memory::Driver::of_process(), device, [this] { doorbell_.ring(); },
+        {.buffers = kBuffers, .buffer_bytes = kBufferBytes, .timeout = timeout_});
+    if (!started) {
+      error_ = started.error();
+      copiers_.erase(device);
+      return;
+    }
+    copier = std::move(*started);
+  }
+  while (!error_) {
+    Result<memory::PinnedBuffer> buffer = copier->take_buffer();
+    if (buffer) {
+      batch_ = {device,
+                {.id = memory::CopyId{++copies_},
+                 .direction = memory::Direction::to_host,
+                 .buffer = std::move(*buffer)}};
+      return;
+    }
+    if (buffer.error().code() == Errc::try_again) {
+      take_copies();
+    } else {
+      error_ = buffer.error();
+    }
+  }
+}
+
+void Digester::submit() {
+  std::optional<Batch> batch = std::exchange(batch_, std::nullopt);
+  if (!batch || error_) return;
+  // Nothing is awaited that the copier has not taken, nor does anything take memory after that.
+  decltype(submitted_) entry{{batch->copy.id, std::move(batch->pieces)}};
+  if (const Status taken = copiers_.at(batch->device)->submit(std::move(batch->copy)); !taken) {
+    error_ = taken.error();
+    return;
+  }
+  submitted_.merge(entry);
+}
+
+// Hashes those that have ended, or sleeps if none has.
+void Digester::take_copies() {
+  const std::uint32_t seen = doorbell_.rings();
+  const Instant now = std::chrono::steady_clock::now();
+  const std::size_t before = submitted_.size();
+  Instant wake_at = now + timeout_;
+  for (const auto& [device, copier] : copiers_) {
+    if (!copier) continue;
+    while (const std::optional<memory::EndedCopy> ended = copier->poll(now)) {
+      const auto entry = submitted_.extract(ended->copy.id);
+      if (ended->code != Errc::ok) {
+        error_ = Error(ended->code);
+        continue;
+      }
+      Bytes bytes = ended->copy.buffer.bytes();
+      for (const Piece& piece : entry.mapped()) {
+        add(piece.position, bytes.first(piece.size_bytes));
+        bytes = bytes.subspan(piece.size_bytes);
+      }
+    }
+    wake_at = std::min(wake_at, copier->next_poll());
+  }
+  if (submitted_.size() == before) doorbell_.wait(seen, wake_at - now);
+}
+
+void Digester::await_copies() {
+  while (!submitted_.empty()) take_copies();
+}
+
+}  // namespace stile::weights
