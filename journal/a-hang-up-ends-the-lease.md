@@ -14,7 +14,7 @@ A living origin resets connections too: in a failover, and whenever it drops a r
 The grace is 200 ms, plus twice the age of the last frame, which covers a long path and a queue. An idle origin hangs up its spare connections after a second, and the deadlines that it can grant without a new reading show it alive 0.19 s later. So less would hold up a cold write.
 
 **What is left.** A write that arrives within the grace lands. So does one, for its whole lease, if the target sees no connection close: the host lost its power, or the endpoint had only the connection that is held.
-A released origin grants 2 s, and one behind a queue grants more, so their last frames pass for proof of life. No rule at the target closes this, since news of a death can always reach the receiving program first by another way.
+An origin of 0.3 grants 2 s, and one of 0.4.0 [grants more behind a queue](bugs/dead-senders-write-lands-many-seconds-late.md), so their last frames pass for proof of life. No rule at the target closes this, since news of a death can always reach the receiving program first by another way.
 
 ## Undone, and restored
 

@@ -31,7 +31,7 @@ without the wait at seed 35, and without the debt at seed 284.
 | A renewal by a new connection when the lease runs low | ok after 72.9 s | 0 |
 
 A deadline that allowed for the bundle's size needs a rate, and a cold endpoint has none. Adding measured queueing to every deadline would count each pause as queueing, and
-a reset after a pause of 30 s would wait for 33. So queueing is added only once a renewal has been needed, and a reset usually waits 2.06 s.
+a reset after a pause of 30 s would wait for 33. So queueing is added only once a renewal has been needed, and a reset usually waits 2.06 s. That allowance [was later removed](bugs/dead-senders-write-lands-many-seconds-late.md).
 
 At milder rates renewals gain nothing. 30,000 seeds of `crawl` weather, at 3 to 6 Mbit/s for each origin:
 

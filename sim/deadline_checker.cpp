@@ -286,10 +286,9 @@ void DeadlineChecker::still_held() {
 
 // The clocks may have drifted for as long as they have not been compared.
 void DeadlineChecker::reset_is_held(Instant until) {
-  const Duration term = kDeadline + (renewed_ ? kProgressDeadline : 0s);
   const Duration wait = until - clock_.now();
-  world_.require(wait <= term + (term + world_.now() - Clock::kStart) / kDrift, Checker::deadline,
-                 "a reset is to wait {} ms for writes to expire", wait / 1ms);
+  world_.require(wait <= kDeadline + (kDeadline + world_.now() - Clock::kStart) / kDrift,
+                 Checker::deadline, "a reset is to wait {} ms for writes to expire", wait / 1ms);
   world_.expiring_until = std::max(world_.expiring_until, clock_.when(until));
 }
 

@@ -65,8 +65,6 @@ class DeadlineChecker {
   void still_held();
   /// A reset has been answered, and is to complete then.
   void reset_is_held(Instant until);
-  /// The origin has found its work slow to arrive, and may have granted a longer lease.
-  void renewed() { renewed_ = true; }
   /// Work waits, and none of it has moved since `moved_at`.
   void standing_still(Instant moved_at);
   /// The same, where no fault excuses it, and a timeout of TCP's is no excuse either.
@@ -102,7 +100,6 @@ class DeadlineChecker {
   std::uint64_t held_floor_ = 0;
   bool datable_ = false;
   bool asked_ = false;
-  bool renewed_ = false;
 };
 
 }  // namespace stile::sim

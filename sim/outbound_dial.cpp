@@ -38,7 +38,6 @@ bool OriginNode::Outbound::may_dial() {
 
 void OriginNode::Outbound::dial() {
   trace("dials{}", channel_.dial.is_renewal() ? ", to renew its lease" : "");
-  if (channel_.dial.is_renewal()) node_.deadline_checker_.renewed();
   channel_.route = world_.scenario.routes.at(node_.network_lane(raw(channel_.lane)));
   socket_ = &node_.network_.dial(node_.machine_.index, node_.network_lane(raw(channel_.lane)),
                                  [this](Socket& end) { far_end_ = node_.accept_(end, node_); });

@@ -19,7 +19,7 @@ Duration expiry_of(Duration reading_age) {
   return span + span / kDriftAllowance;
 }
 
-/// How far a deadline can be ahead of the target's clock, unless it allows for a queue.
+/// How far a deadline can be ahead of the target's clock.
 Duration longest_lead() {
   return least_on_target(expiry_of(0ns));
 }
@@ -54,8 +54,7 @@ void LeaseGrantor::handle_clock(Duration reading, Instant now) {
 // seconds old leaves none, which is why Tuning::session_trusted is less.
 Duration LeaseGrantor::grant(Instant now) {
   if (read_at_ == kNever) return {};
-  const Duration expiry = expiry_of(now - read_at_) + (now < queueing_until_ ? queueing_ : 0ns);
-  granted_ = std::max(granted_, reading_ + least_on_target(expiry));
+  granted_ = std::max(granted_, reading_ + least_on_target(expiry_of(now - read_at_)));
   return granted_;
 }
 
@@ -70,11 +69,6 @@ bool LeaseGrantor::needs_renewal(bool running_out, Instant now) {
   if (now < renew_at_) return false;
   renew_at_ = now + kLeaseTerm / 2;
   return true;
-}
-
-void LeaseGrantor::allow_for(Duration queueing, Instant now) {
-  queueing_ = std::min(most_on_origin(queueing), kProgressDeadline);
-  queueing_until_ = now + kLeaseTerm + queueing_;
 }
 
 // Only a frame that was composed after the hang-up can have a deadline so far beyond it.

@@ -26,7 +26,8 @@ class LeaseGrantor {
 
   /// The target's clock has shown this, at some time before now.
   void handle_clock(Duration reading, Instant now);
-  /// The deadline for a frame that is composed now. Zero if the target's clock is unknown.
+  /// The deadline for a frame that is composed now. Zero if the target's clock is unknown. It makes
+  /// no allowance for a slow path, by which a dead origin's write would land as late.
   [[nodiscard]] Duration grant(Instant now);
   /// By then the target's clock has passed every deadline that was granted.
   [[nodiscard]] Instant expires_at() const;
@@ -34,15 +35,11 @@ class LeaseGrantor {
   /// An acknowledgement says whether the lease is running out. True if it has said so for long:
   /// later deadlines are stuck behind the work, and one had better go by a new connection.
   [[nodiscard]] bool needs_renewal(bool running_out, Instant now);
-  /// Work has been on its way for so long. For a while, deadlines allow for that.
-  void allow_for(Duration queueing, Instant now);
 
  private:
   Duration reading_{};  // The one that gives the best lower bound.
   Instant read_at_ = kNever;
   Duration granted_{};
-  Duration queueing_{};
-  Instant queueing_until_{};
   Instant renew_at_ = kNever;
 };
 

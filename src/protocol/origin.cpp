@@ -42,7 +42,7 @@ void Origin::flush(OptionalTag tag) {
 void Origin::reset(OptionalTag tag) {
   cancel();
   failure_.reset();
-  incarnation_ = owner_ = Incarnation::unknown;
+  incarnation_ = owner_ = named_ = Incarnation::unknown;
   first_call_ = Sequence::none;
   has_work_ = successor_answered_ = false;
   make_room_for_completion(tag.has_value());

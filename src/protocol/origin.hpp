@@ -37,6 +37,9 @@ class Origin : public OriginState {
   }
   /// Likewise. Whoever answers a reset, no work of any kind is sent to another process.
   void dedicate_to(Incarnation process) { sole_owner_ = process; }
+  /// Its address names that process, if any. Until a reset, a call goes to another only behind one
+  /// of that one's handles.
+  void name(Incarnation process) { named_ = process; }
   /// The process that it wants is lost, and another answers in its place. Work that waits gets
   /// peer_restarted, or bad_key if its owner was never met.
   void handle_replaced();

@@ -49,7 +49,9 @@ void Origin::note_call(Sequence sequence) {
 void Origin::check_owner() {
   if (!is_bound()) return;
   if (owner_ != Incarnation::unknown && owner_ != incarnation_) refuse_unsent(owned_from_);
-  const bool is_another = sole_owner_ != Incarnation::unknown && sole_owner_ != incarnation_;
+  const Incarnation meant =
+      sole_owner_ != Incarnation::unknown || owner_ == incarnation_ ? sole_owner_ : named_;
+  const bool is_another = meant != Incarnation::unknown && meant != incarnation_;
   if (is_another || incarnation_ == presumed_) refuse_unsent(first_call_, Errc::peer_restarted);
 }
 
@@ -124,11 +126,6 @@ bool Origin::predates_a_debt(OriginChannel& channel) const {
 void Origin::renew_lease(LaneId lane, Instant now) {
   if (!has_a_write_out()) return;
   STILE_RARE("origin: renews its lease by a new connection");
-  Instant since = stuck_since();
-  for (const auto& channel : paths_.channels()) {
-    if (!channel->flights.empty()) since = std::min(since, channel->flights.front().composed_at);
-  }
-  lease_.allow_for(now - std::min(now, since), now);
   dialer_.dial_renewal(lane, now);
 }
 

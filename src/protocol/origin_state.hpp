@@ -238,6 +238,7 @@ class OriginState {
   Incarnation owner_ = Incarnation::unknown;  // The first that a handle has named since the reset,
   Sequence owned_from_{};                     // and where.
   Sequence first_call_ = Sequence::none;      // Since the reset.
+  Incarnation named_ = Incarnation::unknown;
   Incarnation presumed_ = Incarnation::unknown;
   Incarnation sole_owner_ = Incarnation::unknown;  // With one, all work counts as calls do.
   LeaseGrantor lease_;

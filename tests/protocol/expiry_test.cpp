@@ -171,6 +171,18 @@ TEST(Lease, IsRenewedInTimeThoughEveryConnectionIsSecondsDeepInPayload) {
   EXPECT_EQ(rig.to.target.counters().staged_bytes, 0U);
 }
 
+TEST(Lease, IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay) {
+  NetworkRig rig;
+  rig.set_rates(Rate(10'000));
+  rig.links[3].stalled = true;
+  rig.socket_bytes = kPieceBytes;
+  rig.hand_off();
+  rig.advance(3s);
+  rig.from.origin.cancel();
+  EXPECT_GT(rig.from.origin.writes_expire_at(), rig.from.now);
+  EXPECT_LE(rig.from.origin.writes_expire_at(), rig.from.now + kLeaseTerm + 100ms);
+}
+
 class WriteInDoubt : public testing::Test, public OriginRig {
  protected:
   WriteInDoubt() {

@@ -42,13 +42,6 @@ TEST_P(Slew, AnIdleEndpointsWritesExpireInTimeToo) {
   }
 }
 
-TEST_P(Slew, SoDoThoseThatAreBehindAQueue) {
-  lease_.allow_for(20s, now_);
-  const Duration deadline = lease_.grant(now_);
-  EXPECT_GT(deadline, target_clock(now_) + 21s);
-  EXPECT_LE(deadline, target_clock(lease_.expires_at()));
-}
-
 INSTANTIATE_TEST_SUITE_P(Rates, Slew, testing::Values(kSlow / kFast, kSlow, 1.0, kFast / kSlow));
 
 TEST(Lease, IsLongEnoughForAsLongAsAnIdleEndpointSendsWithoutAsking) {

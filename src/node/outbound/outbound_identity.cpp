@@ -223,6 +223,7 @@ Status Outbound::redirect(const Address& peer) {
   adopt(std::move(lanes));
   identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
   origin_.vouch_for(identity_.pin());
+  origin_.name(identity_.pin());
   // The reset that must follow judges whoever answers anew.
   if (origin_.failure()) origin_.presume(protocol::Incarnation::unknown);
   origin_.set_successor_answered(false);

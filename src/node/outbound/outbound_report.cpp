@@ -87,7 +87,12 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
   message += fmt::format(": {}", stile::describe(failure.code));
   if (failure.code == Errc::peer_restarted && origin_.last_met() == protocol::Incarnation::unknown)
     message += "; the process that its address names has been replaced, so resolve() it again";
-  if (failure.unsent && failure.code == Errc::peer_restarted) {
+  if (failure.unsent && failure.code == Errc::peer_restarted &&
+      !origin_.presumes(origin_.last_met())) {
+    message +=
+        "; it was not sent, since the process that its address names has been replaced: resolve() "
+        "it again";
+  } else if (failure.unsent && failure.code == Errc::peer_restarted) {
     message +=
         "; it was not sent, since the node that answers has only some of the peer's lanes: connect "
         "to the peer's present address, or first issue work with one of its handles";
