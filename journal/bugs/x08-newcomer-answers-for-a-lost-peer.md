@@ -13,4 +13,7 @@
 **Attempts to refute it.** An independent model tried three. To pin an address to the first process that answered locks out every restart. To compare machine, user and program refuses an upgrade or a new container, and admits the likeliest newcomer, another replica.
 A secret on disk is a name that someone must give out, as etcd's is, and a clone copies it. A clone could learn of itself from the hypervisor's generation ID, where there is one, but only after it has begun to run.
 
+**Narrowed.** [A call or a notification](notification-by-a-dead-processs-address.md) no longer reaches a successor before a reset.
+To follow no successor that lacks the peer's name was not built: a program without etcd could then never recover from a restart by a reset, which promise 9 says is enough.
+
 **Test.** `test_a_newcomer_on_a_lost_peers_ports_…` in bindings/python/tests/known_issues_test.py is expected to fail. The copy has none, since it takes a hypervisor.

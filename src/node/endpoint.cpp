@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <cstdio>
+#include <new>
 
 #include "node/devices/whereabouts.hpp"
 #include "node/directory.hpp"
 #include "node/outbound/outbound.hpp"
+#include "os/uncancellable.hpp"
 #include "values/priority.hpp"
 
 namespace stile {
@@ -59,9 +62,9 @@ node::Recipient recipient_of(node::Outbound& outbound, RemoteAddress at) {
   const node::Leaving& leaving = outbound.context().leaving;
   const Address& peer = outbound.peer();
   if (at.owner != 0) return {&leaving, at.owner, &peer};
-  // It may have met a successor, but only a drain is worth the endpoint's lock to find that out.
-  const bool is_leaving = leaving.any() && leaving.has(peer.incarnation);
-  const std::uint64_t met = is_leaving ? raw(outbound.last_met()) : 0;
+  // Its address may name no process, or a replaced one. Only a drain is worth the endpoint's lock
+  // to find that out.
+  const std::uint64_t met = leaving.any() ? raw(outbound.last_met()) : 0;
   return {&leaving, met != 0 ? met : peer.incarnation, &peer};
 }
 
@@ -184,6 +187,24 @@ Status refuse_release() {
               "refused; end the batch in a call");
 }
 
+// Nothing else is left that could tell its caller.
+void destroy(const detail::ProcessLocal<node::Outbound>& outbound) noexcept {
+  if (!outbound.usable()) return;
+  outbound->close();
+  if (!outbound->take_dropped_work()) return;
+  std::string peer;
+  try {
+    peer = " to " + outbound->peer().lanes.front().socket.to_string();
+  } catch (const std::bad_alloc&) {
+    // It is said without the name.
+  }
+  const os::Uncancellable uncancellable;
+  std::fprintf(stderr,
+               "stile: an endpoint%s was destroyed, and its untagged work may not have arrived; "
+               "first wait for a flush, or close() it to cancel that work\n",
+               peer.c_str());
+}
+
 }  // namespace
 
 Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
@@ -191,14 +212,14 @@ Endpoint::Endpoint(std::shared_ptr<node::Outbound> outbound, Birth birth)
 
 Endpoint& Endpoint::operator=(Endpoint&& other) noexcept {
   if (this != &other) {
-    close();
+    destroy(outbound_);
     outbound_ = std::move(other.outbound_);
   }
   return *this;
 }
 
 Endpoint::~Endpoint() {
-  close();
+  destroy(outbound_);
 }
 
 Status Endpoint::put(std::span<const std::byte> from, RemoteAddress to, OptionalTag tag) {
@@ -333,7 +354,9 @@ const Address& Endpoint::peer() const {
 }
 
 void Endpoint::close() {
-  if (outbound_.usable()) outbound_->close();
+  if (!outbound_.usable()) return;
+  outbound_->close();
+  std::ignore = outbound_->take_dropped_work();
 }
 
 }  // namespace stile

@@ -292,11 +292,21 @@ Errc EndpointQueue::pass_over(const Request* request) {
   // It may be the rest of a batch whose start was queued, and has the first error.
   const bool yields = request_refused_ && request_error_ != Errc::device_failed;
   const Errc outcome = request_error_ == Errc::ok || yields ? stuck_ : request_outcome();
-  if (!request->batch_continues) {
-    request_error_ = Errc::ok;
-    request_begun_ = false;
-  }
+  end_request(*request, outcome);
   return outcome;
+}
+
+void EndpointQueue::end_request(const Request& last, Errc outcome) {
+  if (last.batch_continues) return;
+  if (outcome != Errc::ok && !last.tagged && untold_ != Errc::device_failed) untold_ = outcome;
+  request_error_ = Errc::ok;
+  request_begun_ = false;
+}
+
+// A success can follow such a failure only behind a reset, which has seen the device catch up.
+Errc EndpointQueue::tell(Errc own) {
+  const bool has_hung = std::exchange(untold_, Errc::ok) == Errc::device_failed;
+  return has_hung && own != Errc::ok ? Errc::device_failed : own;
 }
 
 // A rejection says that nothing happened. Of a request or a batch that was stopped part of the
@@ -327,7 +337,8 @@ void EndpointQueue::retire(Sequence in_use, std::vector<Completion>& completions
     if (marker.held_until != kNever) return;
     std::uint64_t value = marker.outcome == Errc::ok ? raw(marker.answerer) : 0;
     if (marker.refused) value = raw(marker.outcome);
-    if (marker.tag) completions.push_back({marker.tag->value, value, marker.outcome});
+    if (marker.tag) completions.push_back({marker.tag->value, value, tell(marker.outcome)});
+    if (marker.is_reset && marker.outcome == Errc::ok) untold_ = Errc::ok;
     ++retired_;
   }
   retire_operations(end, completions);
@@ -353,15 +364,12 @@ inline void EndpointQueue::retire_operation(const Operation& operation,
   const bool ok = request_error_ == Errc::ok;
   // First, so that if memory runs out nothing is counted twice.
   if (operation.tagged) {
-    completions.push_back({operation.tag, request_value(operation), request_outcome()});
+    completions.push_back({operation.tag, request_value(operation), tell(request_outcome())});
   }
   retired_ += operation.entries();
   counters_.operations += operation.entries();
   counters_.errors += ok ? 0 : operation.entries();
-  if (!operation.batch_continues) {
-    request_error_ = Errc::ok;
-    request_begun_ = false;
-  }
+  end_request(operation, request_error_);
 }
 
 void EndpointQueue::retire_operations(Sequence end, std::vector<Completion>& completions) {

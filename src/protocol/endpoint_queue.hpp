@@ -205,6 +205,12 @@ class EndpointQueue {
   /// queued. That takes no memory. Returns its outcome.
   Errc pass_over(const Request* request);
 
+  /// The outcome of a completion that is made now, given its own. It speaks for the untagged work
+  /// before it, and only device_failed says that a buffer may yet be touched.
+  [[nodiscard]] Errc tell(Errc own);
+  /// Not ok if untagged work has failed since the last completion or successful reset.
+  [[nodiscard]] Errc untold() const { return untold_; }
+
   /// Completes, in order, what is settled and below `in_use`.
   void retire(Sequence in_use, std::vector<Completion>& completions);
 
@@ -268,6 +274,7 @@ class EndpointQueue {
   void settle_all();
   [[nodiscard]] Errc request_outcome() const;
   [[nodiscard]] std::uint64_t request_value(const Operation& last) const;
+  void end_request(const Request& last, Errc outcome);
   void retire_operations(Sequence end, std::vector<Completion>& completions);
   void retire_operation(const Operation& operation, std::vector<Completion>& completions);
 
@@ -298,6 +305,7 @@ class EndpointQueue {
   Errc request_error_ = Errc::ok;  // The first among the pieces of the request being retired.
   bool request_refused_ = false;   // That error is a soft refusal.
   bool request_begun_ = false;     // Some of it has changed memory, at one end or the other.
+  Errc untold_ = Errc::ok;
   std::uint64_t retired_ = 0;
 };
 

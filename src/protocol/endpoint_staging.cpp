@@ -101,6 +101,13 @@ bool EndpointQueue::may_end_in_a_call(Sequence piece) const {
 
 // Those after them have not completed either, and none of them may now say ok.
 bool EndpointQueue::revoke_success(Range gets, Errc reason) {
+  // An earlier failure may have taken their success away while the device was copying them.
+  if (reason == Errc::device_failed) {
+    for (Sequence at = std::max(gets.begin, head()); at < std::min(gets.end, cut_end()); ++at) {
+      Errc& outcome = operations_[raw(at)].outcome;
+      if (outcome == Errc::cancelled) outcome = Errc::device_failed;
+    }
+  }
   while (!gets.empty() && !has_succeeded(gets.begin)) ++gets.begin;
   if (gets.empty()) return false;
   // The target has answered the gets, and so would handle their call.

@@ -81,6 +81,43 @@ TEST_F(HungCopy, OfAPutFailsEveryResetThoughItsEndpointWasTold) {
   EXPECT_TRUE(holds(pages, 1));
 }
 
+TEST_F(HungCopy, OfAnUntaggedGetIsToldByTheNextCompletionWhateverElseHasFailed) {
+  const RemoteAddress from = start_of(block(kPieceBytes, 1, Where::host));
+  const RemoteAddress revoked =
+      must(target.register_region(allocate(8, Where::host))).handle().at(0);
+  const Bytes small = allocate(8, Where::host);
+  for (const bool flushes : {false, true}) {
+    Heap own;
+    const Bytes to = own.allocate(kPieceBytes);
+    Endpoint endpoint = origin.connect(target.address());
+    own.stall_with([&] { must(endpoint.get(to, from)); });
+    must(endpoint.get(small, revoked, flushes ? OptionalTag() : Tag{}));
+    if (flushes) must(endpoint.flush(Tag{}));
+    EXPECT_EQ(next(), Errc::device_failed);
+    own.set_health(stand_in::Health::sound);
+    await("a reset succeeds", [&] { return finish(endpoint.reset(Tag{})) == Errc::ok; });
+    EXPECT_EQ(finish(endpoint.get(small, revoked, Tag{})), Errc::bad_key);
+  }
+}
+
+TEST_F(HungCopy, OfAnUntaggedGetIsTheErrorOfItsClosedEndpoint) {
+  const RemoteAddress from = start_of(block(kPieceBytes, 1, Where::host));
+  stall_with([&] { must(peer.get(pages, from)); });
+  peer.close();
+  EXPECT_EQ(peer.error().value().code(), Errc::device_failed);
+}
+
+TEST_F(HungCopy, IsToldThoughAnEarlierOneHasCancelledItsGet) {
+  const RemoteAddress from = start_of(block(kPieceBytes, 1, Where::host));
+  stall_with([&] { must(peer.get(pages, from, Tag{})); });
+  Heap other;
+  const Bytes to = other.allocate(kPieceBytes);
+  other.stall_with([&] { must(peer.get(to, from, Tag{})); });
+  EXPECT_EQ(next(), Errc::device_failed);
+  EXPECT_EQ(next(), Errc::device_failed);
+  other.set_health(stand_in::Health::sound);
+}
+
 TEST_F(HungCopy, FailsASoftEndpointsResetAlone) {
   const Bytes host = block(kPieceBytes, 1, Where::host);
   for (const bool puts : {false, true}) {

@@ -38,6 +38,29 @@ class Lifetime : public PairTest {
   CompletionQueue queue_ = origin.completions();
 };
 
+TEST_F(Lifetime, DestroyingAnEndpointSaysSoIfNothingElseTellsOfItsWork) {
+  const auto said_after = [&](const auto& use) {
+    testing::internal::CaptureStderr();
+    {
+      Endpoint own = origin.connect(endpoint.peer());
+      must(own.add(target.at(kCounter), 1));
+      use(own);
+    }
+    return testing::internal::GetCapturedStderr();
+  };
+  const auto flush = [](Endpoint& own) { must(own.flush(Tag{})); };
+  const auto add_and_wait = [&](Endpoint& own) {
+    must(own.add(target.at(kCounter), 1, Tag{}));
+    EXPECT_TRUE(next_completion(queue_).ok());
+  };
+  EXPECT_EQ(said_after(add_and_wait), "");
+  must(origin.inject(kStallEverything));
+  EXPECT_NE(said_after([](Endpoint&) {}).find("may not have arrived"), std::string::npos);
+  EXPECT_EQ(said_after(flush), "");
+  EXPECT_EQ(said_after([](Endpoint& own) { own.close(); }), "");
+  EXPECT_NE(said_after([&](Endpoint&) { destroy_origin(); }), "");
+}
+
 TEST_F(Lifetime, ClosingAnEndpointCancelsItsWorkBeforeItReturns) {
   start_work();
   endpoint.close();

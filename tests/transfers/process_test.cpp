@@ -41,6 +41,23 @@ TEST_F(AReplacedPeer, AnswersOnlyTheResetsOfAPinnedEndpoint) {
   EXPECT_EQ(successor->notifications().size(), 0U);
 }
 
+TEST_F(AReplacedPeer, GetsNoNotificationByTheOldAddressUntilAReset) {
+  for (const bool pings_first : {false, true}) {
+    Endpoint endpoint = sender.connect(address);
+    if (pings_first) {
+      must(endpoint.ping(Tag{}));
+      EXPECT_EQ(next_completion(sender.completions()).code, Errc::ok);
+    }
+    must(endpoint.notify(part(0, 8), Tag{}));
+    EXPECT_EQ(next_completion(sender.completions()).code, Errc::peer_restarted);
+    EXPECT_FALSE(successor->notifications().poll());
+    must(endpoint.reset());
+    must(endpoint.notify(part(0, 8), Tag{}));
+    EXPECT_EQ(next_completion(sender.completions()).code, Errc::ok);
+    EXPECT_TRUE(successor->notifications().poll());
+  }
+}
+
 TEST_F(AReplacedPeer, FailsPushesThatWereDroppedBehindANotification) {
   const Transfer first = must(transfers.push(address, {}, {}, notifying("first")));
   for (int each = 0; each < 100; ++each) std::ignore = push_to(address, part(0, 8), stale);

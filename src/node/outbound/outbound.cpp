@@ -71,6 +71,7 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       origin_(random_id(), fallbacks, context_->tuning, context_->debts),
       health_(context_->news, lanes_, partners_, fallbacks.size()) {
   origin_.expect(lanes_.expected());
+  origin_.name(lanes_.named());
   origin_.dedicate_to(lanes_.sole_owner());
   set_urgency({.timed = true});
 }
@@ -339,7 +340,7 @@ void Outbound::refuse(const Command& command) {
       origin_.pass_over(command.kind == Command::Kind::request ? &command.request : nullptr);
   if (!command.request.tagged) return;
   publish_outcomes();
-  const Completion completion{.tag = command.request.tag, .code = outcome};
+  const Completion completion{.tag = command.request.tag, .code = origin_.queue().tell(outcome)};
   completions_->push({&completion, 1});
   completed_ = true;
 }
@@ -446,14 +447,19 @@ bool Outbound::wind_up() {
   if (!std::exchange(closed_, true)) {
     closing_ = true;
     ++context_->closing_endpoints;
+    had_work_at_close_ = !submissions_.is_idle();
   }
   bool more = true;
   for (int pages = 0; more && pages < kMostPagesPerTurn; ++pages) {
     more = ingest(clock_now()) || held_back_;
     origin->close();
   }
-  return !more && origin->idle() && commands_.empty() &&
-         announcing_.load(std::memory_order_acquire) == 0;
+  if (more || !origin->idle() || !commands_.empty()) return false;
+  const Errc untold = origin->queue().untold();
+  if (untold == Errc::device_failed) submissions_.replace_reason(Error(untold));
+  if (had_work_at_close_) has_dropped_work_ = untold != Errc::ok;
+  had_work_at_close_ = false;
+  return announcing_.load(std::memory_order_acquire) == 0;
 }
 
 void Outbound::close() noexcept {

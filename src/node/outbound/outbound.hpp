@@ -153,6 +153,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] SubmissionQueue& submissions() { return submissions_; }
   [[nodiscard]] Status redirect(const Address& peer);
   void close() noexcept;
+  /// True, once, if closing has cancelled work of which no completion tells.
+  [[nodiscard]] bool take_dropped_work() { return has_dropped_work_.exchange(false); }
   /// Fails it if the peer's other endpoints have shown that its two seconds are over.
   void heed_verdict();
 
@@ -253,6 +255,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool held_back_ : 1 = false;  // The origin was full, and nobody is woken for submissions either.
   bool completed_ : 1 = false;  // Since the lock was taken.
   bool flooded_ : 1 = false;    // Its buffers have grown large since they were last freed.
+  bool had_work_at_close_ : 1 = false;
   bool failure_published_ = false;
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
@@ -278,6 +281,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Partners partners_;
   [[no_unique_address]] OutboundHealth health_;
   std::atomic<Buffers> buffers_{Buffers::anywhere};
+  std::atomic<bool> has_dropped_work_{false};
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.

@@ -144,6 +144,12 @@ class SubmissionQueue {
     if (!std::exchange(closed_, true)) error_ = reason;
   }
 
+  /// After close().
+  void replace_reason(const Error& reason) {
+    const std::lock_guard lock(mutex_);
+    error_ = reason;
+  }
+
   void trim() {
     std::unique_ptr<RequestCopies> spent;  // Freed after the lock.
     const std::lock_guard lock(mutex_);
