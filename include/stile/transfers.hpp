@@ -141,8 +141,8 @@ class Transfer {
 /// **A transfer goes to one process:** the owner of its remote pages, or else the one that its
 /// address names, or else the first that answers. If that is replaced, the transfer fails.
 ///
-/// **A failed push does not land over a later one** of this object's, to the same process by the
-/// same address.
+/// **A failed push does not land over a later one** of the same node's, by any address of that
+/// process.
 ///
 /// It has one thread, from the first transfer on, and one endpoint for each peer in use. In a
 /// forked child it, and its transfers, give `closed`.

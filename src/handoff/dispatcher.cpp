@@ -14,6 +14,9 @@
 namespace stile::handoff {
 namespace {
 
+/// The key of the first feeders for addresses that name no process.
+constexpr std::pair<std::uint64_t, bool> kTyped{0, false};
+
 Instant clock_now() {
   return std::chrono::steady_clock::now();
 }
@@ -25,6 +28,11 @@ std::weak_ptr<node::LaneNews> Dispatcher::news_of(const Node& node) {
   if (node::NodeCore::birth_of(node).inherited()) return {};
   const auto& context = node::NodeCore::of(node).context;
   return std::shared_ptr<node::LaneNews>(context, &context->news);
+}
+
+node::FailedWrites* Dispatcher::failed_writes_of(const Node& node) {
+  if (node::NodeCore::birth_of(node).inherited()) return nullptr;
+  return &node::NodeCore::of(node).context->failed_writes;
 }
 
 std::uint64_t Dispatcher::first_writer(const Node& node) {
@@ -200,10 +208,11 @@ Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key) {
   }
   Address pinned = peer;
   pinned.incarnation = process;
+  const std::uint64_t last_answerer = key == kTyped ? last_answerers_.at(peer) : 0;
   return feeders_
-      .emplace(
-          std::piecewise_construct, std::forward_as_tuple(key),
-          std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process, shared_))
+      .emplace(std::piecewise_construct, std::forward_as_tuple(key),
+               std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process,
+                                     shared_, last_answerer))
       ->second;
 }
 
@@ -256,8 +265,11 @@ Dispatcher::Feeders Dispatcher::handle_timeouts() {
     const auto place = next++;
     Feeder& feeder = place->second;
     if (feeder.has_lapsed(now)) {
-      lapsed.insert(feeders_.extract(place));
-      continue;
+      if (place->first != kTyped || last_answerers_.note(feeder.peer(), feeder.last_answerer())) {
+        lapsed.insert(feeders_.extract(place));
+        continue;
+      }
+      feeder.put_off_lapse(now);
     }
     // Whether it is due or not, so that the ticks of many silent peers fall together.
     feeder.handle_timeout(now);

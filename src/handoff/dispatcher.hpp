@@ -8,6 +8,7 @@
 
 #include "handoff/event_waits.hpp"
 #include "handoff/feeder.hpp"
+#include "handoff/last_answerers.hpp"
 #include "node/drain/leaving.hpp"
 #include "stile/node.hpp"
 
@@ -29,7 +30,10 @@ class Dispatcher final : public node::Worker {
  public:
   Dispatcher(Node& node, Doorbell* doorbell)
       : node_(node),
-        shared_{.doorbell = doorbell, .next_writer = first_writer(node), .news = news_of(node)} {}
+        shared_{.doorbell = doorbell,
+                .next_writer = first_writer(node),
+                .news = news_of(node),
+                .failed_writes = failed_writes_of(node)} {}
 
   [[nodiscard]] Status submit(const Address& peer, const std::shared_ptr<Job>& job,
                               const Extras& extras = {});
@@ -58,6 +62,7 @@ class Dispatcher final : public node::Worker {
   [[nodiscard]] static std::uint64_t first_writer(const Node& node);
   [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
   [[nodiscard]] static std::weak_ptr<const node::Leaving> leaving_of(const Node& node);
+  [[nodiscard]] static node::FailedWrites* failed_writes_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
@@ -76,6 +81,7 @@ class Dispatcher final : public node::Worker {
   std::mutex mutex_;
   Feeder::Shared shared_;
   Feeders feeders_;
+  LastAnswerers last_answerers_;
   EventWaits events_{doorbell_};
   Instant wake_at_ = kNever;  // No feeder's deadline is earlier.
   bool closed_ = false;

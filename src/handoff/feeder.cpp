@@ -40,8 +40,12 @@ std::string_view meaning(Errc code) {
 
 }  // namespace
 
-Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared)
-    : endpoint_(std::move(endpoint)), pinned_(process != 0), process_(process), shared_(shared) {}
+Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared,
+               std::uint64_t last_answerer)
+    : endpoint_(std::move(endpoint)),
+      pinned_(process != 0),
+      process_(pinned_ ? process : last_answerer),
+      shared_(shared) {}
 
 Feeder& Feeder::of(const Completion& completion) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): issue() made it from a pointer.
@@ -62,7 +66,7 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   Job& added = *job;
   added.self = std::move(job);
   added.feeder = this;
-  if (pinned_) added.process = process_;
+  if (pinned_ || state_ == State::fresh) added.process = process_;
   added.started_at = used_at_ = now;
   if (added.is_gated) {
     ++gated_;
@@ -207,6 +211,8 @@ void Feeder::report_expiring() noexcept {
 
 void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
+  if (job.error && job.is_push() && (job.in_doubt || job.in_flight > 0) && job.process != 0)
+    failed_writes_.handle_failure(protocol::Incarnation{job.process});
   // Any other outcome would let the caller take the pages for free.
   if (job.device_failed) job.error = explain(Errc::device_failed);
   job.MemberHook::unlink();
@@ -231,6 +237,7 @@ void Feeder::fail_all(const Error& error) noexcept {
 void Feeder::close() noexcept {
   if (!jobs_.empty()) fail_all(explain(Errc::cancelled, ": its sender has been closed"));
   report_expiring();
+  failed_writes_.give_up();
 }
 
 Error Feeder::explain(Errc code, std::string_view detail) const noexcept try {

@@ -12,6 +12,7 @@
 #include "handoff/job.hpp"
 #include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
+#include "node/peers/failed_writes.hpp"
 #include "stile/endpoint.hpp"
 #include "values/priority.hpp"
 
@@ -39,7 +40,8 @@ class Feeder {
   struct Shared {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
-    std::weak_ptr<node::LaneNews> news{};  ///< Counts the transfers that are rejected.
+    std::weak_ptr<node::LaneNews> news{};         ///< Counts the transfers that are rejected.
+    node::FailedWrites* failed_writes = nullptr;  ///< The node's, which any endpoint keeps alive.
     bool failures_are_final = false;
     bool gives_up_on_absent_peers = false;
     std::vector<Put> puts{};
@@ -47,8 +49,8 @@ class Feeder {
     std::vector<StridedCopy> strided{};
   };
 
-  /// It sends only to `process`, unless that is 0.
-  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared);
+  /// It sends only to `process`, unless that is 0. It then expects `last_answerer`, if any.
+  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared, std::uint64_t last_answerer = 0);
 
   [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
   /// It is one writer, since its own pushes are kept apart by its resets.
@@ -87,6 +89,11 @@ class Feeder {
   [[nodiscard]] Instant deadline() const;
   /// Whether it has been of no use for so long that it can be destroyed.
   [[nodiscard]] bool has_lapsed(Instant now) const { return is_idle() && now >= deadline(); }
+  /// Whom its next transfer would go to, or 0 after a failure.
+  [[nodiscard]] std::uint64_t last_answerer() const {
+    return state_ == State::fresh || state_ == State::sound ? process_ : 0;
+  }
+  void put_off_lapse(Instant now) noexcept { used_at_ = now; }
   /// Unless a write is in doubt.
   void lapse_if_idle() noexcept;
 
@@ -169,6 +176,7 @@ class Feeder {
   State state_ = State::fresh;
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
+  node::FailedWrites::Sender failed_writes_{*shared_.failed_writes};  // Those that are reported.
   Instant reset_at_ = kNever;  // If a device has broken it. Otherwise it resets at once.
   bool needs_reset_ = false;   // For a job that has outlasted a device's pause.
 

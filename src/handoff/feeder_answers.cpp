@@ -160,6 +160,8 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
     }
     advance(job);
   });
+  // Last, since the jobs that ended above were in doubt only until this answer.
+  failed_writes_.handle_settled();
 }
 
 }  // namespace stile::handoff

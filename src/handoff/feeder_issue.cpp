@@ -60,7 +60,10 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   const std::size_t before = issued_.size();
   try {
     issued_.push_back(issued);
-    if (Job* const job = issued.job) job->state.trace.note_issuing(meter_, job->state.load());
+    if (Job* const job = issued.job) {
+      failed_writes_.shut_out_others(protocol::Incarnation{process_});
+      job->state.trace.note_issuing(meter_, job->state.load());
+    }
     const Status accepted = call(Tag{reinterpret_cast<std::uintptr_t>(this)});
     if (accepted && issued.job != nullptr) {
       ++issued.job->in_flight;

@@ -19,6 +19,7 @@
 #include "node/lane_news.hpp"
 #include "node/movers/movers.hpp"
 #include "node/peers/answer_delays.hpp"
+#include "node/peers/failed_writes.hpp"
 #include "node/peers/herald.hpp"
 #include "node/peers/peers.hpp"
 #include "node/peers/queue_budget.hpp"
@@ -67,6 +68,7 @@ struct Context {
   LaneNews news;
   Peers peers;
   protocol::Debts debts;
+  FailedWrites failed_writes{debts};
   protocol::Admission admission;
   SpareDials spare_dials;
   AnswerDelays delays;

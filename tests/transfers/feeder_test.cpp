@@ -1,6 +1,7 @@
 // A feeder on a real endpoint, but on a clock that the test moves.
 #include "handoff/feeder.hpp"
 
+#include "node/node_core.hpp"
 #include "transfers/sender.hpp"
 
 namespace stile::test {
@@ -48,7 +49,7 @@ struct AFeeder : SenderAndReceiver {
   }
 
   Instant now{1h};
-  Feeder::Shared shared;
+  Feeder::Shared shared{.failed_writes = &node::NodeCore::of(sender).context->failed_writes};
   Feeder feeder{sender.connect(receiver.address(), sender.completions(), Refusals::soft),
                 receiver.incarnation(), shared};
 };

@@ -5,6 +5,7 @@
 
 #include "handoff/feeder.hpp"
 #include "handoff/gated_transfers.hpp"
+#include "node/node_core.hpp"
 #include "transfers/sender.hpp"
 
 namespace stile::test {
@@ -65,7 +66,8 @@ struct ARecoveringFeeder : SenderAndReceiver {
 
   Instant now{1h};
   std::shared_ptr<Job> last;
-  handoff::Feeder::Shared shared;
+  handoff::Feeder::Shared shared{.failed_writes =
+                                     &node::NodeCore::of(sender).context->failed_writes};
   handoff::Feeder feeder{sender.connect(receiver.address(), sender.completions(), Refusals::soft),
                          receiver.incarnation(), shared};
 };

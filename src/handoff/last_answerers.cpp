@@ -1,0 +1,28 @@
+#include "handoff/last_answerers.hpp"
+
+#include <new>
+
+namespace stile::handoff {
+
+bool LastAnswerers::note(const Address& address, std::uint64_t process) noexcept try {
+  std::list<const std::string*> newest(1);
+  const auto [entry, is_new] = entries_.try_emplace(address.to_string());
+  if (!is_new) by_age_.erase(entry->second.age);
+  newest.front() = &entry->first;
+  entry->second = {process, newest.begin()};
+  by_age_.splice(by_age_.end(), newest);
+  if (by_age_.size() > kMost) {
+    entries_.erase(entries_.find(*by_age_.front()));
+    by_age_.pop_front();
+  }
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+std::uint64_t LastAnswerers::at(const Address& address) const {
+  const auto entry = entries_.find(address.to_string());
+  return entry != entries_.end() ? entry->second.process : 0;
+}
+
+}  // namespace stile::handoff

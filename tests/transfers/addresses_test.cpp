@@ -1,0 +1,102 @@
+// What a sender knows of a process does not depend on how it names it, or on how long it rests.
+#include "transfers/sender.hpp"
+
+namespace stile::test {
+namespace {
+
+struct AFailedPush : SenderAndReceiver {
+  static constexpr std::size_t kOldBytes = 32 * kKiB;
+  static constexpr std::size_t kWord = kOldBytes - 8;
+
+  [[nodiscard]] Address lanes(std::size_t first, std::size_t second) const {
+    return {{receiver.address().lanes[first], receiver.address().lanes[second]}};
+  }
+  [[nodiscard]] std::uint64_t received_bytes() const {
+    std::uint64_t bytes = 0;
+    for (const auto& lane : receiver.snapshot().lanes) bytes += lane.received_bytes;
+    return bytes;
+  }
+
+  /// Leaves its end in the receiver's sockets, on two lanes that then pass no reset.
+  [[nodiscard]] Transfer strand(Transfers& by) {
+    const auto push = [&](std::size_t size) {
+      return must(by.push(lanes(0, 1), Pages(part(0, size)), {at(0), size}, {.deadline = 600s}));
+    };
+    EXPECT_EQ(outcome_of(push(8)), Errc::ok);
+    for (const unsigned lane : {0, 1}) {
+      must(receiver.inject(
+          {.lane = lane, .direction = FaultDirection::received, .after_bytes = 8 * kKiB}));
+    }
+    const std::uint64_t before = received_bytes();
+    Transfer transfer = push(kOldBytes);
+    await("it is arriving", [&] { return received_bytes() >= before + 4 * kKiB; });
+    for (const unsigned lane : {0, 1}) must(receiver.inject({.lane = lane}));
+    return transfer;
+  }
+
+  void expect_that_a_later_push_stays(Transfers& old) {
+    const Bytes fresh = part(kMiB, 8);
+    ASSERT_EQ(outcome_of(push_to(lanes(2, 3), fresh, at(kWord), {.deadline = 600s})), Errc::ok);
+    old.close();
+    transfers.close();
+    receiver.clear_faults();
+    await("every connection has been read to its end", [&] {
+      return std::ranges::all_of(receiver.snapshot().origins,
+                                 [](const auto& origin) { return origin.connections == 0; });
+    });
+    EXPECT_TRUE(same(fresh, Bytes(memory).subspan(kWord, 8)));
+  }
+};
+
+TEST_F(AFailedPush, DoesNotLandOnALaterOneByAnotherAddress) {
+  const Transfer failed = strand(transfers);
+  failed.abandon();
+  EXPECT_EQ(outcome_of(failed), Errc::cancelled);
+  expect_that_a_later_push_stays(transfers);
+}
+
+TEST_F(AFailedPush, NorOnOneOfTheNodesOtherTransfers) {
+  Transfers others(sender);
+  const Transfer failed = strand(others);
+  failed.abandon();
+  EXPECT_EQ(outcome_of(failed), Errc::cancelled);
+  expect_that_a_later_push_stays(others);
+}
+
+TEST_F(AFailedPush, NorIfItsOwnHaveBeenClosed) {
+  Transfers others(sender);
+  const Transfer failed = strand(others);
+  others.close();
+  EXPECT_EQ(outcome_of(failed), Errc::cancelled);
+  expect_that_a_later_push_stays(others);
+}
+
+struct AnIdleSender : Sender {
+  [[nodiscard]] Errc notify() {
+    return outcome_of(must(transfers.push(typed, {}, {}, notifying("release", 600s))));
+  }
+  /// As after a minute.
+  void rest() {
+    transfers.let_go(0);
+    await("its endpoint has gone", [&] { return sender.snapshot().endpoints.empty(); });
+  }
+
+  std::optional<Node> peer = must(Node::start(config_for(private_lanes(2))));
+  const Address typed{peer->address().lanes};
+};
+
+TEST_F(AnIdleSender, HearsOnceThatAnotherProcessHasItsPeersAddress) {
+  ASSERT_EQ(notify(), Errc::ok);
+  rest();
+  ASSERT_EQ(notify(), Errc::ok);
+  rest();
+  peer.reset();
+  peer = must(Node::start(config_for(typed)));
+  EXPECT_EQ(notify(), Errc::peer_restarted);
+  EXPECT_EQ(peer->notifications().size(), 0U);
+  rest();
+  EXPECT_EQ(notify(), Errc::ok);
+}
+
+}  // namespace
+}  // namespace stile::test
