@@ -28,6 +28,7 @@ class Domain final : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
   [[nodiscard]] std::uint32_t api_version() const { return fabric_->api_version; }
 
   int control(int command, void* argument);
+  void wind_up() { leftovers_.await_expiry(); }
 
  private:
   Status serve_control_socket();

@@ -1,21 +1,46 @@
 #include "leftovers.hpp"
 
+#include <algorithm>
 #include <new>
 #include <tuple>
 
 #include "peer.hpp"
 
 namespace stile::fabric {
+namespace {
 
-void Leftovers::keep(Endpoint& endpoint, std::uint64_t process) {
+/// No write lands so long after its endpoint has hung up (docs/internals/promises-in-full.md).
+constexpr std::chrono::milliseconds kLongestLease{2400};
+
+}  // namespace
+
+void Leftovers::keep(Endpoint& endpoint, std::uint64_t process, Clock::time_point failed_at) {
   const auto kept = leftovers_.emplace(std::piecewise_construct, std::tuple(process),
                                        std::forward_as_tuple(*this, process, std::move(endpoint)));
+  kept->second.failed_at = failed_at;
   try {
     kept->second.reset();
   } catch (...) {
     endpoint = std::move(kept->second.endpoint);
     leftovers_.erase(kept);
     throw;
+  }
+}
+
+void Leftovers::note_closed(Clock::time_point failed_at) {
+  closed_failed_at_ = std::max(closed_failed_at_, failed_at);
+}
+
+Leftovers::Clock::duration Leftovers::time_to_expiry() const {
+  Clock::time_point last = closed_failed_at_;
+  for (const auto& [process, leftover] : leftovers_) last = std::max(last, leftover.failed_at);
+  const Clock::time_point now = Clock::now();
+  return std::max(last + kLongestLease, now) - now;
+}
+
+void Leftovers::await_expiry() {
+  constexpr int kTickMs = 20;
+  while (!progress_.wait(kTickMs, [this] { return time_to_expiry() == Clock::duration::zero(); })) {
   }
 }
 

@@ -317,6 +317,7 @@ void Peer::complete(const Completion& completion) noexcept {
   const std::size_t at = operation.completed++;
   const Errc code = outcome_of(completion, operation[at].kind != Part::Kind::ping);
   in_doubt_ = code != Errc::ok;
+  if (in_doubt_) failed_at_ = Leftovers::Clock::now();
   if (code == Errc::ok) {
     operation[at].store_result(completion.value);
   } else if (!error) {
@@ -363,10 +364,13 @@ void Peer::retire() {
   // holds the reset for seconds, and only a close ends that.
   const std::uint64_t last = endpoint_.peer_incarnation();
   const bool has_met_successor = last != 0 && last != process();
-  if ((in_doubt_ || released_ > 0) && !has_met_successor) {
-    leftovers_.keep(endpoint_, process());
+  const bool may_land = in_doubt_ || released_ > 0;
+  if (released_ > 0) failed_at_ = Leftovers::Clock::now();
+  if (may_land && !has_met_successor) {
+    leftovers_.keep(endpoint_, process(), failed_at_);
   } else {
     endpoint_.close();
+    if (may_land) leftovers_.note_closed(failed_at_);
   }
   leftovers_.forget(*this);
   retired_ = true;

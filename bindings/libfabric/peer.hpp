@@ -147,7 +147,8 @@ class Peer final : public Recipient {
   std::uint64_t trial_at_fence_ = 0;
   std::uint64_t trial_at_operation_ = 0;
 
-  std::optional<Error> stuck_;  // For whatever has not been issued.
+  std::optional<Error> stuck_;              // For whatever has not been issued.
+  Leftovers::Clock::time_point failed_at_;  // When a part last did.
   bool answered_ = true;
   bool probed_ = false;  // For the first operation that is held.
   bool follows_ = false;

@@ -251,6 +251,31 @@ TEST_F(Recovery, AWriteOfAClosedEndpointDoesNotLandOnOneOfItsSuccessor) {
   expect_that_a_new_write_stays();
 }
 
+TEST_F(Recovery, AWriteOfAClosedDomainDoesNotLandOnOneOfTheNext) {
+  {
+    const Port old;
+    fi_addr_t by = FI_ADDR_NOTAVAIL;
+    ok(fi_av_insertsvc(old.addresses.get(), selection({0, 1}).to_string().c_str(), nullptr, &by, 0,
+                       nullptr));
+    const auto write_old = [&](std::size_t size) {
+      return retry([&] {
+        return fi_write(old.ep(), data.data(), size, nullptr, by, 0, target.key, nullptr);
+      });
+    };
+    ASSERT_EQ(old.outcome(write_old(8)), 0);
+    for (const unsigned lane : {0, 1}) {
+      must(target.control().inject(
+          {.lane = lane, .direction = FaultDirection::received, .after_bytes = 8 * kKiB}));
+    }
+    const std::uint64_t before = received_bytes();
+    ok(write_old(kOldBytes));
+    await("the write is arriving", [&] { return received_bytes() >= before + 4 * kKiB; });
+    for (const unsigned lane : {0, 1}) must(target.control().inject({.lane = lane}));
+  }
+  peer = name(selection({2, 3}));
+  expect_that_a_new_write_stays();
+}
+
 TEST_F(Recovery, APeerThatIsInsertedAgainFailsWhileItIsAwayAndWorksWhenItIsBack) {
   ASSERT_EQ(port.outcome(add_one(0, 0)), 0);
   target.kill();
