@@ -13,4 +13,8 @@
 **Attempts to refute it.** An independent model tried a clock that runs through the pause, and asking the origin before each write. Either would stop writes that are only queued, the second at a round trip each. But the pause can fall between any check and its store.
 Only a hardware transaction is aborted there, and most processors have none.
 
-**Test.** `Restart` in tests/values for a stopped process. The rest takes a hypervisor.
+**Refusals.** Other processors no longer build, and a node does not start if the kernel refuses both `rseq` and a timer. Each could finish a write after a mere `SIGSTOP`.
+The origin could also fail every reset that another machine answers with writes in doubt, unless the old host refuses connections. That was not built. A host that has lost its power is silent too, so each ordinary failover would then fail for good, against promise 9.
+The program would open a new endpoint, which waits for no lease at all.
+
+**Test.** `install.AnotherProcessorIsRefused`, and `LateWritesGuard` in tests/node. `Restart` in tests/values for a stopped process. The rest takes a hypervisor.

@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <system_error>
 #include <vector>
 
 #include "memory/driver.hpp"
@@ -14,6 +15,7 @@
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
 #include "os/openmp.hpp"
+#include "os/restart.hpp"
 #include "os/uncancellable.hpp"
 #include "values/text.hpp"
 
@@ -21,6 +23,15 @@ namespace stile::node {
 namespace {
 
 constexpr unsigned kMaxThreads = Scheduler::kMaxThreads;
+
+Status check_guard_on_late_writes() try {
+  if (os::can_abort_sequences()) return {};
+  return fail(Errc::system,
+              "the kernel refuses both rseq and timer_create, so this process could finish a write "
+              "long after a pause; allow either in its sandbox");
+} catch (const std::system_error& error) {
+  return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
+}
 
 Status validate(const Config& config) {
   if (config.lanes.empty() || config.lanes.size() > kMaxLanes) {
@@ -150,6 +161,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   if (!keys) return tl::unexpected(keys.error());
   if (auto valid = validate(config); !valid) return tl::unexpected(valid.error());
   if (sodium_init() < 0) return fail(Errc::system, "cannot initialise libsodium");
+  if (auto guarded = check_guard_on_late_writes(); !guarded) return tl::unexpected(guarded.error());
   memory::Driver::look_for_gpus();
 
   auto core = std::make_unique<NodeCore>();

@@ -11,6 +11,8 @@
 #include <csignal>
 #include <ctime>
 
+#include "os/thread.hpp"
+
 // Weak, since a build for a glibc before 2.35 may run with a later one.
 // NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 extern "C" [[gnu::weak]] const std::ptrdiff_t __rseq_offset;
@@ -157,6 +159,13 @@ Restarter this_threads_restarter() noexcept {
   return prepared_thread().restarter;
 }
 
+// On a thread of our own, since the answer may be a timer.
+bool can_abort_sequences() {
+  bool can = registered_by_libc() != nullptr;
+  if (!can) start_thread([&can] { can = this_threads_restarter() != Restarter::none; }).join();
+  return can;
+}
+
 Armed::Armed(const Section& section, Duration deadline) noexcept {
   Thread& thread = prepared_thread();
   slot_ = &thread.area->slot;
@@ -170,5 +179,9 @@ Armed::Armed(const Section& section, Duration deadline) noexcept {
 #else
 
 void stile::os::abort_sequence(void* /*context*/) noexcept {}
+
+bool stile::os::can_abort_sequences() {
+  return true;  // A sanitizer's build has none.
+}
 
 #endif

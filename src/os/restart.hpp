@@ -11,6 +11,10 @@ namespace stile::os {
 /// For a signal handler: does to the interrupted thread what the kernel would have, given `rseq`.
 void abort_sequence(void* context) noexcept;
 
+/// False if the kernel would give a new thread neither `rseq` nor a timer. It may throw as
+/// start_thread() does.
+[[nodiscard]] bool can_abort_sequences();
+
 #ifdef STILE_HAS_SEQUENCES
 
 enum class Restarter : std::uint8_t {

@@ -3,6 +3,10 @@
 // emptied, and a thread that was inside goes on at the abort label (restart.hpp).
 #pragma once
 
+#if !defined(__x86_64__) && !defined(__aarch64__)
+#error "Stile needs x86-64 or arm64: elsewhere a paused process could finish a write after a reset"
+#endif
+
 #include <cstddef>
 #include <cstdint>
 
@@ -17,7 +21,7 @@
 #endif
 #endif
 
-#if (defined(__x86_64__) || defined(__aarch64__)) && !defined(STILE_SANITIZED)
+#ifndef STILE_SANITIZED
 #define STILE_HAS_SEQUENCES
 
 namespace stile::os {

@@ -14,12 +14,12 @@ namespace {
 /// No kernel knows that its virtual machine was paused, so the clock is read this often anyway.
 constexpr std::size_t kStepBytes = 64 << 10;
 
-/// By a counter that takes no system call. Zero where there are no sequences to protect.
+/// By a counter that takes no system call.
 std::uint64_t cycles() {
   std::uint64_t count = 0;
 #if defined(__x86_64__)
   count = __builtin_ia32_rdtsc();
-#elif defined(__aarch64__)
+#else
   asm volatile("isb; mrs %0, cntvct_el0" : "=r"(count) : : "memory");
 #endif
   return count;

@@ -16,3 +16,8 @@ stile_install_test(ThePublicHeadersAreThoseRecordedForTheLibrarysName abi)
 stile_install_test(TheLibraryAloneNeedsNoneOfTheTestsDependencies minimal)
 stile_install_test(TheDebianPackageIsCompleteAndItsAgentServes package)
 stile_install_test(DevBuildMakesEveryModuleOfTheBenchmark dev_build)
+
+add_test(NAME install.AnotherProcessorIsRefused COMMAND ${CMAKE_CXX_COMPILER}
+  -E -MM -MG -U__x86_64__ -U__aarch64__ ${PROJECT_SOURCE_DIR}/src/os/sequences.hpp)
+set_tests_properties(install.AnotherProcessorIsRefused PROPERTIES
+  PASS_REGULAR_EXPRESSION "Stile needs x86-64 or arm64")
