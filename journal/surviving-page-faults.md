@@ -18,7 +18,7 @@ cut down to a refusal before it leaves. Only that operation fails: the region ma
 
 **The application's handlers.** Ours takes a signal only if the kernel raised it, on a thread inside `try_access`, at
 an address in the bytes being accessed. All else goes to the earlier handler, or gets the default. A fault on a
-protected page goes there too if there is one, since collectors and the tests of slow pages resolve such faults.
+protected page went there too, for collectors and the tests of slow pages, until [that killed processes](bugs/protected-region-kills-a-process-with-faulthandler.md).
 
 **Cost.** A `sigsetjmp` and two thread-specific stores for each slice or atomic, which has not been measured. The
 shared library can no longer be unloaded.

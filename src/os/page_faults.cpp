@@ -54,13 +54,11 @@ bool is_a_handler(const struct sigaction& action) {
   return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
 }
 
-// Whoever protects a page and has a handler, as a collector does, means to hear of the access.
-bool is_ours(const Attempt& attempt, const Predecessor& before, int signal, const siginfo_t& info) {
+// On a protected page too. Most handlers only report a crash, which a peer must not bring about.
+bool is_ours(const Attempt& attempt, const siginfo_t& info) {
   const auto offset = reinterpret_cast<std::uintptr_t>(info.si_addr) -
                       reinterpret_cast<std::uintptr_t>(attempt.memory.data());
-  if (info.si_code <= 0 || offset >= attempt.memory.size()) return false;
-  return signal == SIGBUS || info.si_code == SEGV_MAPERR || !before.is_current ||
-         !is_a_handler(before.action);
+  return info.si_code > 0 && offset < attempt.memory.size();
 }
 
 void pass_on(Predecessor& before, int signal, siginfo_t* info, void* context) {
@@ -81,7 +79,7 @@ void pass_on(Predecessor& before, int signal, siginfo_t* info, void* context) {
 void handle(Predecessor& before, int signal, siginfo_t* info, void* context) {
   abort_sequence(context);  // The thread may be stopped in the handler that we pass it on to.
   auto* const attempt = static_cast<Attempt*>(::pthread_getspecific(attempt_key));
-  if (attempt == nullptr || !is_ours(*attempt, before, signal, *info))
+  if (attempt == nullptr || !is_ours(*attempt, *info))
     return pass_on(before, signal, info, context);
   ::pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
   ::siglongjmp(attempt->way_out, 1);

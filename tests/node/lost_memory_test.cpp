@@ -10,7 +10,7 @@
 namespace stile::test {
 namespace {
 
-enum class Loss : std::uint8_t { truncated, unmapped };
+enum class Loss : std::uint8_t { truncated, unmapped, guarded };
 
 /// A region of which only the first half is left.
 class LostMemory : public testing::TestWithParam<Loss> {
@@ -21,13 +21,15 @@ class LostMemory : public testing::TestWithParam<Loss> {
     std::ranges::copy(source, memory.begin());
     if (GetParam() == Loss::truncated) {
       EXPECT_EQ(::ftruncate(file, kHalf), 0);
+    } else if (GetParam() == Loss::guarded) {
+      EXPECT_EQ(::mprotect(&memory[kHalf], kHalf, PROT_NONE), 0);
     } else {
       ::munmap(&memory[kHalf], kHalf);
     }
   }
   ~LostMemory() override {
     EXPECT_TRUE(region.revoke());
-    ::munmap(memory.data(), GetParam() == Loss::truncated ? 2 * kHalf : kHalf);
+    ::munmap(memory.data(), GetParam() == Loss::unmapped ? kHalf : 2 * kHalf);
     ::close(file);
   }
 
@@ -59,8 +61,12 @@ class LostMemory : public testing::TestWithParam<Loss> {
   Endpoint peer = origin.connect(target.address());
 };
 
-INSTANTIATE_TEST_SUITE_P(, LostMemory, testing::Values(Loss::truncated, Loss::unmapped),
-                         [](const auto& each) { return each.index ? "Unmapped" : "Truncated"; });
+std::string name_of(const testing::TestParamInfo<Loss>& each) {
+  return std::array{"Truncated", "Unmapped", "Protected"}.at(each.index);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostMemory,
+                         testing::Values(Loss::truncated, Loss::unmapped, Loss::guarded), name_of);
 
 TEST_P(LostMemory, APutIsRejectedAndNothingFencedBehindItIsApplied) {
   for (const std::size_t size : {std::size_t{8}, std::size_t{3000}, kPieceBytes, kHalf}) {

@@ -110,6 +110,21 @@ TEST(ALaterHandlerThatPassesNothingOn, HearsOnlyOfFaultsElsewhere) {
   EXPECT_EXIT(attempt_under(leave, stray), ExitedWithCode(kHeard), "");
 }
 
+[[noreturn]] void load_a_protected_page(bool is_in_the_attempt) {
+  struct sigaction action {};
+  action.sa_handler = [](int) { ::_exit(kHeard); };
+  ::sigaction(SIGSEGV, &action, nullptr);
+  catch_page_faults();
+  const void* const page = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const Bytes memory(static_cast<const std::byte*>(page), 1);
+  ::_exit(try_access(is_in_the_attempt ? memory : Bytes(), [&] { load(memory); }) ? 0 : kCutShort);
+}
+
+TEST(AnEarlierHandler, HearsOfAProtectedPageOnlyIfItIsNotInTheMemory) {
+  EXPECT_EXIT(load_a_protected_page(true), ExitedWithCode(kCutShort), "");
+  EXPECT_EXIT(load_a_protected_page(false), ExitedWithCode(kHeard), "");
+}
+
 TEST(TheDefaultAction, IsTakenOnlyForFaultsElsewhere) {
   const auto stray = [](Bytes) { load(page_beyond_its_file()); };
   EXPECT_EXIT(attempt_under(SIG_DFL, load), ExitedWithCode(kCutShort), "");

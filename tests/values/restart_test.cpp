@@ -101,19 +101,21 @@ void stay_until_the_deadline(int /*signal*/, siginfo_t* info, void* /*context*/)
   ::mprotect(info->si_addr, 1, PROT_READ | PROT_WRITE);
 }
 
-// A protected page stops the thread between its reading of the clock and its store.
+// A protected source stops the thread between its reading of the clock and its store.
 [[noreturn]] void stop_in_a_copy() {
   struct sigaction action {};
   action.sa_sigaction = stay_until_the_deadline;
   action.sa_flags = SA_SIGINFO;
   ::sigaction(SIGSEGV, &action, nullptr);
   catch_page_faults();
-  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  const std::array from{std::byte{1}};
+  void* const page = ::mmap(nullptr, 1, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  *static_cast<char*>(page) = 1;
+  ::mprotect(page, 1, PROT_NONE);
+  std::byte to{};
   for (Duration lease = 10ms; true; lease *= 2) {
     lease_end = boot_time() + lease;
-    std::ignore = copy_before(lease_end, from, static_cast<std::byte*>(page));
-    if (was_stopped) ::_exit(*static_cast<const char*>(page));
+    std::ignore = copy_before(lease_end, {static_cast<const std::byte*>(page), 1}, &to);
+    if (was_stopped) ::_exit(static_cast<int>(to));
   }
 }
 

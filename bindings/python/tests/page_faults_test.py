@@ -56,6 +56,24 @@ def test_the_programs_own_faults_still_end_it(handler, cause, number):
     assert ("Fatal Python error" in ended.stderr) == (handler in ("faulthandler", "late"))
 
 
+@pytest.mark.parametrize("access", ["put(b'bytes', at)", "get(bytearray(8), at)", "add(at, 1)"])
+def test_a_peer_that_meets_a_protected_page_ends_no_process_with_faulthandler(access):
+    source = f"""
+import ctypes, faulthandler, mmap, stile
+faulthandler.enable()
+node, mapping = stile.Node(), mmap.mmap(-1, 4096)
+at = node.register(mapping).handle.at(0)
+assert ctypes.CDLL(None).mprotect(ctypes.byref(ctypes.c_char.from_buffer(mapping)), 4096, 0) == 0
+try:
+    node.connect(node.address).{access}.wait(60)
+except (stile.OutOfBounds, stile.Cancelled):
+    print("survived")
+"""
+    command = [sys.executable, "-c", source]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (ended.stdout, ended.returncode) == ("survived\n", 0), ended.stderr
+
+
 @pytest.mark.parametrize(
     "write, error",
     [("peer.put(bytes(8), at)", "Cancelled"), ("peer.fetch_add(at, 1)", "OutOfBounds")],
