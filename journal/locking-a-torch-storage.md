@@ -24,5 +24,5 @@ written, and only sharing is refused.
 **Cost.** A few Python calls for each tensor that is borrowed. A program that shared or resized a tensor while it had an
 idle `PagePool` now gets an error, where it had freed memory sent.
 
-**What remains.** If `.numpy()` is first called during a loan, its own clearing of the flag cannot be seen, and is undone.
+**What remains.** `.numpy()` clears the flag too, so [it is wrapped](bugs/numpy-view-taken-under-a-region-dangles.md).
 C++ code and private calls can still replace a storage's bytes.

@@ -44,10 +44,12 @@ class StorageLock {
     if (turned_off_ != nullptr) *turned_off_ = true;
   }
 
+  void leave_turned_off() { turned_off_ = nullptr; }
+
  private:
   PyObject* const storage_;
   const std::uintptr_t id_;
-  bool* const turned_off_;
+  bool* turned_off_;
   bool is_undone_ = false;
 };
 
@@ -62,6 +64,11 @@ Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable) {
 
 bool is_storage_locked(std::uintptr_t id) {
   return locks().contains(id);
+}
+
+void fix_storage(std::uintptr_t id, bool* resizable) {
+  if (is_storage_locked(id)) locks().at(id).lock()->leave_turned_off();
+  *resizable = false;
 }
 
 bool unlock_all_storages() {

@@ -11,6 +11,8 @@ namespace stile::python {
 /// `resizable` is off. The flag may be null.
 [[nodiscard]] Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable);
 [[nodiscard]] bool is_storage_locked(std::uintptr_t id);
+/// Turns the flag off for good, as torch does when it gives out a NumPy view.
+void fix_storage(std::uintptr_t id, bool* resizable);
 /// For a forked child, where no borrower runs. False if there was no lock.
 bool unlock_all_storages();
 

@@ -39,6 +39,7 @@ def lock(tensor: Any) -> _core.Memory:
     if not hasattr(storage, "resizable") or not hasattr(storage, "_cdata"):
         return _core.Memory.at(0, 0, False)
     _guard_sharing()
+    _guard_views()
     key, offset, us = storage._cdata, _offset_of_resizable(), threading.get_ident()
     locked = _core.lock_storage(storage, key, 0 if offset is None else key + offset)
     # A share lists itself before it looks for a lock, so one of the two sees the other.
@@ -65,6 +66,25 @@ def _guard_sharing() -> None:
     while unguarded:
         time.sleep(_NAP_S)
         unguarded &= _calls_that_share()
+
+
+@functools.cache
+def _guard_views() -> None:
+    """`numpy()` turns `resizable` off for good, which a lock must not undo, and cannot see."""
+    kind, offset = sys.modules["torch"].Tensor, _offset_of_resizable()
+    if offset is None or hasattr(to_numpy := kind.numpy, "_heeds_stile"):
+        return
+
+    @functools.wraps(to_numpy)
+    def numpy(tensor: Any, *arguments: Any, **keywords: Any) -> Any:
+        view = to_numpy(tensor, *arguments, **keywords)
+        if isinstance(base := getattr(view, "base", None), kind):
+            key = base.untyped_storage()._cdata
+            _core.fix_storage(key, key + offset)
+        return view
+
+    setattr(numpy, "_heeds_stile", True)
+    kind.numpy = numpy
 
 
 def _calls_that_share() -> set[FrameType]:

@@ -39,6 +39,20 @@ def test_a_loan_waits_for_a_share_that_has_begun(is_the_first_loan: bool) -> Non
     run_program(source)
 
 
+@pytest.mark.parametrize("take", ["tensor.numpy()", "numpy.asarray(tensor[8:])"])
+def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str) -> None:
+    source = f"""
+        import numpy, pytest, stile, torch
+        node, tensor, other = stile.Node(), torch.ones(1024), torch.ones(1024)
+        with node.register(tensor), node.register(other):
+            view, part = {take}, other[8:]
+        with pytest.raises(RuntimeError, match="not resizable"):
+            tensor.resize_(1 << 20)
+        other.resize_(1 << 20)
+    """
+    run_program(source)
+
+
 def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> None:
     tensor, queue = torch.full((MIB,), 7, dtype=torch.uint8), torch.multiprocessing.Queue()
     pair.origin.inject(stile.Fault.STALL)
