@@ -14,6 +14,8 @@ namespace {
 
 /// A longer push loses less by a round trip for its own ticket than by being sent twice.
 constexpr std::uint64_t kMostByStandingTicket = 8 << 20;
+/// For so long an abandoned transfer waits behind resent work that does not move.
+constexpr Duration kLongestStandstill = TransferOptions::kLeastDeadline / 2;
 
 /// An endpoint's own words would tell the caller to reset it.
 std::string_view meaning(Errc code) {
@@ -101,22 +103,42 @@ void Feeder::abandon(Job& job, Instant now) noexcept {
   // Once a push is over, the caller may tell its peer to use those bytes for something else.
   job.abandoned |= !job.is_push() || !shared_.failures_are_final;
   if (job.is_expiring) return;
-  // In any other state, the endpoint is giving back what it has already.
-  if (job.in_flight > 0 && (state_ == State::sound || state_ == State::fresh)) {
-    // The reset has two seconds of its own, but the other transfers' have begun.
-    const Duration silence = std::min<Duration>(node::FailureReport::of(endpoint_).silence,
-                                                TransferOptions::kLeastDeadline);
-    if (silence > Recovery::kLongestTick)
-      outage_at_ = now + TransferOptions::kLeastDeadline - silence;
-    issue_reset();
+  if (job.in_flight > 0 && abandon_at_ == kNever) {
+    abandon_at_ = now + kLongestStandstill;
+    advances_ = node::FailureReport::of(endpoint_).advances;
   }
   cancel(job);
+  reset_for_abandoned(now);
+}
+
+void Feeder::reset_for_abandoned(Instant now) noexcept {
+  // In any other state, the endpoint is giving back what it has already.
+  if (state_ != State::sound && state_ != State::fresh) abandon_at_ = kNever;
+  if (abandon_at_ == kNever || (cut_weight_ > 0 && now < abandon_at_)) return;
+  const node::FailureReport report = node::FailureReport::of(endpoint_);
+  if (cut_weight_ > 0 && std::exchange(advances_, report.advances) != report.advances) {
+    abandon_at_ = now + kLongestStandstill;
+    return;
+  }
+  abandon_at_ = kNever;
+  const auto is_unwanted = [](const Issued& each) {
+    return each.job != nullptr && each.job->cancelled;
+  };
+  if (std::ranges::none_of(issued_, is_unwanted)) return;
+  cut_weight_ = 0;
+  for (const Issued& each : issued_) cut_weight_ += is_unwanted(each) ? 0 : each.batch.weight;
+  // The reset has two seconds of its own, but the other transfers' have begun.
+  const Duration silence = std::min<Duration>(report.silence, TransferOptions::kLeastDeadline);
+  if (silence > Recovery::kLongestTick)
+    outage_at_ = now + TransferOptions::kLeastDeadline - silence;
+  issue_reset();
 }
 
 std::shared_ptr<Job> Feeder::quiesce(Duration grace, Instant now) {
   const auto is_pushing = [](const Job& job) { return job.in_flight > 0 && job.is_push(); };
   const bool in_doubt = writes_in_doubt_ || std::any_of(jobs_.begin(), jobs_.end(), is_pushing);
   std::shared_ptr<Job> barrier = in_doubt ? std::make_shared<Job>() : nullptr;
+  cut_weight_ = 0;  // Nothing will be sent again.
   for_each(jobs_, [&](Job& job) {
     if (!job.is_barrier) abandon(job, now);
   });
@@ -193,7 +215,7 @@ void Feeder::finish(Job& job) noexcept {
   if (jobs_.empty()) {
     recovery_.end_outage();
     recovery_.forget_attempts();
-    stalled_bytes_ = 0;
+    stalled_bytes_ = cut_weight_ = 0;
   }
   const bool may_land = job.in_doubt && (job.is_barrier || (job.is_push() && !job.has_landed()));
   if (may_land && job.abandoned && job.error && protocol::wire::is_rejection(job.error->code()))

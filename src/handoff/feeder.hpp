@@ -28,7 +28,8 @@ namespace stile::handoff {
 ///                             ^                                                   |
 ///                             +----------------the same process-------------------+
 ///
-/// To abandon what is in flight, it goes straight to resetting.
+/// To abandon what is in flight, it goes straight to resetting. But the batches which that cuts
+/// short land before it does so again, or a stream of abandoned transfers would starve the rest.
 ///
 /// Nothing is sent again before a reset has succeeded. So no old copy of a page can land after the
 /// new one, nor after its transfer has been announced.
@@ -159,6 +160,7 @@ class Feeder {
 
   // feeder.cpp.
   void advance(Job& job) noexcept;
+  void reset_for_abandoned(Instant now) noexcept;
   void finish(Job& job) noexcept;
   void follow_priorities() noexcept;
   void report(Job& job) noexcept;
@@ -177,8 +179,11 @@ class Feeder {
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
   node::FailedWrites::Sender failed_writes_{*shared_.failed_writes};  // Those that are reported.
-  Instant reset_at_ = kNever;  // If a device has broken it. Otherwise it resets at once.
-  bool needs_reset_ = false;   // For a job that has outlasted a device's pause.
+  Instant reset_at_ = kNever;     // If a device has broken it. Otherwise it resets at once.
+  bool needs_reset_ = false;      // For a job that has outlasted a device's pause.
+  std::uint64_t cut_weight_ = 0;  // So much must land before the next reset for an abandoned job,
+  Instant abandon_at_ = kNever;   // unless by then the endpoint has got no further
+  std::uint32_t advances_ = 0;    // than this, as in FailureReport.
 
   JobList<MemberHook> jobs_;
   std::array<std::size_t, kPriorities> jobs_by_priority_{};

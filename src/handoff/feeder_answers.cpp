@@ -77,6 +77,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
 void Feeder::handle_answer(const Issued& issued, const Completion& completion,
                            Instant now) noexcept {
   state_ = State::sound;
+  cut_weight_ -= std::min(cut_weight_, issued.batch.weight);
   Job& job = *issued.job;
   const auto status = static_cast<Errc>(completion.value);
   // Not at a reset already, nor at the news that pages were lost: a peer that takes nothing else

@@ -29,6 +29,7 @@ bool is_about_memory(const Error& refusal) {
 
 void Feeder::feed(Instant now) noexcept {
   if (now >= paused_until_) end_pauses(now);
+  reset_for_abandoned(now);
   if (needs_reset_ && state_ == State::sound) issue_reset();
   while (state_ == State::sound) {
     Job* const job = announcer_.next(now);

@@ -154,7 +154,7 @@ Instant Feeder::deadline() const {
   const bool may_announce = state_ == State::sound && issued_.empty();
   const bool will_reset = state_ == State::broken && !(jobs_.empty() && expiring_.empty());
   return std::min({will_reset ? reset_at_ : kNever, paused_until_, expiring_until_, outage_at_,
-                   must_probe() ? probe_at_ : kNever,
+                   abandon_at_, must_probe() ? probe_at_ : kNever,
                    may_announce ? announcer_.deadline() : kNever});
 }
 

@@ -118,6 +118,17 @@ TEST_F(HungCopy, IsToldThoughAnEarlierOneHasCancelledItsGet) {
   other.set_health(stand_in::Health::sound);
 }
 
+TEST_F(HungCopy, DoesNotLandOnALaterGetIntoTheSameBuffer) {
+  const RemoteAddress later = start_of(block(kPieceBytes, 2, Where::host));
+  hang_a_get();
+  Endpoint soft = origin.connect(target.address(), origin.completions(), Refusals::soft);
+  EXPECT_EQ(finish(soft.get(pages, later, Tag{})), Errc::device_failed);
+  set_health(stand_in::Health::sound);
+  await("a get succeeds", [&] { return finish(soft.get(pages, later, Tag{})) == Errc::ok; });
+  EXPECT_FALSE(DeviceWatch::since_start(gpu.device()).may_still_be_copying());
+  EXPECT_TRUE(holds(pages, 2));
+}
+
 TEST_F(HungCopy, FailsASoftEndpointsResetAlone) {
   const Bytes host = block(kPieceBytes, 1, Where::host);
   for (const bool puts : {false, true}) {

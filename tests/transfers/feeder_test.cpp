@@ -92,6 +92,45 @@ TEST_F(AFeeder, GivesARefusalThatMetAnOutageOnceThePeerIsBack) {
   EXPECT_EQ(code_of(transfer.wait(0s)), Errc::out_of_bounds);
 }
 
+/// A long push has been cut short for an abandoned one, and is on its way again with another.
+struct ASecondAbandon : AFeeder {
+  ASecondAbandon() {
+    feeder.abandon(*start_push(1h, 0, 8), now);
+    while (long_push->in_flight > 0) step();
+    sender.clear_faults();
+    step();  // The short push,
+    step();  // and the reset.
+    must(sender.inject(kStallEverything));
+    feeder.feed(now);
+    second = start_push(1h, 0, 8);
+    feeder.abandon(*second, now);
+    feeder.feed(now);
+  }
+
+  void step() { feeder.handle_completion(next_completion(sender.completions()), now); }
+  std::shared_ptr<Job> start_long_push() {
+    EXPECT_FALSE(run_push(1h)->error);
+    must(sender.inject(kStallEverything));
+    return start_push(1h, 0, 2 * handoff::kBatchWeight);
+  }
+
+  std::shared_ptr<Job> long_push = start_long_push();
+  std::shared_ptr<Job> second;
+};
+
+TEST_F(ASecondAbandon, DoesNotCutTheSameBatchesShortAgain) {
+  sender.clear_faults();
+  while (long_push->in_flight > 0) step();
+  EXPECT_TRUE(long_push->has_landed());
+}
+
+TEST_F(ASecondAbandon, WaitsOnlyASecondForBatchesThatStandStill) {
+  EXPECT_EQ(feeder.deadline(), now + 1s);
+  feeder.feed(now += 1s);
+  while (second->in_flight > 0) step();
+  EXPECT_EQ(code_of(Transfer(second).wait(0s)), Errc::cancelled);
+}
+
 TEST_F(AFeeder, DoesNotCallSuchATransferRefusedIfItIsAbandoned) {
   const auto job = run_refused_push_into_an_outage(1h);
   ASSERT_NE(job->feeder, nullptr);
