@@ -121,7 +121,7 @@ struct ASecondAbandon : AFeeder {
 TEST_F(ASecondAbandon, DoesNotCutTheSameBatchesShortAgain) {
   sender.clear_faults();
   while (long_push->in_flight > 0) step();
-  EXPECT_TRUE(long_push->has_landed());
+  EXPECT_EQ(long_push->landed_bytes, 2 * handoff::kBatchWeight);
 }
 
 TEST_F(ASecondAbandon, WaitsOnlyASecondForBatchesThatStandStill) {
