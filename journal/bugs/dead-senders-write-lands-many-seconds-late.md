@@ -23,6 +23,9 @@ One put over a link that `tbf` shaped in the sender's direction, with a key, thr
 | 300 kbit/s | 28 s | 1 MiB | 33 to 35 s | `peer_failed` |
 | 100 kbit/s | 84 s | 512 KiB | `peer_failed` | `peer_failed` |
 
+Another independent model showed the same on faster links. Behind other traffic's standing queue of 1.8 s at 10 or 20 Mbit/s, a put of 4 KiB gave `peer_failed` after about 20 s, where 0.4.0 delivered it. With 1.55 s it held.
+It proposed to keep the allowance, and let a hang-up cut it. That would mend this scene, but not the loss of a host, which closes no connection. It was not tried.
+
 No seed of 20,000 in the simulator fails by it.
 
-**Test.** `Lease.IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay` in tests/protocol. The simulator's checker no longer excuses a longer wait after a renewal.
+**Test.** `Lease.IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay` in tests/protocol. The simulator's checker no longer excuses a longer wait after a renewal. `Lease.KnownIssueNoWriteCrosses…` shows the cost, on the lease alone.

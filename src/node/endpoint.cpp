@@ -64,7 +64,10 @@ node::Recipient recipient_of(node::Outbound& outbound, RemoteAddress at) {
   if (at.owner != 0) return {&leaving, at.owner, &peer};
   // Its address may name no process, or a replaced one. Only a drain is worth the endpoint's lock
   // to find that out.
-  const std::uint64_t met = leaving.any() ? raw(outbound.last_met()) : 0;
+  // Behind a reset, an address that names none may lead to a successor.
+  const bool asks =
+      leaving.any() && (leaving.has(peer.incarnation) || !outbound.submissions().is_resetting());
+  const std::uint64_t met = asks ? raw(outbound.last_met()) : 0;
   return {&leaving, met != 0 ? met : peer.incarnation, &peer};
 }
 

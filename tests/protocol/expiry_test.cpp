@@ -183,6 +183,21 @@ TEST(Lease, IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay) {
   EXPECT_LE(rig.from.origin.writes_expire_at(), rig.from.now + kLeaseTerm + 100ms);
 }
 
+// Passes only if it sees its bug: journal/bugs/dead-senders-write-lands-many-seconds-late.md.
+TEST(Lease, KnownIssueNoWriteCrossesAQueueThatIsDeeperThanItsTerm) {
+  for (const Duration queue : {1500ms, 1800ms}) {
+    TargetRig target;
+    LeaseGrantor grantor;
+    grantor.handle_clock(target.boot_time(), target.now);
+    const Duration deadline = grantor.grant(target.now);
+    target.now += queue;
+    Lease lease;
+    lease.read(target);
+    lease.extend_to(deadline);
+    EXPECT_EQ(lease.has_expired(), queue == 1800ms);
+  }
+}
+
 class WriteInDoubt : public testing::Test, public OriginRig {
  protected:
   WriteInDoubt() {

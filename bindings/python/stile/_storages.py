@@ -75,7 +75,6 @@ def _guard_views() -> None:
     if offset is None or hasattr(to_numpy := kind.numpy, "_heeds_stile"):
         return
 
-    @functools.wraps(to_numpy)
     def numpy(tensor: Any, *arguments: Any, **keywords: Any) -> Any:
         view = to_numpy(tensor, *arguments, **keywords)
         if isinstance(base := getattr(view, "base", None), kind):
@@ -83,6 +82,8 @@ def _guard_views() -> None:
             _core.fix_storage(key, key + offset)
         return view
 
+    functools.update_wrapper(numpy, to_numpy)
+    numpy.__module__, numpy.__qualname__ = "torch", "Tensor.numpy"  # Where pickle finds it.
     setattr(numpy, "_heeds_stile", True)
     kind.numpy = numpy
 

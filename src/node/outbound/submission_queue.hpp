@@ -121,6 +121,12 @@ class SubmissionQueue {
     return accepted_ == retired_.load(std::memory_order_acquire);
   }
 
+  /// Whether a reset has been accepted, and has no outcome yet.
+  [[nodiscard]] bool is_resetting() const {
+    const std::lock_guard lock(mutex_);
+    return retired_.load(std::memory_order_acquire) < reset_end_;
+  }
+
   /// How many have been accepted, ever.
   [[nodiscard]] std::uint64_t resets() const {
     const std::lock_guard lock(mutex_);
@@ -274,6 +280,7 @@ class SubmissionQueue {
     if (first.kind == Command::Kind::reset) {
       error_.reset();
       ++resets_;
+      reset_end_ = accepted_ + 1;
     }
     if (count > depth_) oversized_ = {accepted_, accepted_ + count};
     accepted_ += count;
@@ -306,6 +313,7 @@ class SubmissionQueue {
     std::uint64_t end = 0;
   } oversized_;  // The latest.
   std::uint64_t resets_ = 0;
+  std::uint64_t reset_end_ = 0;  // So many retired include the latest.
   Instant first_at_ = kNever;
   std::optional<Error> error_;
   bool soft_ = false;

@@ -42,13 +42,14 @@ def test_a_loan_waits_for_a_share_that_has_begun(is_the_first_loan: bool) -> Non
 @pytest.mark.parametrize("take", ["tensor.numpy()", "numpy.asarray(tensor[8:])"])
 def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str) -> None:
     source = f"""
-        import numpy, pytest, stile, torch
+        import numpy, pickle, pytest, stile, torch
         node, tensor, other = stile.Node(), torch.ones(1024), torch.ones(1024)
         with node.register(tensor), node.register(other):
             view, part = {take}, other[8:]
         with pytest.raises(RuntimeError, match="not resizable"):
             tensor.resize_(1 << 20)
         other.resize_(1 << 20)
+        assert pickle.loads(pickle.dumps(torch.Tensor.numpy)) is torch.Tensor.numpy
     """
     run_program(source)
 
