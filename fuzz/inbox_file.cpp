@@ -57,7 +57,7 @@ std::vector<std::uint64_t> use(const SlotsFile& file, Input& input) {
       const std::size_t offset = free.back() * kBlockBytes;
       free.pop_back();
       std::ranges::copy(bytes, file.memory().subspan(offset).begin());
-      STILE_CHECK(file.add({id, sender, offset, bytes.size()}));
+      STILE_CHECK(file.add({id, sender, offset, bytes.size()}, id - 1));
       waiting.push_back(id);
     }
   }

@@ -83,9 +83,9 @@ Result<std::optional<MetricsServer>> serve_metrics(const Node& node, const std::
 Result<std::optional<InboxServer>> serve_inbox(const AgentSettings& settings, Node& node) {
   if (settings.inbox.empty()) return std::nullopt;
   const InboxOptions& options = settings.inbox_options;
-  return InboxServer::start(
-      node, settings.inbox, options.slots, options.block_bytes,
-      {settings.inbox_recovery, [](std::string_view text) { spdlog::warn("{}", text); }});
+  const auto warn = [](std::string_view text) { spdlog::warn("{}", text); };
+  return InboxServer::start(node, settings.inbox, options.slots, options.block_bytes,
+                            {settings.inbox_recovery, warn, warn});
 }
 
 std::string announcement(const Node& node, const Region& region,

@@ -30,6 +30,9 @@ struct InboxRecovery {
   Choice choice = Choice::refuse;
   /// Is told what is given up, or may have been lost, before start() returns.
   std::function<void(std::string_view)> log{};
+  /// Is told, from any thread and while the server lasts, that its file has been damaged or
+  /// removed. Without it, that goes to stderr.
+  std::function<void(std::string_view)> report{};
 };
 
 /// Opens the node's inbox in shared memory, and from a thread of its own lends the blocks to

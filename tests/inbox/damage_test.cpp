@@ -1,7 +1,6 @@
 // Something other than Stile changes an agent's file of slots.
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "inbox/boxes.hpp"
 #include "stile/inbox_server.hpp"
@@ -93,8 +92,7 @@ TEST_F(Damage, ToALongBlockIsFoundThoughAProgramHadSeemedAboutToTakeIt) {
     Outbox outbox = must(Outbox::open(sender, agent.address, kPatient));
     const Inbox inbox = must(Inbox::attach(socket));
     ASSERT_EQ(outcome_of(send(outbox, 1, kLong)), Errc::ok);
-    if (signal == SIGKILL)
-      await("its checksum", [&] { return contents().find("!Put-Off") == std::string::npos; });
+    ASSERT_EQ(contents().find("!Put-Off"), std::string::npos);
     agent.program.signal(signal);
     agent.program.finish();
     wipe(kSlots, 4 * kLong);
@@ -140,7 +138,6 @@ TEST_F(Damage, ToABlockThatWaitsUnderAServerIsAnErrorForOneReceive) {
   leave_four_blocks();
   const InboxServer server = must(serve());
   wipe(kSlots, 8);
-  std::this_thread::sleep_for(101ms);  // A block that has only just come is not checked.
   const Inbox inbox = must(Inbox::attach(socket));
   EXPECT_THAT(inbox.receive(kPatience), FailsWith(Errc::invalid_argument, "block 0 from"));
   EXPECT_EQ(must(inbox.status()).taken, 0);
@@ -181,18 +178,109 @@ TEST_F(Damage, ThatNamesATakerWhichNeverAttachedIsFoundAfterAKill) {
   EXPECT_EQ(drain(), (Ids{1, 2, 3}));
 }
 
-/// The last release to write no checksums made these. Its programs had received blocks 0 to 6 of
-/// ten, and still held block 6. No release may change them.
+TEST_F(Damage, ToTheHeaderUnderAServerCostsNoBlock) {
+  leave_four_blocks();
+  const InboxServer server = must(serve());
+  const Inbox inbox = must(Inbox::attach(socket));
+  EXPECT_EQ(next(inbox).id(), 0);
+  wipe(4096, 4096);
+  Outbox outbox = open_outbox();
+  EXPECT_EQ(outcome_of(send(outbox, 4, kSlotBytes)), Errc::ok);
+  for (std::uint64_t id = 1; id <= 4; ++id) EXPECT_EQ(next(inbox).id(), id);
+}
+
+TEST_F(Damage, ToAStateUnderAServerNamesItsBlockAndStopsTheInbox) {
+  leave_four_blocks();
+  {
+    const InboxServer server = must(serve());
+    const Inbox inbox = must(Inbox::attach(socket));
+    EXPECT_EQ(next(inbox).id(), 0);
+    std::fstream(path).seekp(kRecords + kRecordBytes).put(1 << 2 | 3);  // As if it were sealed.
+    EXPECT_THAT(inbox.receive(kPatience), FailsWith(Errc::invalid_argument, "block 1 from"));
+    Outbox outbox = open_outbox();
+    EXPECT_EQ(outcome_of(send(outbox, 4, kSlotBytes)), Errc::out_of_bounds);
+  }
+  const InboxServer server = must(serve(Choice::salvage));
+  EXPECT_EQ(drain(), (Ids{1, 2, 3}));
+}
+
+TEST_F(Damage, ThatRemovesTheFileUnderAServerStopsTheInboxAndCostsNoBlock) {
+  leave_four_blocks();
+  {
+    const InboxServer server = must(serve());
+    const Inbox inbox = must(Inbox::attach(socket));
+    std::filesystem::remove(path);
+    EXPECT_EQ(next(inbox).id(), 0);
+    Outbox outbox = open_outbox();
+    EXPECT_EQ(outcome_of(send(outbox, 4, kSlotBytes)), Errc::out_of_bounds);
+  }
+  const InboxServer server = must(serve());
+  EXPECT_EQ(drain(), (Ids{1, 2, 3}));
+}
+
+TEST_F(Damage, ThatRemovesTheFileIsLoggedAndMadeGoodBeforeAKill) {
+  RunningAgent agent(
+      agent_in(directory, {"--inbox", socket, "--inbox-slots", "4", "--inbox-block-size", "512"}));
+  deliver_four(agent.address);
+  std::filesystem::remove(path);
+  await("its report", [&] { return agent.program.err().find("are now in") != std::string::npos; });
+  agent.program.signal(SIGKILL);
+  agent.program.finish();
+  const InboxServer server = must(serve());
+  EXPECT_EQ(drain(), (Ids{0, 1, 2, 3}));
+}
+
+TEST_F(Damage, ThatCutsTheFileShortCostsASalvageOnlyWhatIsCutOff) {
+  leave_four_blocks();
+  std::filesystem::resize_file(path, kSlots + 3 * kSlotBytes - 1);
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "--inbox-recovery salvage"));
+  const InboxServer server = must(serve(Choice::salvage));
+  EXPECT_EQ(drain(), (Ids{0, 1}));
+  EXPECT_THAT(log, testing::HasSubstr("block 3 from"));
+}
+
+TEST_F(Damage, ThatWipesTheLabelAndTheHeaderCostsASalvageNothing) {
+  leave_four_blocks();
+  wipe(0, kRecords);
+  EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "is damaged"));
+  EXPECT_THAT(InboxServer::start(receiver, socket, 5, kSlotBytes, {Choice::salvage}),
+              FailsWith(Errc::invalid_argument, "that it had"));
+  const InboxServer server = must(serve(Choice::salvage));
+  EXPECT_EQ(drain(), (Ids{0, 1, 2, 3}));
+}
+
+TEST_F(Damage, ThatLeavesNothingIsRefusedUnlessTheOperatorChooses) {
+  for (const std::size_t size_bytes : {0, 5, 4096, 9000, kSlots + 4 * kSlotBytes}) {
+    for (const Choice choice : {Choice::salvage, Choice::discard}) {
+      std::ofstream(path) << std::string(size_bytes, '\0');
+      EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "is damaged")) << size_bytes;
+      EXPECT_TRUE(serve(choice)) << size_bytes;
+    }
+  }
+}
+
+TEST_F(Damage, IsNotAssumedOfSomebodyElsesFile) {
+  std::ofstream(path) << "not an inbox";
+  for (const Choice choice : {Choice::salvage, Choice::discard}) EXPECT_FALSE(serve(choice));
+  EXPECT_EQ(contents(), "not an inbox");
+}
+
+/// Release 0.3 made those of "version-1", and 0.4, which added checksums, the others. Programs had
+/// received blocks 0 to 6 of ten, and still held block 6. No release may change them.
 struct ReleasedFile : Damage, testing::WithParamInterface<const char*> {
   ReleasedFile() {
     std::filesystem::copy_file(
-        std::string(STILE_RELEASED_FILES "/version-1-") + GetParam() + ".slots", path);
+        std::string(STILE_RELEASED_FILES "/") + GetParam() + ".slots", path);
     wipe(4096 + 32, 32);  // Its boot is over, which is another matter.
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedFile, testing::Values("stopped", "killed"),
-                         [](const auto& each) { return each.param; });
+INSTANTIATE_TEST_SUITE_P(, ReleasedFile, testing::Values("version-1-stopped", "version-1-killed", "checked-stopped", "checked-killed"),
+                         [](const auto& each) {
+                           std::string name = each.param;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
 
 TEST_P(ReleasedFile, OpensWhole) {
   const InboxServer server = must(serve());

@@ -40,7 +40,11 @@ class AttachedStore final : public handoff::BlockStore {
     Result<handoff::Arrival> arrival = file_.take(answer->program, damaged_offset);
     if (arrival) tell({Kind::taken});
     if (damaged_offset) tell({.kind = Kind::abandon, .offset = *damaged_offset});
-    return arrival;
+    if (arrival || arrival.error().code() != Errc::closed) return arrival;
+    // An agent answers no more once it has sealed its file to stop.
+    if (const Result<LoanAnswer> later = ask(kLongestLook); !later)
+      return tl::unexpected(later.error());
+    return fail(Errc::invalid_argument, std::string(arrival.error().message()));
   }
 
   Status peek() override {

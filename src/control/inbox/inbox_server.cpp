@@ -8,9 +8,9 @@
 #include <list>
 #include <vector>
 
-#include "control/inbox/checksummer.hpp"
 #include "control/inbox/loans.hpp"
 #include "control/inbox/slots_file.hpp"
+#include "control/inbox/slots_keeper.hpp"
 #include "control/socket.hpp"
 #include "node/calls/services.hpp"
 #include "os/thread.hpp"
@@ -23,8 +23,12 @@ using os::File;
 
 class BlockLender {
  public:
-  BlockLender(SlotsFile file, const std::filesystem::path& socket)
-      : file_(std::move(file)), listener_(socket), holders_(file_.slots()) {}
+  BlockLender(SlotsFile file, const std::vector<handoff::Arrival>& inherited,
+              const std::filesystem::path& socket, SlotsKeeper::Report report)
+      : file_(std::move(file)),
+        keeper_(file_, inherited, std::move(report)),
+        listener_(socket),
+        holders_(file_.slots()) {}
   BlockLender(const BlockLender&) = delete;
   BlockLender& operator=(const BlockLender&) = delete;
 
@@ -35,23 +39,19 @@ class BlockLender {
       ::eventfd_write(stop_.get(), 1);
       thread_.join();
     }
-    checksummer_.finish(settled_);
-    file_.retire();
+    keeper_.retire();
   }
 
-  [[nodiscard]] Status start(Node& node) try {
-    auto store = file_.inherited().and_then([&](std::vector<handoff::Arrival>&& blocks) {
-      return handoff::open_store(
-          node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
-          {std::move(blocks),
-           [this](const handoff::Arrival& block) { return checksummer_.add(block); },
-           [this](Bytes block) { return checksummer_.checksum(block); }});
-    });
+  [[nodiscard]] Status start(Node& node, std::vector<handoff::Arrival> inherited) try {
+    auto store = handoff::open_store(
+        node, {file_.slots(), file_.block_bytes(), file_.memory(), &file_.doorbell()},
+        {std::move(inherited), [this](const handoff::Arrival& block) { return keeper_.add(block); },
+         [this](Bytes block) { return file_.checksum(block); }});
     if (!store) return tl::unexpected(store.error());
     store_ = std::move(*store);
-    watched_.reserve(kMostPrograms + 3);
+    watched_.reserve(kMostPrograms + 2);
     stop_ = File(::eventfd(0, EFD_CLOEXEC));
-    if (!stop_ || checksummer_.alarm() < 0) throw std::system_error(errno, std::generic_category());
+    if (!stop_) throw std::system_error(errno, std::generic_category());
     return listener_.listen().map([this] { thread_ = os::start_thread([this] { run(); }); });
   } catch (const std::system_error& error) {
     return fail(Errc::system, fmt::format("cannot start an inbox's thread: {}", error.what()));
@@ -62,6 +62,7 @@ class BlockLender {
   static constexpr std::size_t kMostPrograms = 1024;
   static constexpr int kRequestsInATurn = 64;
   static constexpr int kBetweenAcceptsMs = 100;
+  static constexpr int kBetweenInspectionsMs = 500;
 
   struct Program {
     File socket;
@@ -72,12 +73,11 @@ class BlockLender {
     for (bool accepts = true;;) {
       // With no descriptors left the socket stays readable, and watching it would spin.
       watched_.assign({{stop_.get(), POLLIN, 0},
-                       {accepts ? listener_.socket() : -1, POLLIN, 0},
-                       {checksummer_.alarm(), POLLIN, 0}});
+                       {accepts ? listener_.socket() : -1, POLLIN, 0}});
       for (const Program& each : programs_) watched_.push_back({each.socket.get(), POLLIN, 0});
-      ::poll(watched_.data(), watched_.size(), accepts ? -1 : kBetweenAcceptsMs);
+      ::poll(watched_.data(), watched_.size(), accepts ? kBetweenInspectionsMs : kBetweenAcceptsMs);
       if (watched_[0].revents != 0) return;
-      auto polled = watched_.begin() + 3;
+      auto polled = watched_.begin() + 2;
       programs_.remove_if([&](Program& program) {
         if (polled++->revents == 0 || serve(program)) return false;
         settle();
@@ -85,9 +85,17 @@ class BlockLender {
           release(program, slot, Kind::abandon);
         return true;
       });
-      if (watched_[2].revents != 0) checksummer_.handle_alarm(settled_);
+      inspect_if_due();
       accepts = watched_[1].revents == 0 || accept_one();
     }
+  }
+
+  void inspect_if_due() {
+    const Instant now = Instant::clock::now();
+    if (now - inspected_at_ < std::chrono::milliseconds(kBetweenInspectionsMs)) return;
+    inspected_at_ = now;
+    settle();
+    keeper_.inspect(!programs_.empty());
   }
 
   [[nodiscard]] bool accept_one() try {
@@ -95,10 +103,8 @@ class BlockLender {
       return ::accept4(listener_.socket(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
     });
     if (!socket) return errno == EAGAIN;
-    if (is_our_user_or_root(socket) && programs_.size() < kMostPrograms) {
-      programs_.push_back({std::move(socket), ++programs_ever_});
-      file_.note_program(programs_ever_);
-    }
+    if (is_our_user_or_root(socket) && programs_.size() < kMostPrograms)
+      programs_.push_back({std::move(socket), keeper_.number_a_program()});
     return true;
   } catch (const std::bad_alloc&) {
     return false;
@@ -120,7 +126,6 @@ class BlockLender {
 
   [[nodiscard]] bool handle(const Program& program, const LoanRequest& request) {
     settle();
-    checksummer_.handle_request(settled_);
     switch (request.kind) {
       case Kind::status: {
         const Status any = store_->peek();
@@ -139,11 +144,10 @@ class BlockLender {
 
   /// Learns which blocks programs have taken. The file and the store have them in the same order.
   void settle() {
-    while (const std::uint64_t program = file_.taker_of(settled_)) {
+    while (const std::uint64_t program = keeper_.next_taker()) {
       const Result<handoff::Arrival> block = store_->take();
       if (!block) return;
       holders_[block->offset / file_.block_bytes()] = program;
-      ++settled_;
     }
   }
 
@@ -158,15 +162,14 @@ class BlockLender {
   }
 
   const SlotsFile file_;
-  Checksummer checksummer_{file_};
+  SlotsKeeper keeper_;
   std::shared_ptr<handoff::BlockStore> store_;
   Listener listener_;
   File stop_;
 
   std::list<Program> programs_;
-  std::uint64_t programs_ever_ = 0;
   std::vector<std::uint64_t> holders_;  // For each slot, the number of its program, or 0.
-  std::uint64_t settled_ = 0;           // So many blocks are known to have been taken.
+  Instant inspected_at_{};
   std::vector<pollfd> watched_;
   std::thread thread_;
 };
@@ -193,8 +196,13 @@ Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& 
     return control::SlotsFile::create(control::slots_file(socket), slots, block_bytes, recovery);
   });
   if (!file) return tl::unexpected(file.error());
-  auto lender = std::make_shared<control::BlockLender>(std::move(*file), socket);
-  return lender->start(node).map([&] { return InboxServer(std::move(lender)); });
+  auto inherited = file->inherited();
+  if (!inherited) return tl::unexpected(inherited.error());
+  auto lender =
+      std::make_shared<control::BlockLender>(std::move(*file), *inherited, socket, recovery.report);
+  return lender->start(node, std::move(*inherited)).map([&] {
+    return InboxServer(std::move(lender));
+  });
 }
 
 }  // namespace stile

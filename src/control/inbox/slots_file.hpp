@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "handoff/inbox/block_store.hpp"
@@ -14,6 +15,9 @@
 
 namespace stile::control {
 
+/// As messages give it.
+[[nodiscard]] std::string name_of(const handoff::Arrival& block);
+
 ///     empty --add--> ready --take--> taken --clear--> empty
 ///                      +----seal---> sealed, for the next server to copy
 ///
@@ -22,9 +26,6 @@ namespace stile::control {
 /// A server outlives the truncation of its file, so its steps go through os::try_access().
 class SlotsFile {
  public:
-  /// In place of a block's checksum, until check_late() has worked that out.
-  static constexpr std::uint64_t kPutOff = 0x66664f2d74755021;
-
   /// Replaces the file of a server that has gone, and begins with the blocks that wait in it.
   [[nodiscard]] static Result<SlotsFile> create(const std::filesystem::path& path,
                                                 std::size_t slots, std::size_t block_bytes,
@@ -33,35 +34,32 @@ class SlotsFile {
 
   [[nodiscard]] std::span<std::byte> memory() const;
   [[nodiscard]] Doorbell& doorbell() const { return region_.doorbell(); }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::size_t slots() const { return slots_; }
   [[nodiscard]] std::size_t block_bytes() const { return block_bytes_; }
 
   /// Takes the oldest block for that program, or gives try_again. If it has taken one that is
-  /// damaged, it gives an error, and sets `damaged_offset`.
+  /// damaged, it gives an error, and sets `damaged_offset`. A sealed block gives `closed`.
   [[nodiscard]] Result<handoff::Arrival> take(std::uint64_t program,
                                               std::optional<std::size_t>& damaged_offset) const;
 
   /// What create() began with, oldest first. Ask before the first add().
   [[nodiscard]] Result<std::vector<handoff::Arrival>> inherited() const;
-  /// For add(), which otherwise works it out itself. None if the file has been truncated.
+  /// None if the file has been truncated.
   [[nodiscard]] std::optional<std::uint64_t> checksum(Bytes block) const noexcept;
-  /// One thread at a time. If it throws bad_alloc, nothing has changed. False if the file has been
-  /// truncated.
-  [[nodiscard]] bool add(const handoff::Arrival& arrival) const;
+  /// One thread at a time, with the number of blocks that came before. If it throws bad_alloc,
+  /// nothing has changed. False if the file has been truncated.
+  [[nodiscard]] bool add(const handoff::Arrival& arrival, std::uint64_t ordinal) const;
   /// Before that program learns its number. They are numbered from 1.
   void note_program(std::uint64_t program) const;
-  [[nodiscard]] std::uint64_t arrived() const;
-  /// Gives that block its checksum, if it still waits and lacks one, and says whether it did. Not
-  /// while clear() runs.
-  bool check_late(std::uint64_t ordinal) const;
-  /// The program that has the block which arrived after so many others, or 0. It must not have
-  /// been cleared.
-  [[nodiscard]] std::uint64_t taker_of(std::uint64_t ordinal) const;
   void clear(std::size_t slot) const;
   /// After the last add(). No block can be taken any more. Removes the file, unless one waits.
   void retire() const;
 
  private:
+  friend class SlotsKeeper;
+  friend class SlotsRemains;
+
   struct Header;
   struct Record;
   struct Estate;
@@ -69,28 +67,35 @@ class SlotsFile {
   SlotsFile(SharedRegion region, std::filesystem::path path, std::size_t slots,
             std::size_t block_bytes);
 
-  [[nodiscard]] static std::size_t slots_offset(std::size_t slots);
+  [[nodiscard]] static std::size_t region_bytes(std::size_t slots, std::size_t block_bytes);
   [[nodiscard]] static Result<SlotsFile> check(SharedRegion region,
                                                const std::filesystem::path& path);
   [[nodiscard]] static std::uint64_t inode_at(const std::filesystem::path& path);
-  [[nodiscard]] static bool has_magic(const SharedRegion& region);
 
+  /// With the region's label.
+  [[nodiscard]] std::span<std::byte> whole() const;
   [[nodiscard]] Header& header() const;
   [[nodiscard]] std::span<Record> records() const;
-  [[nodiscard]] bool has_checks() const;
   [[nodiscard]] std::size_t slot_of(std::uint64_t ordinal) const;
+  /// Writes a block's record and its place in the queue, but not its state. Otherwise as add().
+  [[nodiscard]] bool describe(const handoff::Arrival& arrival, std::uint64_t ordinal) const;
   [[nodiscard]] Result<handoff::Arrival> label(std::size_t slot, std::uint64_t ordinal) const;
   [[nodiscard]] Status verify(const handoff::Arrival& block) const;
-  /// Of a state, in a file that has checks.
-  [[nodiscard]] bool names_a_taker(std::uint64_t word) const;
   /// Only for the block that the header's `taken` names.
   [[nodiscard]] bool was_taken(std::uint64_t ordinal) const;
   /// True if any block waits, or may: a damaged file cannot tell.
   [[nodiscard]] bool seal() const;
+  /// For its server: the path leads to another file now, or to none.
+  [[nodiscard]] bool is_removed() const;
+  /// Of a sealed file that has been removed. Gives the copy's path, which is its own if it is free.
+  [[nodiscard]] Result<std::filesystem::path> save_a_copy() const;
 
   // slots_takeover.cpp
   [[nodiscard]] static Result<std::optional<Estate>> predecessor(const std::filesystem::path& path,
+                                                                 const InboxOptions& sizes,
                                                                  const InboxRecovery& recovery);
+  [[nodiscard]] static Result<std::optional<Estate>> weigh(SlotsFile old, bool is_rebuilt,
+                                                           const InboxRecovery& recovery);
   [[nodiscard]] static Estate take_stock(SlotsFile old);
   [[nodiscard]] bool may_have_lost_pages() const;
   [[nodiscard]] Status copy_from(const Estate& estate, const InboxRecovery& recovery) const;
@@ -99,6 +104,7 @@ class SlotsFile {
   std::filesystem::path path_;
   std::size_t slots_;
   std::size_t block_bytes_;
+  bool has_checks_;
   std::uint64_t inode_ = 0;
 };
 

@@ -24,6 +24,11 @@ constexpr std::uint64_t number_of(std::uint64_t word) {
   return word >> 2U;
 }
 
+/// No checksum covers a state, so this is what tells a taker from damage.
+constexpr bool is_a_taker(std::uint64_t word, std::uint64_t programs) {
+  return phase_of(word) == Phase::taken && number_of(word) >= 1 && number_of(word) <= programs;
+}
+
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 
 struct SlotsFile::Header {
@@ -45,11 +50,13 @@ struct SlotsFile::Header {
   /// All of that is in bytes that were unused, so programs of earlier releases still attach.
   std::uint64_t has_checks;
   std::uint64_t is_sealed;  ///< Unless zero, `taken` is exact.
-  /// How many have attached. No checksum covers a state, so this tells a taker from damage.
-  std::atomic<std::uint64_t> programs;
+  std::atomic<std::uint64_t> programs;  ///< How many have attached.
 };
 
 struct SlotsFile::Record {
+  /// In a file of 0.4, in place of the checksum of a long block that had only just arrived.
+  static constexpr std::uint64_t kPutOff = 0x66664f2d74755021;
+
   std::atomic<std::uint64_t> state;
   /// Not about this slot: in record `ordinal % slots`, it says which slot has that block.
   std::atomic<std::uint64_t> queued_slot;
@@ -59,7 +66,7 @@ struct SlotsFile::Record {
 
   // The checks.
   std::uint64_t ordinal;
-  std::int64_t arrived_at_ns;  ///< By the wall clock, which is the same in every container.
+  std::int64_t arrived_at_ns;  ///< By the wall clock.
   std::uint64_t own_checksum;
   std::atomic<std::uint64_t> block_checksum;  ///< Or kPutOff.
 
