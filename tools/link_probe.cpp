@@ -62,16 +62,23 @@ class Probe {
     return true;
   }
 
-  /// The best of several spans, since a busy machine mostly makes one worse. The first is left
-  /// out, as it has TCP's start and a shaper's burst.
+  /// Over several spans together. Work completes in order, so after a loss the bytes of one span
+  /// all complete in the next, and the best span reads high. The first is left out, as it has TCP's
+  /// start and a shaper's burst.
   [[nodiscard]] bool measure_rate(Way way, double& bytes_per_second) {
     constexpr std::size_t kStepBytes = 64 << 10;
     constexpr std::size_t kLeastSteps = 4;
     constexpr std::size_t kMostSteps = 512;
     constexpr auto kSpan = 150ms;
+    Clock::time_point counted_since;
+    std::size_t uncounted = 0;
     for (int span = 0; span < 5; ++span) {
       const auto start = Clock::now();
       const std::size_t done_before = done_;
+      if (span == 1) {
+        counted_since = start;
+        uncounted = done_;
+      }
       while (Clock::now() < start + kSpan) {
         // No more than has arrived lately, so that a slow link is soon through with it.
         const std::size_t window = std::clamp(done_ - first_, kLeastSteps, kMostSteps);
@@ -80,11 +87,10 @@ class Probe {
         }
         if (!collect(kSpan)) return false;
       }
-      const std::chrono::duration<double> took = Clock::now() - start;
-      const auto bytes = static_cast<double>((done_ - done_before) * kStepBytes);
-      if (span > 0) bytes_per_second = std::max(bytes_per_second, bytes / took.count());
       first_ = done_before;
     }
+    const std::chrono::duration<double> took = Clock::now() - counted_since;
+    bytes_per_second = static_cast<double>((done_ - uncounted) * kStepBytes) / took.count();
     const bool settled = settles();
     first_ = done_;
     return settled;

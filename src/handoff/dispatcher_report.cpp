@@ -44,6 +44,7 @@ void Dispatcher::list_running(std::vector<TransferStats>& into) {
       if (!job.is_barrier) oldest.push_back(&job);
     }
   }
+  events_.for_each([&](const Job& job) { oldest.push_back(&job); });
   const auto count =
       static_cast<std::ptrdiff_t>(std::min(oldest.size(), node::TransferHistory::kKept));
   std::ranges::nth_element(oldest, oldest.begin() + count, {}, &Job::started_at);

@@ -32,6 +32,10 @@ class EventWaits {
   /// Gives one whose wait is over to its feeder, which is then to be fed. Null if there is none.
   [[nodiscard]] Feeder* release_one(Instant now) noexcept;
   [[nodiscard]] Instant deadline() const;
+  template <typename Visit>
+  void for_each(const Visit& visit) const {
+    for (const auto& [copy, waiting] : waiting_) visit(*waiting.job);
+  }
   /// Ends them all.
   void close(Instant now) noexcept;
 

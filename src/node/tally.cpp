@@ -18,16 +18,23 @@ std::shared_ptr<Tally> Tally::of(const Node& node) {
   return NodeCore::of(node).tally;
 }
 
-void Tally::watch(const void* inbox, std::function<InboxStatus()> status) {
+void Tally::watch(const void* inbox, std::function<InboxStatus()> status,
+                  bool outlives_the_process) {
   const std::lock_guard lock(mutex_);
   if (!status && inbox != inbox_) return;  // Its successor is open already.
   inbox_ = inbox;
+  inbox_outlives_the_process_ = outlives_the_process;
   inbox_status_ = std::move(status);
 }
 
 InboxStatus Tally::inbox() {
   const std::lock_guard lock(mutex_);
   return inbox_status_ ? inbox_status_() : InboxStatus();
+}
+
+std::uint64_t Tally::blocks_that_die_with_the_process() {
+  const std::lock_guard lock(mutex_);
+  return inbox_status_ && !inbox_outlives_the_process_ ? inbox_status_().ready : 0;
 }
 
 std::shared_ptr<void> Tally::release_book(const std::function<std::shared_ptr<void>()>& make) {

@@ -47,9 +47,12 @@ class Tally {
   [[nodiscard]] static std::shared_ptr<Tally> of(const Node& node);
 
   /// It is not called again once this has been given another for the same `inbox`, or nothing.
-  void watch(const void* inbox, std::function<InboxStatus()> status);
+  void watch(const void* inbox, std::function<InboxStatus()> status,
+             bool outlives_the_process = false);
   /// All zeros if there is none.
   [[nodiscard]] InboxStatus inbox();
+  /// Those that wait in its inbox, unless a file keeps them.
+  [[nodiscard]] std::uint64_t blocks_that_die_with_the_process();
   /// Keeps what the node's first inbox has made, for its successors and until the node has gone.
   [[nodiscard]] std::shared_ptr<void> release_book(
       const std::function<std::shared_ptr<void>()>& make);
@@ -68,6 +71,7 @@ class Tally {
   std::mutex mutex_;
   const void* inbox_ = nullptr;
   std::function<InboxStatus()> inbox_status_;
+  bool inbox_outlives_the_process_ = false;
   std::mutex making_;
   std::shared_ptr<void> release_book_;
 };

@@ -22,6 +22,8 @@ class Calls {
   [[nodiscard]] virtual CallResult handle(Service service, Bytes request,
                                           LeaseEnd expiry) noexcept = 0;
 
+  /// Once this is false, it stays so, and notifications are refused whatever their credit.
+  [[nodiscard]] virtual bool takes_notifications() const noexcept { return true; }
   /// Whether this origin may be given more credit.
   [[nodiscard]] virtual bool has_room_for_notifications() const noexcept = 0;
   /// Takes one that had credit, whatever room is left. If it throws, it has taken nothing.

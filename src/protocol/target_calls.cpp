@@ -31,7 +31,7 @@ void Target::apply_call(TargetChannel& channel, const Arrival& call) {
 // It has been dealt with, unless the lease has expired on return.
 void Target::apply_notification(TargetChannel& channel, const Arrival& notification) {
   const Bytes data(notification.data, notification.descriptor.length);
-  if (!credit_.covers(data.size())) {
+  if (!credit_.covers(data.size()) || !host_.calls.takes_notifications()) {
     return reject(channel, notification.sequence, Errc::access_denied);
   }
   applied_.make_room();

@@ -5,6 +5,7 @@
 #include <new>
 #include <optional>
 
+#include "node/drain/commitments.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/boot_time.hpp"
 #include "os/thread.hpp"
@@ -25,6 +26,7 @@ class Notices::Line {
         if_stopped_(stop, [this] { endpoint_.close(); }) {}
 
   [[nodiscard]] Errc send_notice() {
+    const node::AcceptedStep despite_any_drain;
     if (counter_ == RegionKey{}) {
       const auto into = std::as_writable_bytes(std::span(&counter_, 1));
       if (const Errc code = finish(endpoint_.get(into, standing_, Tag{})); code != Errc::ok)

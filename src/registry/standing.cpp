@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "node/drain/commitments.hpp"
 #include "os/boot_time.hpp"
 
 namespace stile::registry {
@@ -37,6 +38,7 @@ nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& clai
       {into(made_at), {claim.standing, Standing::kBytes, claim.incarnation}}};
   const std::stop_callback if_the_caller_stops(deadline.stop, [&] { endpoint->close(); });
   const nanoseconds asked_at = os::boot_time();
+  const node::AcceptedStep question;
   if (!endpoint->get(gets, Tag{})) return 0ns;
   const auto done = completions.wait(deadline.left());
   return done && done->ok() ? asked_at - (now - made_at) : 0ns;
@@ -140,6 +142,7 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
   std::vector<Get> gets{{bytes.subspan(Standing::kBytes), {kNodeClock.key, 0, process}}};
   if (claim) gets.push_back({bytes.first(Standing::kBytes), {claim->standing, 0, process}});
   const std::stop_callback if_the_caller_stops(deadline.stop, [&] { endpoint.close(); });
+  const node::AcceptedStep question;  // A drain's refusal would pass for the holder's death.
   const Status issued = endpoint.get(gets, Tag{});
   const auto done = completions.wait(issued ? deadline.left() : 0ns);
 

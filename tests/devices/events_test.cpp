@@ -54,6 +54,15 @@ TEST_F(AwaitedEvent, MoreMayWaitThanThereAreStreamsAndNoHandleIsLeft) {
   await("its handles have gone", [&] { return usage().handles == handles; });
 }
 
+TEST_F(AwaitedEvent, ItsTransferIsListedAmongThoseThatRun) {
+  const Transfer waiting = must(push_after(compute()));
+  const std::vector<TransferStats> listed = Transfers::slowest(origin);
+  ASSERT_EQ(listed.size(), 1U);
+  EXPECT_FALSE(listed.front().outcome);
+  gpu.finish_computing();
+  EXPECT_THAT(waiting.wait(kPatience), Succeeds());
+}
+
 TEST_F(AwaitedEvent, ManyDoNotFloodTheDriver) {
   constexpr std::size_t kEvents = 400;
   constexpr std::size_t kSliceBytes = kPieceBytes / kEvents;

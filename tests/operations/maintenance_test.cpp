@@ -8,9 +8,11 @@
 
 #include "node/drain/farewells.hpp"
 #include "node/node_core.hpp"
+#include "stile/control.hpp"
 #include "stile/stile.hpp"
 #include "support/checks.hpp"
 #include "support/result_matchers.hpp"
+#include "support/scratch_directory.hpp"
 #include "support/slow_page.hpp"
 
 namespace stile::test {
@@ -160,6 +162,71 @@ TEST_F(Maintenance, ADrainDoesNotTakeASilentPeerForOneWithNoWork) {
 TEST_F(Maintenance, ADrainDoesNotWaitForAPeerThatHasStopped) {
   must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
   must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, NorOneWhoseConnectionsItHasClosedItself) {
+  must(must(push()).wait());
+  must(origin.inject({.action = FaultAction::stall}));
+  for (unsigned lane = 0; lane < 4; ++lane) {
+    must(target.set_lane_enabled(lane, false));
+    await("that lane's connections have gone", [&] {
+      return std::ranges::none_of(target.snapshot().origins, [&](const OriginSnapshot& each) {
+        return lane < each.lanes.size() && each.lanes[lane].state == LaneState::up;
+      });
+    });
+    must(target.set_lane_enabled(lane, true));
+  }
+  EXPECT_THAT(target.drain(4s), FailsWith(Errc::try_again, "has not answered"));
+  origin.clear_faults();
+  must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
+  const std::jthread checks([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(200ms))
+      must(must(Node::start({})).published(target.address()));
+  });
+  await("the first look", [&] { return !target.snapshot().origins.empty(); });
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
+}
+
+TEST_F(Maintenance, AnEndpointThatKnowsADrainedNodeByItsPortRefusesNotifications) {
+  Endpoint typed = origin.connect(Address{target.address().lanes});
+  must(typed.notify(note, Tag{}));
+  ASSERT_EQ(next(), Errc::ok);
+  must(target.drain(kPatience));
+  EXPECT_EQ(code_of(typed.notify(note)), Errc::peer_restarted);
+}
+
+TEST_F(Maintenance, ADrainedNodeConfirmsNothingThatWouldHaveToBeTaken) {
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  must(target.drain(kPatience));
+  must(endpoint.notify(note, Tag{}));
+  EXPECT_EQ(next(), Errc::access_denied);
+  Outbox outbox = must(Outbox::open(origin, target.address()));
+  must(outbox.send(note));
+  const Transfer announced = must(transfers.push(target.address(), {}, {}, {.notify = note}));
+  await("both are held", [&] {
+    return outbox.state() == TransferState::held && announced.state() == TransferState::held;
+  });
+  EXPECT_EQ(must(inbox.status()).ready, 0U);
+  EXPECT_EQ(target.notifications().size(), 0U);
+}
+
+TEST_F(Maintenance, ADrainFromOutsideWaitsUntilTheProgramHasTakenWhatWouldDieWithIt) {
+  const ScratchDirectory directory;
+  const ControlServer server = must(ControlServer::start(target, directory / "control"));
+  const ControlClient client(directory / "control");
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  Outbox outbox = must(Outbox::open(origin, target.address()));
+  must(must(outbox.send(note)).wait());
+  must(endpoint.notify(note));
+  must(target.drain(kPatience));
+  EXPECT_THAT(client.drain(0s), FailsWith(Errc::try_again, "1 blocks and 1 notifications"));
+  must(inbox.receive(kPatience));
+  EXPECT_THAT(client.drain(0s), FailsWith(Errc::try_again, "0 blocks and 1 notifications"));
+  take_notifications();
+  EXPECT_THAT(client.drain(kPatience), Succeeds());
 }
 
 TEST_F(Maintenance, TwoNodesCanDrainAtOnce) {

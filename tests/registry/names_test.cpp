@@ -50,6 +50,13 @@ TEST_F(Names, AClaimedNameIsFoundUntilItIsReleased) {
   EXPECT_EQ(code_of(registry_.find("decode-1")), Errc::not_found);  // That claim was dropped.
 }
 
+// Work that it had accepted may still be looking for its peer.
+TEST_F(Names, ADrainingNodeStillFindsAHolder) {
+  const NameClaim claim = must(registry_.claim(node_, "decode-1"));
+  must(other_.drain(kPatience));
+  EXPECT_EQ(must(registry_.connect(other_, "decode-1")).peer(), node_.address());
+}
+
 TEST_F(Names, ANameLeadsOnlyToTheProcessThatWroteItsEntry) {
   const NameClaim claim = must(registry_.claim(node_, "decode-1"));
   const registry::Holding holding = holding_of("decode-1");

@@ -79,6 +79,15 @@ def test_sound_links_pass_and_their_own_rate_is_measured(ping: list[str]) -> Non
     assert run([*ping, "--min-rate", "400"])[:2] == (1, ["faulty"] * 3)
 
 
+def test_a_shallow_queue_does_not_make_a_link_read_fast(ping: list[str]) -> None:
+    if not ping:
+        return
+    for port in [f"{host}{lane}" for host in ("near", "far") for lane in LANES]:
+        shell(f"tc qdisc replace dev {port} root tbf rate 200mbit burst 16k latency 1ms")
+    rates = [float(rate) for rate in re.findall(r"([\d.]+) MB/s", run(ping)[2])]
+    assert rates and max(rates) < 31
+
+
 def test_it_ends_on_links_that_are_faster_than_its_window() -> None:
     with stile.Node(stile.Config(lanes=[stile.Lane("127.0.0.1:0")])) as peer:
         text = run([COMMAND, "ping", "--bandwidth", peer.address.lanes[0]])[2]

@@ -39,6 +39,7 @@ class ServedStore final : public BlockStore, public CallHandler {
 
   [[nodiscard]] Status serve(Node& node, Persistence persistence) {
     checksum_ = persistence.checksum;
+    const bool is_persistent = static_cast<bool>(persistence.record);
     book_ = ReleaseBook::of(node, occupants_.size());
     persistence.record = [this, record = std::move(persistence.record)](const Arrival& block) {
       book_->add(block.name);
@@ -53,7 +54,7 @@ class ServedStore final : public BlockStore, public CallHandler {
     }
     serving_ = std::move(*serving);
     tally_ = node::Tally::of(node);
-    tally_->watch(this, [this] { return *status(); });
+    tally_->watch(this, [this] { return *status(); }, is_persistent);
     return {};
   }
 

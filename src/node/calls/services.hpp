@@ -32,6 +32,11 @@ class Services {
   /// handler. It does that under the lock, so several threads may pass the same variable.
   void remove(Service& service);
 
+  /// Its node has drained, and is about to stop. A block or a notification that it confirmed now
+  /// might never be taken.
+  void stop_deliveries() { takes_deliveries_ = false; }
+  [[nodiscard]] bool takes_deliveries() const { return takes_deliveries_; }
+
   [[nodiscard]] CallResult handle(Service service, const Caller& caller, Bytes request,
                                   DueRing& ring) noexcept;
 
@@ -46,6 +51,7 @@ class Services {
 
   Mutex mutex_;  // Not held while a handler runs.
   std::map<Service, Entry> entries_;
+  std::atomic<bool> takes_deliveries_{true};
 };
 
 }  // namespace stile::node

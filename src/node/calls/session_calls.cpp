@@ -19,7 +19,7 @@ CallResult SessionCalls::handle(Service service, Bytes request,
 
 Errc SessionCalls::try_notify(Bytes data, protocol::LeaseEnd expiry) {
   if (data.size() > kMaxNotificationBytes) return Errc::invalid_argument;
-  if (!has_room_for_notifications()) return Errc::try_again;
+  if (!has_room_for_notifications() || !takes_notifications()) return Errc::try_again;
   return notify(data, expiry) ? Errc::ok : Errc::try_again;
 }
 

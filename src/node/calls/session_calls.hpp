@@ -30,6 +30,9 @@ class SessionCalls final : public protocol::Calls {
   [[nodiscard]] Services::DueRing take_ring() { return std::move(ring_); }
 
   CallResult handle(Service service, Bytes request, protocol::LeaseEnd expiry) noexcept override;
+  [[nodiscard]] bool takes_notifications() const noexcept override {
+    return services_.takes_deliveries();
+  }
   [[nodiscard]] bool has_room_for_notifications() const noexcept override {
     return notifications_.has_room_for(sender_.get());
   }

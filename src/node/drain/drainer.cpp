@@ -8,6 +8,7 @@
 #include "node/drain/farewells.hpp"
 #include "node/inbound/session.hpp"
 #include "node/node_core.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "node/outbound/outbound.hpp"
 
 namespace stile::node {
@@ -27,17 +28,41 @@ bool has_own_work(const NodeCore& core) {
   }
   // A lookup is never refused, so one that is repeated at a dead peer would never let it end.
   return std::ranges::any_of(core.context->roster.endpoints(), [](const auto& endpoint) {
-    return !endpoint->is_question() && !endpoint->submissions().is_idle();
+    return !endpoint->is_question() && !endpoint->is_unreported() &&
+           !endpoint->submissions().is_idle();
+  });
+}
+
+bool can_be_dialled(const Address& address, const Session& session) {
+  SocketAddress source = address.lanes.front().socket;
+  source.ip = session.source();
+  return source.is_loopback() || !std::ranges::all_of(address.lanes, [](const auto& lane) {
+    return lane.socket.is_loopback();
   });
 }
 
 }  // namespace
 
-// One that is connected and silent may only be paused, with work that it has accepted.
 bool Drainer::Sender::is_done(Instant now) const {
   if (answer == Answer::clear) return true;
-  const bool is_gone = answer == Answer::none && has_failed && !is_connected;
-  return (answer == Answer::unable || is_gone) && now - heard_at >= kQuiet;
+  const bool is_quiet = now - heard_at >= kQuiet;
+  if (answer == Answer::unable) return is_quiet;
+  if (!can_be_dialled) {
+    if (presence.is_connected) return is_quiet;
+    return !presence.was_cut_off || presence.sessions == 0;
+  }
+  if (!is_absent) return false;
+  if (presence.is_connected) return has_failed && is_quiet;
+  // A firewall may refuse for a moment. But if each newcomer had its two seconds, a health check
+  // that comes more often would never let the drain end.
+  return has_failed || (came_late && !presence.was_cut_off);
+}
+
+const char* Drainer::Sender::why_awaited() const {
+  if (answer == Answer::busy) return "has work for this node";
+  if (presence.is_connected && (answer == Answer::unable || !can_be_dialled || is_absent))
+    return "cannot be told, and still sends";
+  return "has not answered";
 }
 
 Status Drainer::drain(Node& node, Duration timeout) {
@@ -52,38 +77,54 @@ Status Drainer::drain(Node& node, Duration timeout) {
   }
 }
 
+Status Drainer::drain_from_outside(Node& node) {
+  if (Status drained = drain(node, {}); !drained) return drained;
+  const NodeCore& core = NodeCore::of(node);
+  const std::uint64_t blocks = core.tally->blocks_that_die_with_the_process();
+  const std::size_t notifications = core.context->notifications->size();
+  if (blocks + notifications == 0) return {};
+  return fail(Errc::try_again,
+              fmt::format("the drain still waits for the node's program to take {} blocks and {} "
+                          "notifications, which would be lost with it",
+                          blocks, notifications));
+}
+
 std::string Drainer::step(Node& node) {
   const std::lock_guard lock(mutex_);
   const Instant now = clock_now();
-  began_at_ = std::min(began_at_, now);
   if (!completions_) completions_.emplace();
   take_answers();
   const bool knows_all = survey(node, now);
+  began_at_ = std::min(began_at_, now);
 
   std::size_t awaited = 0;
   std::string first;
   for (auto& [process, sender] : senders_) {
-    if (sender.is_done(now)) continue;
-    if (!sender.is_asked && sender.answer != Answer::unable) ask(process, sender);
+    if (sender.endpoint) sender.is_absent = FailureReport::of(*sender.endpoint).is_absent;
+    if (sender.is_done(now)) {
+      if (sender.is_asked) sender.endpoint.reset();  // Or its call would be this node's own work.
+      continue;
+    }
+    ask(node, sender);
     if (awaited++ > 0) continue;
-    const char* const why = sender.answer == Answer::busy     ? "has work for this node"
-                            : sender.answer == Answer::unable ? "cannot be told, and still sends"
-                                                              : "has not answered";
-    first = fmt::format("peer {}, which {}", sender.name.to_string(), why);
+    first = fmt::format("peer {}, which {}", sender.address.lanes.front().socket.to_string(),
+                        sender.why_awaited());
   }
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
-  if (!knows_all) return "a peer's operation, which a slow page holds up";
-  if (now - began_at_ < Farewells::kSettling || has_own_work(NodeCore::of(node)))
-    return "this node's own work";
-  return {};
+  constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
+  if (!knows_all) return kSlowPage;
+  const NodeCore& core = NodeCore::of(node);
+  if (now - began_at_ < Farewells::kSettling || has_own_work(core)) return "this node's own work";
+  // Each session's lock is taken once more, so that no delivery is still under way.
+  core.context->services->stop_deliveries();
+  return survey(node, now) ? "" : kSlowPage;
 }
 
 /// False if a session could not be looked at.
 bool Drainer::survey(Node& node, Instant now) {
   const Context& context = *NodeCore::of(node).context;
-  std::map<std::uint64_t, std::uint64_t> received_bytes;
-  for (auto& [process, sender] : senders_) sender.is_connected = false;
+  std::map<std::uint64_t, Presence> found;
   bool knows_all = true;
   for (const auto& session : context.roster.sessions()) {
     const std::optional<Address> address = session->caller();
@@ -93,15 +134,19 @@ bool Drainer::survey(Node& node, Instant now) {
     const OriginSnapshot origin = session->describe().snapshot;
     // It has drained and hung up, so to ask it would only take two seconds.
     if (origin.connections == 0 && context.leaving.has(process)) continue;
-    Sender& sender =
-        senders_.try_emplace(process, Sender{.name = origin.peer, .heard_at = now}).first->second;
-    if (!sender.endpoint) sender.endpoint = node.connect_to_process(*address, *completions_);
-    sender.is_connected |= origin.connections > 0;
-    for (const auto& lane : origin.lanes) received_bytes[process] += lane.received_bytes;
+    senders_.try_emplace(process, Sender{.address = *address,
+                                         .can_be_dialled = can_be_dialled(*address, *session),
+                                         .came_late = began_at_ != kNever,
+                                         .heard_at = now});
+    Presence& presence = found[process];
+    ++presence.sessions;
+    presence.is_connected |= origin.connections > 0;
+    presence.was_cut_off |= session->may_be_trusted();
+    for (const auto& lane : origin.lanes) presence.received_bytes += lane.received_bytes;
   }
-  for (const auto& [process, bytes] : received_bytes) {
-    Sender& sender = senders_.at(process);
-    if (std::exchange(sender.received_bytes, bytes) != bytes) sender.heard_at = now;
+  for (auto& [process, sender] : senders_) {
+    const Presence before = std::exchange(sender.presence, found[process]);
+    if (sender.presence.received_bytes > before.received_bytes) sender.heard_at = now;
   }
   return knows_all;
 }
@@ -110,23 +155,22 @@ void Drainer::take_answers() {
   for (Completion done; completions_->poll({&done, 1}) > 0;) {
     Sender& sender = senders_.at(done.tag);
     sender.is_asked = false;
+    if (!sender.endpoint) continue;
     sender.has_failed = !done.ok();
-    if (done.ok()) {
-      const auto status = static_cast<Errc>(done.value);
-      sender.answer = status == Errc::ok          ? Answer::clear
-                      : status == Errc::try_again ? Answer::busy
-                                                  : Answer::unable;
-    } else {
-      const auto error = sender.endpoint ? sender.endpoint->error() : std::nullopt;
-      const bool may_pass = done.code == Errc::origin_failed || (error && error->was_silence());
-      sender.answer = may_pass ? Answer::none : Answer::unable;
-    }
+    const auto status = static_cast<Errc>(done.value);
+    sender.answer = !done.ok()                  ? Answer::none
+                    : status == Errc::ok        ? Answer::clear
+                    : status == Errc::try_again ? Answer::busy
+                                                : Answer::unable;
   }
 }
 
-void Drainer::ask(std::uint64_t process, Sender& sender) {
-  if (!sender.endpoint || (sender.endpoint->error() && !sender.endpoint->reset())) return;
-  sender.is_asked = sender.endpoint->call({.service = kFarewellService}, Tag{process}).has_value();
+void Drainer::ask(Node& node, Sender& sender) {
+  if (sender.is_asked || sender.answer == Answer::unable || !sender.can_be_dialled) return;
+  if (!sender.endpoint) sender.endpoint = node.connect_to_process(sender.address, *completions_);
+  if (sender.endpoint->error() && !sender.endpoint->reset()) return;
+  const Call call{.service = kFarewellService};
+  sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();
 }
 
 }  // namespace stile::node

@@ -22,6 +22,10 @@ class Drainer {
   /// As Node::drain(), for any number of threads.
   [[nodiscard]] Status drain(Node& node, Duration timeout);
 
+  /// For whoever is going to stop the node's program from outside: it also waits until that has
+  /// taken the blocks and notifications that would die with it. It gives try_again meanwhile.
+  [[nodiscard]] Status drain_from_outside(Node& node);
+
   const std::shared_ptr<Commitments> commitments;
 
  private:
@@ -29,28 +33,41 @@ class Drainer {
     none,  ///< It has yet to answer, or has gone silent.
     busy,
     clear,
-    unable,  ///< It is too old to know the call, or cannot be reached from here.
+    unable,  ///< It does not know the call.
   };
 
+  /// What the sessions of one process show.
+  struct Presence {
+    std::size_t sessions = 0;
+    bool is_connected = false;
+    bool was_cut_off = false;  ///< A connection has ended, and not by its doing.
+    std::uint64_t received_bytes = 0;
+  };
+
+  /// It is taken for gone only on evidence. Silence is none, and nor is a connection's end: it may
+  /// be paused or cut off, with work that it has accepted.
   struct Sender {
-    SocketAddress name;
+    Address address;
+    bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
+    bool came_late = false;      ///< After the drain had begun.
+    Instant heard_at{};
+    Presence presence{};
+
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
     bool is_asked = false;
     bool has_failed = false;
-    // What its sessions show.
-    bool is_connected = false;
-    std::uint64_t received_bytes = 0;
-    Instant heard_at{};
+    bool is_absent = false;  ///< Each of its lanes refuses, or leads to another process.
 
     [[nodiscard]] bool is_done(Instant now) const;
+    [[nodiscard]] const char* why_awaited() const;
   };
 
   /// What it still waits for, or nothing.
   [[nodiscard]] std::string step(Node& node);
   [[nodiscard]] bool survey(Node& node, Instant now);
   void take_answers();
-  static void ask(std::uint64_t process, Sender& sender);
+  void ask(Node& node, Sender& sender);
 
   std::mutex mutex_;
   Instant began_at_ = kNever;
