@@ -10,6 +10,7 @@
 #include "control/messages.hpp"
 #include "control/operator.hpp"
 #include "control/socket.hpp"
+#include "node/drain/drainer.hpp"
 #include "node/node_core.hpp"
 #include "os/uncancellable.hpp"
 #include "stile/node.hpp"

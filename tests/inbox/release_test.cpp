@@ -122,6 +122,24 @@ struct ReleasesByPrograms : Releases {
   Outbox to_agent = must(Outbox::open(sender, agent.address));
 };
 
+TEST_F(Releases, OfAProgramThatDetachesWhileItsAgentIsPausedAllCount) {
+  constexpr std::uint64_t kBlocks = 1000;  // Far more than the socket holds.
+  const ScratchDirectory directory;
+  const RunningAgent agent(
+      agent_in(directory, {"--inbox", directory / "inbox", "--inbox-slots", std::to_string(kBlocks),
+                           "--inbox-block-size", "8"}));
+  Outbox to_agent = must(Outbox::open(sender, agent.address, kPatient));
+  deliver(to_agent, 0, kBlocks);
+  {
+    const Inbox attached = must(Inbox::attach(directory / "inbox"));
+    std::vector<Block> held;
+    while (held.size() < kBlocks) held.push_back(next(attached));
+    agent.program.stop();
+  }
+  agent.program.signal(SIGCONT);
+  EXPECT_EQ(flush(to_agent), Outcome());
+}
+
 TEST_F(ReleasesByPrograms, AreInDoubtOnceTheAgentIsKilled) {
   deliver(to_agent, 1, 2);
   std::ignore = next(must(Inbox::attach(directory / "inbox")));

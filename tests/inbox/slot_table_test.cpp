@@ -72,6 +72,29 @@ TEST_F(Slots, KnownIssueDeadSendersKeepTheirShares) {
   EXPECT_LT(alone.keys.size(), kSlots / 2);
 }
 
+TEST_F(Slots, DoNotWaitForSendersThatHaveStoppedAskingForThem) {
+  Sender filler = open(0, kSlots);
+  while (table.ready() < kSlots) send_all_it_may(filler);
+  for (std::uint64_t gone = 1; gone <= kSlots; ++gone) open(gone, 1);
+  Sender patient = open(kSlots + 1, 1);
+  while (table.ready() > 0) table.release(table.take().offset, now);
+  for (int round = 0; round < 5; ++round, now += 20ms) send_all_it_may(patient);
+  EXPECT_EQ(patient.arrived, 1U);
+}
+
+TEST_F(Slots, GoInTurnToADistantSenderThatIsAlwaysLateToAsk) {
+  Sender near = open(0, 1000);
+  while (table.ready() < kSlots) send_all_it_may(near);
+  Sender distant = open(1, 1000);
+  for (int tick = 1; tick <= 400; ++tick) {
+    now += 5ms;
+    if (tick % 8 == 0) table.release(table.take().offset, now);
+    send_all_it_may(near);
+    if (tick % 40 == 0) send_all_it_may(distant);
+  }
+  EXPECT_GE(distant.arrived, 15U);
+}
+
 struct TricklingSenders : Slots {
   /// As many as there are slots have asked, and then made no call for two seconds. Some have just
   /// landed a byte.

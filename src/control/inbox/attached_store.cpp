@@ -57,7 +57,10 @@ class AttachedStore final : public handoff::BlockStore {
     });
   }
 
-  void release(std::size_t offset) noexcept override { releases_.add(offset); }
+  void release(std::size_t offset) noexcept override {
+    file_.note_release(offset / file_.block_bytes());
+    releases_.add(offset);
+  }
 
   Result<InboxStatus> status() override {
     const std::lock_guard lock(asking_);

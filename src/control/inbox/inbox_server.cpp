@@ -81,8 +81,10 @@ class BlockLender {
       programs_.remove_if([&](Program& program) {
         if (polled++->revents == 0 || serve(program)) return false;
         settle();
-        for (std::size_t slot = 0; slot < holders_.size(); ++slot)
-          release(program, slot, Kind::abandon);
+        for (std::size_t slot = 0; slot < holders_.size(); ++slot) {
+          if (holders_[slot] != program.number) continue;
+          release(program, slot, file_.was_released(slot) ? Kind::release : Kind::abandon);
+        }
         return true;
       });
       inspect_if_due();

@@ -29,7 +29,7 @@ void ReleaseQueue::add(std::size_t offset) noexcept try {
       os::start_thread<std::jthread>([this](const std::stop_token& stop) { send_the_rest(stop); });
   has_thread_ = true;
 } catch (const std::exception&) {
-  return;  // The next release tries again, and the end of the connection releases them all.
+  return;  // The next release tries again, and the file has them all for the connection's end.
 }
 
 bool ReleaseQueue::send_some() {

@@ -215,6 +215,17 @@ Result<Arrival> SlotsFile::take(std::uint64_t program,
   return fail(Errc::try_again);
 }
 
+void SlotsFile::note_release(std::size_t slot) const noexcept {
+  std::ignore =
+      os::try_access(region_.memory(), [&] { records()[slot].block_checksum = Record::kReleased; });
+}
+
+bool SlotsFile::was_released(std::size_t slot) const {
+  std::uint64_t word = 0;
+  std::ignore = os::try_access(region_.memory(), [&] { word = records()[slot].block_checksum; });
+  return word == Record::kReleased;
+}
+
 void SlotsFile::clear(std::size_t slot) const {
   std::ignore =
       os::try_access(region_.memory(), [&] { records()[slot].state = state(Phase::empty, 0); });

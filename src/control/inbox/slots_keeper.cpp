@@ -84,8 +84,10 @@ bool SlotsKeeper::is_in_order(std::uint64_t ordinal) const {
   const Arrival& block = block_at(ordinal);
   const std::size_t slot = block.offset / file_.block_bytes();
   const SlotsFile::Record& record = file_.records()[slot];
+  const std::uint64_t sum = record.block_checksum;
   return file_.slot_of(ordinal) == slot && record.ordinal == ordinal &&
-         record.own_checksum == record.sum() && record.block_checksum == block.checksum;
+         record.own_checksum == record.sum() &&
+         (sum == block.checksum || sum == SlotsFile::Record::kReleased);
 }
 
 void SlotsKeeper::mend_record(std::uint64_t ordinal) try {

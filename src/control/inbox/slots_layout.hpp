@@ -56,6 +56,8 @@ struct SlotsFile::Header {
 struct SlotsFile::Record {
   /// In a file of 0.4, in place of the checksum of a long block that had only just arrived.
   static constexpr std::uint64_t kPutOff = 0x66664f2d74755021;
+  /// In its place too, once the block's taker has released it.
+  static constexpr std::uint64_t kReleased = 0x64657361656c6552;
 
   std::atomic<std::uint64_t> state;
   /// Not about this slot: in record `ordinal % slots`, it says which slot has that block.
@@ -68,7 +70,7 @@ struct SlotsFile::Record {
   std::uint64_t ordinal;
   std::int64_t arrived_at_ns;  ///< By the wall clock.
   std::uint64_t own_checksum;
-  std::atomic<std::uint64_t> block_checksum;  ///< Or kPutOff.
+  std::atomic<std::uint64_t> block_checksum;  ///< Or one of the two above.
 
   [[nodiscard]] std::uint64_t sum() const;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <new>
+#include <utility>
 
 namespace stile::handoff {
 namespace {
@@ -67,6 +68,10 @@ CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now,
   if (!found) return {.status = found.error().code()};
   Stream& stream = **found;
   stream.heard_at = now;
+  if (const Instant due_at = std::exchange(stream.due_at, kNever); due_at != kNever) {
+    stream.lateness =
+        std::min<Duration>(std::max(now - due_at, stream.lateness * 7 / 8), kSilenceAllowed);
+  }
   make_youngest(stream);
 
   if (request.kind <= Kind::resume) {
@@ -80,6 +85,8 @@ CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now,
   }
   const std::uint64_t to_come = request.wanted - std::min(request.wanted, stream.arrived);
   set_demand(stream, std::min<std::uint64_t>(to_come, kMostClaimed));
+  if (std::exchange(stream.was_passed_over, false) && stream.Hook<InLine>::is_linked())
+    line_.splice(line_.begin(), line_, line_.iterator_to(stream));
   stream.peak_window = std::clamp<std::size_t>(request.window, stream.peak_window, kMostClaimed);
   supply(stream, now);
   return answer(stream, now);
@@ -213,7 +220,9 @@ CallResult SlotTable::answer(Stream& stream, Instant now) {
   } catch (const std::bad_alloc&) {  // It is asked for again.
   }
   if (told < InboxAnswer::kKeys && stream.granted.size() < stream.demand) {
-    answer.retry_us = static_cast<std::uint32_t>(retry_delay(now) / 1us);
+    const Duration delay = retry_delay(now);
+    answer.retry_us = static_cast<std::uint32_t>(delay / 1us);
+    stream.due_at = now + delay;
   }
   return CallResult::of(answer);
 }
@@ -261,12 +270,9 @@ void SlotTable::serve_line(Instant now) {
   while (!free_.empty() && !line_.empty()) {
     Stream& first = line_.front();
     line_.pop_front();
-    if (is_quiet(first, now)) {
-      dispossess(first);
-    } else if (is_short(first)) {
-      allot(first);
-      moved_at_ = now;
-    }
+    if (take_back_from(first, now) || !is_short(first)) continue;
+    allot(first);
+    moved_at_ = now;
   }
 }
 
@@ -297,8 +303,7 @@ void SlotTable::reclaim_for(const Stream& needy, Instant now) {
   for (std::size_t left = holders_.size(); left > 0 && !holders_.empty(); --left) {
     Stream& holder = holders_.front();
     holders_.splice(holders_.end(), holders_, holders_.begin());
-    if (!is_quiet(holder, now)) continue;
-    dispossess(holder);
+    if (!take_back_from(holder, now)) continue;
     serve_line(now);
     if (!is_short(needy)) return;
   }
@@ -313,6 +318,21 @@ bool SlotTable::is_quiet(const Stream& stream, Instant now) const {
   if (now - stream.heard_at < (stream.demand > 0 ? allowed : kIdlenessAllowed)) return false;
   const Instant advanced = advanced_at(stream);
   return advanced == Instant() || now - advanced >= allowed;
+}
+
+// A sender does not say when it gives a block up, or closes. It only stops asking.
+bool SlotTable::has_left_the_line(const Stream& stream, Instant now) {
+  return stream.granted.empty() && stream.due_at != kNever &&
+         now - stream.due_at > 2 * stream.lateness + kLongestRetry;
+}
+
+// One that has no key loses nothing if it was only late, since it comes back at the head.
+bool SlotTable::take_back_from(Stream& stream, Instant now) {
+  const bool is_gone = is_quiet(stream, now);
+  if (!is_gone && !has_left_the_line(stream, now)) return false;
+  stream.was_passed_over = !is_gone;
+  dispossess(stream);
+  return true;
 }
 
 Instant SlotTable::advanced_at(const Stream& stream) {

@@ -76,6 +76,9 @@ class SlotTable {
     Slots granted;        ///< In the order in which it was told of them.
     bool lapsed = false;  ///< It has keys that were revoked, and has not resumed since.
     Instant heard_at{};
+    Instant due_at = kNever;  ///< When it was told to ask again.
+    Duration lateness{};      ///< By so much it has lately missed that, as by its round trip.
+    bool was_passed_over = false;
     /// It grows each time that it runs out, so that no link is too slow to finish a block.
     Duration silence_allowed = kSilenceAllowed;
   };
@@ -119,6 +122,8 @@ class SlotTable {
   void refile(Stream& stream);
   void reclaim_for(const Stream& needy, Instant now);
   [[nodiscard]] bool is_quiet(const Stream& stream, Instant now) const;
+  [[nodiscard]] static bool has_left_the_line(const Stream& stream, Instant now);
+  [[nodiscard]] bool take_back_from(Stream& stream, Instant now);
   [[nodiscard]] static Instant advanced_at(const Stream& stream);
   void dispossess(Stream& stream);
   void recycle(Slot& slot);
