@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include "protocol/admission/witnesses.hpp"
 #include "protocol/tuning.hpp"
@@ -23,6 +24,16 @@ class MachineSigns {
     PeerKey clear_card{};           ///< The last to be prompt that had not lately been late.
     Instant silent_since = kNever;  ///< It has been asked in vain from then on,
     Instant reported_at{};          ///< as was last reported then.
+    /// The last two of its processes to have answered late themselves, the latest first.
+    std::array<std::pair<PeerKey, Instant>, 2> late_processes{};
+
+    void note_late_process(PeerKey peer, Instant now) {
+      if (late_processes[0].first != peer) late_processes[1] = late_processes[0];
+      late_processes[0] = {peer, now};
+    }
+    [[nodiscard]] Instant neighbour_late_at(PeerKey of) const {
+      return late_processes[late_processes[0].first == of ? 1 : 0].second;
+    }
   };
 
   [[nodiscard]] Signs of(PeerKey machine) const {

@@ -36,6 +36,7 @@ void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
   }
   signs.late_at = card.late_at = late_answer_at_ = now;
   signs.delay = delay;
+  if (sample.of == Sample::Of::answer) signs.note_late_process(sample.from.peer, now);
   signs.late_card = sample.card;
   if (sample.of == Sample::Of::connect && delay >= kHarmful) signs.deep_at = now;
 }
@@ -87,15 +88,19 @@ Admission::Congestion Admission::congestion(PeerKey machine, Instant now) {
                      (is_ours && losses_.were_frequent(kQueueLasts, now))};
 }
 
-Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now) {
+Instant Admission::excuse_silence(Addressee to, Instant spoke_at, Instant now) {
   if (!has_seen_a_queue(now)) return {};
   const std::lock_guard lock(mutex_);
-  const MachineSigns::Signs signs = signs_.of(machine);
+  const MachineSigns::Signs signs = signs_.of(to.machine);
   const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   // A jam begins as an outage does, and the limit then leaves few questions to be lost.
   const Losses& losses = has_a_limit ? setbacks_ : losses_;
   if (!losses.were_frequent(kLossesLast, now) && !is_full(signs, kLossesLast, now)) return {};
-  if (!have_many_been_late(now) || has_a_clear_lane(signs, now)) return {};
+  // A small node has no eight peers, but a process that shares this one's path is witness enough.
+  const Instant neighbour_late_at = signs.neighbour_late_at(to.peer);
+  const bool has_a_witness = has_a_limit && neighbour_late_at != Instant{} &&
+                             now - neighbour_late_at < Witnesses::kBelievedFor;
+  if ((!have_many_been_late(now) && !has_a_witness) || has_a_clear_lane(signs, now)) return {};
   Instant until{};
   // Bulk keeps a short queue full on a healthy link.
   if (now - signs.late_at < Witnesses::kBelievedFor &&
@@ -104,6 +109,15 @@ Instant Admission::excuse_silence(PeerKey machine, Instant spoke_at, Instant now
   if (has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
     until = std::max(until, std::min(late_answer_at_, spoke_at + kUnluckyMachineFor));
   return until;
+}
+
+// It counts from when the question left, so a peer that has stopped is found no later.
+Instant Admission::excuse_contact(PeerKey machine, Instant heard_at, Instant now) {
+  if (!sees_a_queue(now) || heard_at == Instant{}) return {};
+  const std::lock_guard lock(mutex_);
+  const MachineSigns::Signs signs = signs_.of(machine);
+  if (now - signs.late_at >= Witnesses::kBelievedFor || has_a_clear_lane(signs, now)) return {};
+  return heard_at - signs.delay;
 }
 
 Instant Admission::excuse_return(PeerKey machine, Instant since, Instant spoke_at, Instant now) {
