@@ -228,14 +228,14 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
   if (const std::optional<Estate>& estate = *old; estate) {
     if (const Status copied = file.copy_from(*estate, recovery); !copied)
       return tl::unexpected(copied.error());
-    // The old file may have been synced, and a crash must not undo that.
-    if (::msync(file.whole().data(), file.whole().size(), MS_SYNC) != 0 && errno == EIO)
-      return os::cannot("write", draft);
   }
+  // After a crash of the machine the path must lead to a file that says so, with what it inherited.
+  if (::msync(file.whole().data(), file.whole().size(), MS_SYNC) != 0 && errno == EIO)
+    return os::cannot("write", draft);
   if (::rename(draft.c_str(), path.c_str()) != 0) return os::cannot("replace", path);
   // Or a crash of the machine could bring the old file back, and its blocks would come twice.
   const File directory(::open(whole.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory && old->has_value()) ::fsync(directory.get());
+  if (directory) ::fsync(directory.get());
   return file;
 }
 

@@ -24,7 +24,7 @@ class MachineSigns {
     PeerKey clear_card{};           ///< The last to be prompt that had not lately been late.
     Instant silent_since = kNever;  ///< It has been asked in vain from then on,
     Instant reported_at{};          ///< as was last reported then.
-    /// The last two of its processes to have answered late themselves, the latest first.
+    /// The last two of its processes whose answers were late, the latest first.
     std::array<std::pair<PeerKey, Instant>, 2> late_processes{};
 
     void note_late_process(PeerKey peer, Instant now) {

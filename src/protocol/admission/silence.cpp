@@ -36,7 +36,7 @@ void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
   }
   signs.late_at = card.late_at = late_answer_at_ = now;
   signs.delay = delay;
-  if (sample.of == Sample::Of::answer) signs.note_late_process(sample.from.peer, now);
+  signs.note_late_process(sample.from.peer, now);
   signs.late_card = sample.card;
   if (sample.of == Sample::Of::connect && delay >= kHarmful) signs.deep_at = now;
 }
@@ -95,12 +95,15 @@ Instant Admission::excuse_silence(Addressee to, Instant spoke_at, Instant now) {
   const bool has_a_limit = std::ranges::any_of(intakes_, kIsLimited);
   // A jam begins as an outage does, and the limit then leaves few questions to be lost.
   const Losses& losses = has_a_limit ? setbacks_ : losses_;
-  if (!losses.were_frequent(kLossesLast, now) && !is_full(signs, kLossesLast, now)) return {};
-  // A small node has no eight peers, but a process that shares this one's path is witness enough.
+  const bool is_losing = losses.were_frequent(kLossesLast, now) || is_full(signs, kLossesLast, now);
+  // A node with few peers sees neither eight late ones nor many losses. Its own backlog shows the
+  // overload, and another process of that machine shows that it is on this one's path.
   const Instant neighbour_late_at = signs.neighbour_late_at(to.peer);
-  const bool has_a_witness = has_a_limit && neighbour_late_at != Instant{} &&
-                             now - neighbour_late_at < Witnesses::kBelievedFor;
-  if ((!have_many_been_late(now) && !has_a_witness) || has_a_clear_lane(signs, now)) return {};
+  const bool is_overloaded =
+      std::ranges::any_of(intakes_, [](const Intake& each) { return !each.line.empty(); }) &&
+      neighbour_late_at != Instant{} && now - neighbour_late_at < Witnesses::kBelievedFor;
+  if (!is_overloaded && (!is_losing || !have_many_been_late(now))) return {};
+  if (has_a_clear_lane(signs, now)) return {};
   Instant until{};
   // Bulk keeps a short queue full on a healthy link.
   if (now - signs.late_at < Witnesses::kBelievedFor &&
