@@ -141,9 +141,6 @@ class Admission {
   /// A process there has said nothing since it `spoke_at`. Returns up to when that is put down to a
   /// queue, or zero.
   [[nodiscard]] Instant excuse_silence(Addressee to, Instant spoke_at, Instant now);
-  /// The same, for a first contact whose peer was last `heard_at` then, in any endpoint's handshake.
-  /// Behind a queue, two seconds may not hold a handshake that loses a packet.
-  [[nodiscard]] Instant excuse_contact(PeerKey machine, Instant heard_at, Instant now);
   /// The same, for a peer that has been out of reach since then. If a queue has formed meanwhile,
   /// it may be the backlog of an outage that has ended, and a handshake is given time to pass it.
   [[nodiscard]] Instant excuse_return(PeerKey machine, Instant since, Instant spoke_at,

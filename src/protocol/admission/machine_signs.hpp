@@ -21,6 +21,7 @@ class MachineSigns {
     Duration delay{};               ///< how long,
     PeerKey late_card{};            ///< and by which card.
     Instant deep_at{};              ///< When its kernel last took too long for a handshake.
+    Instant tight_at{};             ///< When a delay last left no time for a lost packet.
     PeerKey clear_card{};           ///< The last to be prompt that had not lately been late.
     Instant silent_since = kNever;  ///< It has been asked in vain from then on,
     Instant reported_at{};          ///< as was last reported then.

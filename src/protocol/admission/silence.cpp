@@ -8,6 +8,8 @@ namespace {
 
 /// A delay that shows a long queue.
 constexpr Duration kLate = kLapse / 2;
+/// Four such round trips, and the second for which TCP first waits, use up the two seconds.
+constexpr Duration kTight = (kPeerDeadline - 1s) / 4;
 /// TCP goes on backing off for so long after the last loss was seen.
 constexpr Duration kLossesLast = 12s;
 /// For so long beyond its last word a process may only have been unlucky, while its machine answers
@@ -36,6 +38,7 @@ void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
   }
   signs.late_at = card.late_at = late_answer_at_ = now;
   signs.delay = delay;
+  if (delay >= kTight) signs.tight_at = now;
   signs.note_late_process(sample.from.peer, now);
   signs.late_card = sample.card;
   if (sample.of == Sample::Of::connect && delay >= kHarmful) signs.deep_at = now;
@@ -96,31 +99,25 @@ Instant Admission::excuse_silence(Addressee to, Instant spoke_at, Instant now) {
   // A jam begins as an outage does, and the limit then leaves few questions to be lost.
   const Losses& losses = has_a_limit ? setbacks_ : losses_;
   const bool is_losing = losses.were_frequent(kLossesLast, now) || is_full(signs, kLossesLast, now);
-  // A node with few peers sees neither eight late ones nor many losses. Its own backlog shows the
-  // overload, and another process of that machine shows that it is on this one's path.
-  const Instant neighbour_late_at = signs.neighbour_late_at(to.peer);
+  // A node with few peers sees neither eight late ones nor many losses. Its backlog or the queue's
+  // depth shows the overload, and another process of that machine that it is on this one's path.
+  const auto is_recent = [&](Instant at) {
+    return at != Instant{} && now - at < Witnesses::kBelievedFor;
+  };
+  const bool has_a_backlog =
+      std::ranges::any_of(intakes_, [](const Intake& each) { return !each.line.empty(); });
   const bool is_overloaded =
-      std::ranges::any_of(intakes_, [](const Intake& each) { return !each.line.empty(); }) &&
-      neighbour_late_at != Instant{} && now - neighbour_late_at < Witnesses::kBelievedFor;
+      (has_a_backlog || is_recent(signs.tight_at)) && is_recent(signs.neighbour_late_at(to.peer));
   if (!is_overloaded && (!is_losing || !have_many_been_late(now))) return {};
   if (has_a_clear_lane(signs, now)) return {};
   Instant until{};
   // Bulk keeps a short queue full on a healthy link.
   if (now - signs.late_at < Witnesses::kBelievedFor &&
-      (has_a_limit || signs.delay >= kLongestDoubt))
+      (has_a_limit || is_overloaded || signs.delay >= kLongestDoubt))
     until = std::min(signs.answered_at, spoke_at + kUnluckyFor);
   if (has_a_limit && queued_machines_.are_all_slow(now - Witnesses::kBelievedFor))
     until = std::max(until, std::min(late_answer_at_, spoke_at + kUnluckyMachineFor));
   return until;
-}
-
-// It counts from when the question left, so a peer that has stopped is found no later.
-Instant Admission::excuse_contact(PeerKey machine, Instant heard_at, Instant now) {
-  if (!sees_a_queue(now) || heard_at == Instant{}) return {};
-  const std::lock_guard lock(mutex_);
-  const MachineSigns::Signs signs = signs_.of(machine);
-  if (now - signs.late_at >= Witnesses::kBelievedFor || has_a_clear_lane(signs, now)) return {};
-  return heard_at - signs.delay;
 }
 
 Instant Admission::excuse_return(PeerKey machine, Instant since, Instant spoke_at, Instant now) {

@@ -85,10 +85,6 @@ void Turn::judge_silence(Instant now) {
   if (origin_.fails_at() - now > kLastChance + kLapse || origin_.is_refused()) return;
   if (kind_ != Work::train || !origin_.is_connected())
     origin_.handle_siblings_proof(admission_.excuse_silence(to_, spoke_at_, now));
-  if (is_making_contact()) {
-    origin_.handle_siblings_proof(
-        admission_.excuse_contact(to_.machine, deadline_.peer_heard_at(), now));
-  }
   if (dialled_since_ == origin_.moved_at() && !was_reached_)
     origin_.handle_siblings_proof(
         admission_.excuse_return(to_.machine, dialled_since_, origin_.spoke_at(), now));
