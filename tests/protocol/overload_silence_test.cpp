@@ -91,6 +91,14 @@ TEST_F(ASilentPeerOfAnOverloadedNode, OrIfOnlyAFewPeersAreLate) {
   expect_failure_after(2s);
 }
 
+TEST_F(ASilentPeerOfAnOverloadedNode, IsExcusedAmongFewPeersWhileTheNodeHasABacklog) {
+  overload();
+  begin_contact();
+  for (std::uint64_t peer = 100; peer < 200; ++peer) ask(peer);
+  wait(3s, {kCard});
+  expect_success();
+}
+
 TEST_F(ASilentPeerOfAnOverloadedNode, FailsInTwoSecondsIfItsHostRefusesAndOnlyAFewPeersAreLate) {
   overload();
   begin_contact();
@@ -195,7 +203,7 @@ class ASilentPeerBehindALongQueue : public ASilentPeerOfAnOverloadedNode {
   /// With a loss in each round, if it `loses`.
   void hear_others(Duration time, bool loses = false) {
     for (const Instant until = now + time; now < until && !rig.from.origin.failure(); drive(5ms)) {
-      const Addressee from{PeerKey{20 + next_peer++ % 12}, kCard};
+      const Addressee from{PeerKey{20 + next_peer++ % peers}, kCard};
       admission.observe({Of::connect, Work::train, from, kCard, delay}, now);
       if (has_a_clear_lane)
         admission.observe({Of::connect, Work::train, from, kOtherCard, 1ms}, now);
@@ -209,6 +217,7 @@ class ASilentPeerBehindALongQueue : public ASilentPeerOfAnOverloadedNode {
     expect_failure_after(2s);
   }
 
+  std::uint64_t peers = 12;
   std::uint64_t next_peer = 0;
   Duration delay = 250ms;
   bool has_a_clear_lane = false;
@@ -229,6 +238,15 @@ TEST_F(ASilentPeerBehindALongQueue, OrIsTooLongForAHandshake) {
   begin_contact();
   hear_others(5s);
   EXPECT_LE(dials(), 8U);
+  expect_success();
+}
+
+TEST_F(ASilentPeerBehindALongQueue, IsExcusedAmongFewPeersIfThatLeavesNoTimeForALostPacket) {
+  peers = 5;
+  delay = 350ms;
+  hear_others(1s);
+  begin_contact();
+  hear_others(4s);
   expect_success();
 }
 
