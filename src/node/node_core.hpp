@@ -29,6 +29,7 @@ class NodeCore {
   [[nodiscard]] static Status rehearse(Config config);
 
   [[nodiscard]] static const NodeCore& of(const Node& node) { return *node.core_; }
+  [[nodiscard]] static KeyKeeper& keys_of(Node& node) { return node.core_->keys; }
   [[nodiscard]] static Birth birth_of(const Node& node) { return node.core_.birth(); }
   /// Like a snapshot, it counts nothing in a forked child.
   [[nodiscard]] static std::uint64_t fallback_bytes_of(const Node& node) {

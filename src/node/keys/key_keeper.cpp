@@ -139,7 +139,18 @@ Status KeyKeeper::start(std::vector<ClusterKey> keys, const std::filesystem::pat
   return {};
 }
 
+void KeyKeeper::mirror(KeyKeeper& leader) {
+  const std::lock_guard lock(leader.mutex_);
+  replace(leader.current());
+  leader.mirrors_.push_back(this);
+  leader_ = &leader;
+}
+
 void KeyKeeper::stop() {
+  if (KeyKeeper* const leader = std::exchange(leader_, nullptr)) {
+    const std::lock_guard lock(leader->mutex_);
+    std::erase(leader->mirrors_, this);
+  }
   if (!thread_.joinable()) return;
   follower_->stop() ? thread_.join() : thread_.detach();
 }
@@ -149,13 +160,25 @@ Status KeyKeeper::set(std::span<const ClusterKey> keys) {
     return fail(Errc::invalid_argument,
                 "a node that has started without a key cannot be given one");
   if (auto valid = validate_keys(keys); !valid) return valid;
-  if (context_.keyring.replace(keys)) context_.scheduler.wake_all();
+  const std::lock_guard lock(mutex_);
+  replace(keys);
+  for (KeyKeeper* const each : mirrors_) each->replace(keys);
   return {};
+}
+
+void KeyKeeper::replace(std::span<const ClusterKey> keys) {
+  if (context_.keyring.replace(keys)) context_.scheduler.wake_all();
+}
+
+std::vector<ClusterKey> KeyKeeper::current() const {
+  std::vector<ClusterKey> keys;
+  for (const auto& entry : context_.keyring.entries()) keys.push_back(entry.key);
+  return keys;
 }
 
 KeysSnapshot KeyKeeper::snapshot() const {
   KeysSnapshot snapshot;
-  for (const auto& entry : context_.keyring.entries()) snapshot.ids.push_back(entry.key.id());
+  for (const ClusterKey& key : current()) snapshot.ids.push_back(key.id());
   if (follower_) snapshot.file_error = follower_->error();
   return snapshot;
 }

@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <thread>
@@ -35,6 +36,9 @@ class KeyKeeper {
 
   /// With what settle_keys() has found.
   [[nodiscard]] Status start(std::vector<ClusterKey> keys, const std::filesystem::path& file);
+  /// From now on it has the keys of `leader`, however those change. That must outlast it. Both must
+  /// have started with a key, or neither.
+  void mirror(KeyKeeper& leader);
   /// Before the node's threads do.
   void stop();
 
@@ -42,10 +46,18 @@ class KeyKeeper {
   [[nodiscard]] Status set(std::span<const ClusterKey> keys);
   [[nodiscard]] KeysSnapshot snapshot() const;
 
+  /// The first is the one to dial with.
+  [[nodiscard]] std::vector<ClusterKey> current() const;
+
  private:
   class Follower;
 
+  void replace(std::span<const ClusterKey> keys);
+
   Context& context_;
+  KeyKeeper* leader_ = nullptr;
+  std::mutex mutex_;  // So that a mirror sees changes in the same order.
+  std::vector<KeyKeeper*> mirrors_;
   std::shared_ptr<Follower> follower_;
   std::thread thread_;
 };
