@@ -6,8 +6,9 @@
 namespace stile::nixl {
 
 bool PeerMemory::add(const Metadata& metadata) {
-  // Some programs add it again before each transfer.
-  if (whole_ && whole_->edition == metadata.edition) return true;
+  // Some programs add it again before each transfer. It may be stale once a later part has come.
+  if (whole_ && whole_->edition == metadata.edition && metadata.edition == newest_edition_)
+    return true;
   const auto source = std::make_shared<Source>(
       Source{metadata.edition, {metadata.others.begin(), metadata.others.end()}, metadata.windows});
   for (const Registration& each : metadata.registrations)
@@ -52,6 +53,7 @@ bool PeerMemory::add(const Metadata& metadata) {
     }
   }
   take(std::move(next));
+  newest_edition_ = std::max(newest_edition_, metadata.edition);
   if (!metadata.is_partial && (!whole_ || whole_->edition <= source->edition)) whole_ = source;
   return true;
 }

@@ -39,6 +39,7 @@ class PeerMemory {
 
   std::vector<Entry> entries_;
   std::shared_ptr<const Source> whole_;  // The newest.
+  std::uint64_t newest_edition_ = 0;     // Whole or partial.
   std::shared_ptr<const Coverage> coverage_ =
       std::make_shared<const Coverage>(std::vector<Registration>());
 };

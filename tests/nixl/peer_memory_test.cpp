@@ -102,5 +102,27 @@ TEST(PeerMemory, InAnyOrderKeepsWhatStillLives) {
   }
 }
 
+TEST(PeerMemory, ThatIsAddedAgainAndAgainNeverLeadsToMemoryThatCameAfterItsOwn) {
+  for (unsigned seed = 0; seed < 2000; ++seed) {
+    std::mt19937 draw(seed);
+    const std::vector<Edition> editions = make_editions(draw);
+    PeerMemory memory;
+    for (int turn = 0; turn < 30; ++turn) {
+      const Edition& added = editions[draw() % editions.size()];
+      if (!memory.add(added.metadata)) continue;
+      for (const Registration& meant : added.metadata.registrations) {
+        for (std::uint64_t at = meant.address; at < meant.end(); ++at) {
+          const Registration* const found = memory.coverage()->find(at, 1);
+          // Two that have lived at one time are the same memory.
+          const auto has_both = [&](const Edition& each) {
+            return has(each.living, meant) && has(each.living, *found);
+          };
+          ASSERT_TRUE(found == nullptr || std::ranges::any_of(editions, has_both)) << seed;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace stile::nixl
