@@ -43,7 +43,8 @@ class Tickets {
   ~Tickets() = default;
 
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
-  /// Tickets take up half of its key, so use it for memory that any admitted peer may write.
+  /// A put's key has its ticket in it, so a guess is right for any ticket that is open or among the
+  /// last million. That leaves 43 of a key's 64 bits at the least.
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory) const;
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory,
                                                const RegionOptions& options) const;
@@ -80,6 +81,7 @@ class Ticket {
 
   /// As Endpoint::put(). The ticket is spent once that succeeds. If the endpoint's error is
   /// `access_denied`, the ticket was overtaken or has lapsed: reset, and ask for another.
+  /// One that lapsed a million tickets ago gives `bad_key`.
   [[nodiscard]] Status write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
   /// The same, for a batch that more will follow. It does not spend the ticket.
   [[nodiscard]] Status write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;

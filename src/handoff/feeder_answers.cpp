@@ -107,7 +107,7 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
     job.landed_bytes += issued.batch.bytes;
     if (job.device_outage.is_on()) job.state = TransferState::moving;
     job.device_outage.end();
-  } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
+  } else if (!job.writes_by_ticket() || !job.tickets->blames_ticket(status)) {
     job.error = explain(status);
     if (const auto news = shared_.news.lock(); news && protocol::wire::is_rejection(status))
       news->count_endpoint_error(status);

@@ -65,6 +65,12 @@ Errc Ticketing::handle_answer(Instant now) {
   return ticket.error().code() == Errc::try_again ? Errc::ok : ticket.error().code();
 }
 
+// The target takes a ticket that it has long forgotten for a part of a wrong key.
+bool Ticketing::blames_ticket(Errc code) {
+  if (code == Errc::bad_key) return !std::exchange(has_met_bad_key_, true);
+  return code == Errc::access_denied;
+}
+
 bool Ticketing::handle_refusal(Instant now) {
   stage_ = Stage::overtaken;
   if (is_standing()) {  // Most likely the other write is long over.
@@ -82,6 +88,7 @@ void Ticketing::handle_all_answered() {
   if (stage_ == Stage::spent) {
     limit_ += std::min(limit_ / 2, UINT64_MAX - limit_);
     refusals_ = 0;
+    has_met_bad_key_ = false;
   }
   stage_ = Stage::lacking;
   sent_ = 0;

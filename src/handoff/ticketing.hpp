@@ -50,6 +50,8 @@ class Ticketing {
 
   /// Of ask(). Anything but ok means that the peer gives no tickets.
   [[nodiscard]] Errc handle_answer(Instant now);
+  /// Whether a put may have got that for its ticket's sake, and is worth sending under another.
+  [[nodiscard]] bool blames_ticket(Errc code);
   /// False if there is no point in trying again.
   [[nodiscard]] bool handle_refusal(Instant now);
   void handle_no_answer() { stage_ = Stage::overtaken; }
@@ -65,7 +67,8 @@ class Ticketing {
   std::optional<Ticket> ticket_;
   std::uint64_t limit_ = UINT64_MAX;  // The weight of a slice.
   std::uint64_t sent_ = 0;
-  unsigned refusals_ = 0;  // In a row, of a slice that could be no shorter.
+  unsigned refusals_ = 0;         // In a row, of a slice that could be no shorter.
+  bool has_met_bad_key_ = false;  // Since a slice last got through.
   Instant ask_at_{};
 };
 

@@ -48,6 +48,22 @@ class Ledgers : public testing::Test {
   Instant now_{};
 };
 
+TEST(LedgersNumbers, AreKnownOnlyIfTheyHaveBeenGivenAndAreOpenOrRecent) {
+  Ledger ledger(UINT32_MAX - 100);
+  const auto give = [&] { return ledger.open(kAlice, false, {}).value_or(0); };
+  const auto knows = [&](std::uint64_t it) { return ledger.knows(static_cast<std::uint32_t>(it)); };
+  EXPECT_FALSE(knows(UINT32_MAX - 100) || knows(UINT32_MAX - 99) || knows(0));
+  const std::uint64_t kept = give();
+  const std::uint64_t closed = give();
+  ledger.close(closed);
+  EXPECT_TRUE(knows(kept) && knows(closed));
+  EXPECT_FALSE(knows(kept - 1) || knows(closed + 1));
+  std::uint64_t newest = 0;
+  while (newest < closed + Ledger::kRememberedNumbers) ledger.close(newest = give());
+  EXPECT_TRUE(knows(kept) && knows(closed + 1) && knows(newest));
+  EXPECT_FALSE(knows(closed) || knows(newest + 1));
+}
+
 TEST_F(Ledgers, AnOlderTicketIsRefusedJustWhereAnotherWritersNewerOneHasWritten) {
   const std::uint64_t older = open(kAlice);
   const std::uint64_t newer = open(kBob);

@@ -67,6 +67,19 @@ TEST_F(TicketedWrites, TheHandleAloneOnlyReadsAndATicketServesOnce) {
   EXPECT_EQ(first_.write(first_.ticket(), {blocks_[1], start()}), Errc::bad_key);
 }
 
+TEST_F(TicketedWrites, AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne) {
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[0], start()}), Errc::ok);
+  std::array<Put, 1> puts{Put{blocks_[1], start()}};
+  first_.ticket().mark(puts);
+  for (const std::uint64_t mistake : {0x5A5A'5A5AULL, 0x5A5A'5A5A'5A5A'5A5AULL}) {
+    RemoteAddress to = puts[0].to;
+    to.key = RegionKey{static_cast<std::uint64_t>(to.key) ^ mistake};
+    EXPECT_EQ(first_.outcome(first_.endpoint.put(blocks_[1], to, Tag{})), Errc::bad_key);
+    EXPECT_EQ(first_.outcome(first_.endpoint.get(blocks_[1], to, Tag{})), Errc::bad_key);
+    EXPECT_EQ(first_.outcome(first_.endpoint.add(to, 1, Tag{})), Errc::bad_key);
+  }
+}
+
 // Only a sanitizer sees a call that is handled by a ledger which has been freed.
 TEST_F(TicketedWrites, TheyMayBeAssignedToWhilePeersAsk) {
   Node busy = must(Node::start({}));

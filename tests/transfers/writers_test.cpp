@@ -76,6 +76,22 @@ TEST_F(TwoWriters, APushThatIsOvertakenGoesOnUnderANewTicketAndLeavesNoGap) {
   EXPECT_GT(sender.snapshot().counters.errors, 0U);
 }
 
+TEST_F(TwoWriters, APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne) {
+  const Transfer opening = question();
+  EXPECT_EQ(outcome_of(opening), Errc::ok);
+  const auto ledger = node::Ledger::of_this_process();
+  const auto give = [&] { return ledger->open(1, false, Instant::clock::now()).value_or(0); };
+  const std::uint64_t next = give();
+  ledger->close(next - 1);
+  for (std::uint64_t last = next; last < next + node::Ledger::kRememberedNumbers; last = give())
+    ledger->close(last);
+  ASSERT_FALSE(ledger->knows(static_cast<std::uint32_t>(next - 1)));
+  EXPECT_EQ(outcome_of(push(0, 16 * kMiB, {.ticketed = true, .opening = &opening})), Errc::ok);
+  EXPECT_TRUE(has_landed(0, 16 * kMiB));
+  region.revoke();
+  EXPECT_EQ(outcome_of(push(0, 8, kTicketed)), Errc::bad_key);
+}
+
 TEST_F(TwoWriters, AnAbandonedPushNeedsNoAnswerAndNeverLandsOnALaterOne) {
   const Transfer abandoned = stalled_push(kPieceBytes);
   must(sender.inject(kStallEverything));

@@ -34,7 +34,8 @@ Registration& registration_of(protocol::RegionView& view) {
 }
 
 bool Registration::is_ticketed_as(RegionKey other) const {
-  return ledger_ && stem_of(other) == stem_of(key);
+  return ledger_ && stem_of(other) == stem_of(key) &&
+         ledger_->knows(static_cast<std::uint32_t>(protocol::raw(other) ^ protocol::raw(key)));
 }
 
 Status Registration::is_quiet() const {

@@ -140,6 +140,15 @@ void Ledger::close(std::uint64_t ticket) {
   forget_unless_contested();
 }
 
+bool Ledger::knows(std::uint32_t low_bits) const {
+  const std::uint64_t newest = newest_given_;
+  const std::uint32_t age = static_cast<std::uint32_t>(newest) - low_bits;
+  if (newest <= began_after_ || age >= newest - began_after_) return false;
+  if (age < kRememberedNumbers) return true;
+  const std::lock_guard lock(mutex_);
+  return open_.contains(newest - age);
+}
+
 void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {
   const std::lock_guard lock(mutex_);
   const std::uint32_t age = static_cast<std::uint32_t>(newest_.ticket) - low_bits;

@@ -58,6 +58,9 @@ class Ledger final : public CallHandler {
   /// In each of two generations. To stay within it, the oldest tickets are closed.
   static constexpr std::size_t kMaxRanges = 1 << 20;
 
+  /// A closed ticket is told from a wrong key only while it is among so many of the latest numbers.
+  static constexpr std::uint32_t kRememberedNumbers = 1 << 20;
+
   /// A copy knows which of so many of the latest numbers are its own writer's.
   static constexpr std::size_t kRecent = 64;
 
@@ -96,7 +99,8 @@ class Ledger final : public CallHandler {
   [[nodiscard]] static std::shared_ptr<Ledger> of_this_process_if_any();
 
   /// Its numbers begin after this one.
-  explicit Ledger(std::uint64_t last_number = 0) : newest_{last_number} {}
+  explicit Ledger(std::uint64_t last_number = 0)
+      : began_after_(last_number), newest_{last_number} {}
 
   /// Before `memory` is first written by tickets or pulled into.
   void note_files(AddressRange memory, std::span<const os::SharedFile> files);
@@ -109,7 +113,10 @@ class Ledger final : public CallHandler {
   [[nodiscard]] std::optional<std::uint64_t> open_standing(std::uint64_t writer, Instant now);
   void close(std::uint64_t ticket);
 
-  /// A put carries the low 32 bits of its ticket's number, which are never zero.
+  /// A put carries the low 32 bits of its ticket's number, which are never zero. Unless they are of
+  /// one that is open or recent, its key is as wrong as any other. Otherwise a peer could try the
+  /// two halves of a key apart.
+  [[nodiscard]] bool knows(std::uint32_t low_bits) const;
   void begin(Copy& copy, std::uint32_t low_bits, Instant now);
   /// For bytes that this process is about to write itself. No ticket given so far writes on what
   /// admit() allows, even after end(). False, with nothing begun, if none can write anywhere.
@@ -162,6 +169,7 @@ class Ledger final : public CallHandler {
   void age();
   void forget_unless_contested();
 
+  const std::uint64_t began_after_;
   mutable Mutex mutex_;
   OpenTickets open_;
   std::set<std::uint64_t> unstamped_;  // Those of them that are not standing.
