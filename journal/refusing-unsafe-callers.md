@@ -24,7 +24,7 @@ No version is known to be safe. So the table lists what is guarded, and a versio
 | By installed packages, or `sys.modules` | It refuses a program that has only imported one. It would also judge vLLM where LMCache owns the pages |
 | **By the modules on the stack of the constructor** | Chosen. It runs once for each agent. The innermost engine counts. For vLLM only its KV connectors do, and a guarded connector's module must be among the callers. All of SGLang counts, since it shares one Mooncake engine among its uses |
 
-It does not see an agent that a foreign module makes on a thread of its own, or NIXL itself with the backend `STILE`.
+The stack alone [missed an agent that was made late or on another thread](bugs/unguarded-engines-pass-the-refusal.md), so what is loaded now counts where it names no engine. Neither sees NIXL itself with the backend `STILE`.
 
 ## Choosing LMCache's versions
 

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace as Record
 from typing import Any
 
@@ -91,6 +92,36 @@ def test_an_engine_that_moves_no_cache_through_stile_is_no_reason(
     start("my_program", **versions)
     start("vllm.v1.worker.gpu_worker", "my_weight_loader", **versions)
     assert not caplog.text
+
+
+@pytest.mark.parametrize(
+    "module, version",
+    [(CONNECTOR, "0.29.0"), (CONNECTOR, "0.10.2"), ("sglang.srt", "0.5.9"), (SERVER, "0.7.0")],
+)
+def test_an_unguarded_engine_is_refused_though_the_stack_does_not_show_it(
+    start: Start, module: str, version: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(sys.modules, module, Record())
+    with ThreadPoolExecutor() as pool, pytest.raises(RuntimeError, match="another's cache"):
+        pool.submit(start, "their_connector", **{module.partition(".")[0]: version}).result()
+
+
+def test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason(
+    start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    made: list[object] = []
+    state = Record(has_kv_transfer_group=lambda: bool(made), get_kv_transfer_group=lambda: made[0])
+    monkeypatch.setitem(sys.modules, "vllm.distributed.kv_transfer.kv_transfer_state", state)
+    start("my_weight_loader", vllm="0.29.0")
+    with ThreadPoolExecutor() as pool, pytest.raises(RuntimeError, match="this is 0.29.0"):
+        call_from((CONNECTOR,), lambda: pool.submit(start, "a_connector_being_made").result())
+
+    _versions.guarded_connectors.add(CONNECTOR)
+    made.append(type("Guarded", (), {"__module__": CONNECTOR})())
+    start("my_weight_loader", vllm="0.10.2")
+    made[0] = type("Foreign", (), {"__module__": "their_connector"})()
+    with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
+        start("vllm.v1.worker.gpu_model_runner", "their_connector")
 
 
 def test_lmcache_gets_its_guards_even_without_stiles_folder() -> None:

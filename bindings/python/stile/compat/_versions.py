@@ -1,15 +1,17 @@
 """Which engines may move their caches through Stile: those whose guards have been run.
 
 Every other version reuses pages under a transfer, as far as is known (docs/engines.md). An engine
-is recognised by its code on the stack, so one that is merely installed or imported does not count.
+is recognised by its code on the stack, or else by what the process has loaded, since a connector
+can make its agent at any time and on any thread.
 """
 
-import inspect
 import logging
 import os
 import sys
 from collections.abc import Iterator
 from importlib import import_module
+from types import FrameType
+from typing import Any
 
 OVERRIDE = "STILE_ALLOW_UNSAFE_ENGINE"
 VLLM = ("0.10.2",)
@@ -18,6 +20,13 @@ LMCACHE_COUNTING_BACKENDS = ("0.5.0", "0.5.1", "0.5.2", "0.5.3", "0.5.4", "0.5.5
 LMCACHE_BACKENDS = ("0.4.7", *LMCACHE_COUNTING_BACKENDS)
 # Earlier servers can neither cancel a transfer nor tell when its owner's lock ends.
 LMCACHE_SERVERS = ("0.5.9", "0.6.0", "0.6.1.dev104")
+
+_VLLM_TRANSFERS = "vllm.distributed.kv_transfer."
+# The modules of LMCache that move pages through NIXL or Mooncake.
+_LMCACHE_CHANNELS = (
+    "lmcache.v1.transfer_channel.nixl_channel",
+    "lmcache.v1.distributed.transfer_channel.impl.",
+)
 
 guarded_connectors: set[str] = set()  # The modules that the plugin for vLLM has changed.
 
@@ -37,14 +46,48 @@ def refuse(reason: str) -> None:
 
 def refuse_unguarded_caller() -> None:
     """For the constructors that no engine can do without. The innermost engine owns the pages."""
-    callers = list(_calling_modules())
+    callers = list(_modules_under(sys._getframe()))
     for module in callers:
         if module.startswith("lmcache."):
             return _check_lmcache(module)
         if module.startswith("sglang."):
-            return refuse(f"Stile has no guard for SGLang (this is {version_of('sglang')})")
-        if module.startswith("vllm.distributed.kv_transfer."):
+            return _refuse_sglang()
+        if module.startswith(_VLLM_TRANSFERS):
             return _check_vllm(callers)
+    _check_loaded_engines()
+
+
+def _check_loaded_engines() -> None:
+    """Nothing says whose pages these are, so every engine that could own them must be guarded."""
+    loaded = list(sys.modules)
+    if any(module.startswith("sglang.") for module in loaded):
+        _refuse_sglang()
+    for channel in _LMCACHE_CHANNELS:
+        if any(module.startswith(channel) for module in loaded):
+            _check_lmcache(channel)
+    if any(module.startswith(_VLLM_TRANSFERS) for module in loaded):
+        if (modules := _vllm_connector()) is not None:
+            _check_vllm(modules)
+
+
+def _vllm_connector() -> list[str] | None:
+    """The modules that stand for it. None only if vLLM says that it has no connector."""
+    # First, since vLLM tells of one only once it has been made.
+    for frame in sys._current_frames().values():
+        modules = list(_modules_under(frame))
+        if any(module.startswith(_VLLM_TRANSFERS) for module in modules):
+            return modules
+    state: Any = sys.modules.get(_VLLM_TRANSFERS + "kv_transfer_state")
+    try:
+        if not state.has_kv_transfer_group():
+            return None
+        return [type(state.get_kv_transfer_group()).__module__]
+    except AttributeError:  # It is a version that keeps that elsewhere.
+        return []
+
+
+def _refuse_sglang() -> None:
+    refuse(f"Stile has no guard for SGLang (this is {version_of('sglang')})")
 
 
 def _check_lmcache(module: str) -> None:
@@ -65,8 +108,7 @@ def _check_vllm(callers: list[str]) -> None:
         )
 
 
-def _calling_modules() -> Iterator[str]:
-    frame = inspect.currentframe()
+def _modules_under(frame: FrameType | None) -> Iterator[str]:
     while frame is not None:
         yield str(frame.f_globals.get("__name__"))
         frame = frame.f_back
