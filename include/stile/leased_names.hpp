@@ -39,8 +39,11 @@ class LeasedNames {
     RegionKey standing;  ///< Of kStandingBytes in the holder. No other claim has the same.
   };
 
-  /// As Registry::claim(). `length` must be from three of the registry's renewals to a day, and the
-  /// same as at every other node that leases names under the prefix: `invalid_argument`.
+  /// In a longer wait etcd may checkpoint a successor's lease, and that can hide a restore from it.
+  static constexpr std::chrono::minutes kLongest{4};
+
+  /// As Registry::claim(). `length` must be from three of the registry's renewals to kLongest, and
+  /// the same as at every other node that leases names under the prefix: `invalid_argument`.
   [[nodiscard]] static Result<LeasedNames> claim(const Registry& registry, Node& node,
                                                  std::string_view name,
                                                  std::chrono::milliseconds length);

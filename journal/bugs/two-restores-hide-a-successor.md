@@ -1,6 +1,6 @@
 # Two restores of etcd can let writes reach a replaced Mooncake engine
 
-**Status:** fixed, for name leases of up to four minutes.
+**Status:** fixed.
 
 **Found by** reasoning about the fix for [short outages of etcd](x25-flapping-etcd-fails-transfers.md), which made it possible.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A restored etcd has a new leader, and the age of a lease that nobody renews tells since when. The successor's wait counts only from then.
 Lease checkpoints keep that age through a restore, which at first hid it. So [the lease is the successor's own](../notices-to-a-predecessor.md#two-restores-within-a-successors-wait), and too young for one.
-In a longer wait, the successor begins afresh if the age has fallen behind its clock. Etcd tells whole seconds, so that can miss a checkpoint, a backup and both restores within about 2 s.
+In a longer wait, the successor begins afresh if the age has fallen behind its clock. Etcd tells whole seconds, so that can miss a checkpoint, a backup and both restores within about 2 s. So a name lease of over four minutes is refused, by `LeasedNames` and by the engine's setting, which both took up to a day.
 
 **Not chosen.** To count no renewal after an outage [fails transfers](x25-flapping-etcd-fails-transfers.md) whenever etcd flaps. To begin afresh after each lapse of the successor's would never end on an etcd that flaps, or whose answers take a renewal's time.
 

@@ -56,7 +56,7 @@ Result<bool> Buffers::add(Node& node, const Numbers& addresses, const Numbers& s
       registration.row = table_.add(address, registration.region->handle());
     } else {
       registration.region->revoke();  // It has served to check the memory.
-      if (auto exposure = node.expose(registration.region->memory(), /*readable=*/true))
+      if (auto exposure = node.expose(registration.region->memory(), /*readable=*/false))
         registration.exposure = std::move(*exposure);
     }
   }

@@ -15,9 +15,7 @@ Call::Call(std::shared_ptr<Peer> peer, Transport& transport, bool is_write, std:
                       ? transport.commitments->accept(intent_.known->found.address.incarnation,
                                                       intent_.known->found.address)
                       : transport.commitments->accept(node::Commitments::kAnyProcess)) {
-  if (!intent_.known) return;
-  intent_.awaited_probe = intent_.known->awaits_probe;
-  intent_.known_clock = intent_.known->clock();
+  if (intent_.known) intent_.known_clock = intent_.known->clock();
 }
 
 bool Call::guess() {

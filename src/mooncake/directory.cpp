@@ -21,7 +21,7 @@ constexpr std::string_view kEtcdScheme = "etcd://";
 constexpr std::string_view kAfterScheme = "://";
 constexpr std::uint16_t kEtcdPort = 2379;
 constexpr seconds kShortestLease = 3s;
-constexpr seconds kLongestLease = 24h;
+constexpr seconds kLongestLease = LeasedNames::kLongest;
 /// An engine's entry in etcd lasts as long as its name lease, and at least so long.
 constexpr seconds kEntryLease = 10s;
 constexpr std::size_t kMostSettingsBytes = 1 << 20;
@@ -120,10 +120,22 @@ std::string_view trimmed(std::string_view text, std::string_view these) {
   return text.substr(0, text.find_last_not_of(these) + 1);
 }
 
+/// The part of each key that keeps clusters apart in one server. As in Mooncake, it ends in a slash
+/// unless it is empty.
+std::string cluster_folder() {
+  const char* const id = std::getenv("MC_METADATA_CLUSTER_ID");  // NOLINT(concurrency-mt-unsafe)
+  std::string folder = id != nullptr ? id : "";
+  if (!folder.empty() && !folder.ends_with('/')) folder += '/';
+  return folder;
+}
+
 Result<std::unique_ptr<Directory>> open_etcd(std::string_view members, const Tuning& tuning) {
   const Result<seconds> lease = name_lease(tuning.name_lease);
   if (!lease) return tl::unexpected(lease.error());
   RegistryConfig config{.lease = std::max(*lease, kEntryLease)};
+  // With no ending of its own, one cluster's prefix could begin another's.
+  if (const std::string cluster = cluster_folder(); !cluster.empty())
+    config.prefix += cluster + "rpc_meta/";
   bool is_remote = false;
   while (!members.empty()) {
     const std::size_t end = std::min(members.find_first_of(",;"), members.size());
@@ -149,7 +161,7 @@ Result<std::unique_ptr<Directory>> Directory::open(std::string_view metadata_ser
                                                    const Tuning& tuning) {
   if (metadata_server == kNoServer) return std::make_unique<Sockets>();
   if (metadata_server.starts_with("http://") || metadata_server.starts_with("https://"))
-    return open_http_directory(metadata_server);
+    return open_http_directory(metadata_server, cluster_folder(), tuning.http_look_every);
   if (metadata_server.starts_with(kEtcdScheme) || metadata_server.find(kAfterScheme) == kNowhere)
     return open_etcd(metadata_server, tuning);
   return fail(Errc::invalid_argument,

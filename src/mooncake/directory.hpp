@@ -13,7 +13,7 @@
 
 namespace stile::mooncake {
 
-/// Any thread may call find() and may_begin(). One at a time makes the other calls.
+/// Any thread may call find() and the const calls. One at a time makes the other calls.
 class Directory {
  public:
   struct Traits {
@@ -59,6 +59,9 @@ class Directory {
                                        LeasedNames::Answer /*answer*/) const {
     return true;
   }
+
+  /// Whether no transfer may begin only because the holder has yet to hear from the server.
+  [[nodiscard]] virtual bool is_unsure(LeasedNames::Answer /*answer*/) const { return false; }
 
   const Traits traits;
 };

@@ -3,14 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "mooncake/http_store.hpp"
 #include "mooncake/table.hpp"
 #include "node/outbound/failure_report.hpp"
+#include "os/boot_time.hpp"
 #include "os/deadline.hpp"
 #include "os/thread.hpp"
 #include "values/text.hpp"
@@ -20,13 +21,33 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kLookEvery = 1s;
+/// A holder is sure of its name once its entry has been its own for so many looks. A lease is half
+/// a look shorter, since clocks may be slewed.
+constexpr int kLooksToBeSure = 3;
+/// A claimant gives up on a server that is away, or keeps losing its entry.
+constexpr auto kLongestClaim = 20s;
 
-/// Mooncake's servers let only the first of two engines write a key with "rpc_meta" in it. The rest
-/// keeps it apart from the entries of Mooncake's own engines.
-std::string key_of(std::string_view name) {
-  return fmt::format("stile/rpc_meta/{}", name);
-}
+/// What a sender reads of a holder before each transfer.
+struct Standing {
+  std::uint64_t has_name = 1;
+  /// By its kNodeClock. Release 0.4.0 leaves it at zero, and is always sure.
+  std::int64_t sure_until = 1;
+};
+static_assert(sizeof(Standing) == LeasedNames::kStandingBytes);
+
+struct Reading {
+  explicit Reading(LeasedNames::Answer answer) {
+    std::memcpy(&standing, answer.data(), sizeof standing);
+    std::memcpy(&now, answer.subspan(sizeof standing).data(), sizeof now);
+  }
+
+  [[nodiscard]] bool is_sure() const {
+    return standing.sure_until == 0 || now < standing.sure_until;
+  }
+
+  Standing standing;
+  std::int64_t now = 0;
+};
 
 std::string to_value(const Address& address, RegionKey standing) {
   return nlohmann::json{{"address", address.to_string()},
@@ -34,7 +55,7 @@ std::string to_value(const Address& address, RegionKey standing) {
       .dump();
 }
 
-Result<Directory::Entry> to_entry(std::string_view name, const std::string& value) {
+Result<Directory::Entry> to_entry(std::string_view key, const std::string& value) {
   const auto json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
   const auto field = [&](const char* key) {
     const auto found = json.find(key);
@@ -44,8 +65,8 @@ Result<Directory::Entry> to_entry(std::string_view name, const std::string& valu
   const auto standing = values::parse_digits<std::uint64_t>(field("standing"));
   if (!address || address->incarnation == 0 || !standing) {
     return fail(Errc::invalid_argument,
-                fmt::format("the metadata server's key {} is not that of an engine: {}",
-                            key_of(name), values::quote(value)));
+                fmt::format("the metadata server's key {} is not that of an engine: {}", key,
+                            values::quote(value)));
   }
   return Directory::Entry{*address, address->incarnation, RegionKey{*standing}};
 }
@@ -66,7 +87,8 @@ bool is_absent(Node& node, const Directory::Entry& holder) {
 }
 
 /// Succeeds only if that process is known to have ended.
-Status require_dead(Node& node, std::string_view name, const Directory::Entry& holder) {
+Status require_dead(Node& node, std::string_view name, std::string_view key,
+                    const Directory::Entry& holder) {
   const Result<std::string> table = node.lookup(holder.address, kTableName);
   if (table) {
     const Result<RegionHandle> handle = RegionHandle::parse(*table);
@@ -84,17 +106,20 @@ Status require_dead(Node& node, std::string_view name, const Directory::Entry& h
   return fail(Errc::access_denied,
               fmt::format("the engine at {} has the name {}, and {}. If it is surely dead, "
                           "DELETE the key {} at the metadata server",
-                          holder.address.to_string(), name, state, key_of(name)));
+                          holder.address.to_string(), name, state, key));
 }
 
 class HttpDirectory final : public Directory {
  public:
-  explicit HttpDirectory(HttpStore store)
-      : Directory({.has_server = true, .is_remote = store.is_remote()}), store_(std::move(store)) {}
+  HttpDirectory(HttpStore store, std::string cluster, Duration look_every)
+      : Directory({.has_server = true, .is_remote = store.is_remote()}),
+        store_(std::move(store)),
+        cluster_(std::move(cluster)),
+        look_every_(look_every) {}
 
   Status claim(Node& node, const std::string& name, const std::stop_token& stop) override {
     Result<Region> region =
-        node.register_region(std::as_writable_bytes(std::span(standing_)), Rights::read);
+        node.register_region(std::as_writable_bytes(std::span(&standing_, 1)), Rights::read);
     if (!region) return tl::unexpected(region.error());
     key_ = key_of(name);
     value_ = to_value(node.address(), region->handle().key);
@@ -110,6 +135,20 @@ class HttpDirectory final : public Directory {
       return fail(Errc::system, fmt::format("cannot start a thread: {}", error.what()));
     }
     return {};
+  }
+
+  Status outlast_predecessor(const std::stop_token& stop) override {
+    const os::Deadline deadline{stop};
+    for (const Duration give_up_at = os::boot_time() + kLongestClaim; !stop.stop_requested();
+         deadline.sleep(look_every_ / 50)) {
+      if (std::atomic_ref(standing_.has_name).load() == 0)
+        return fail(Errc::access_denied, "another engine has just taken the key " + key_);
+      const Duration now = os::boot_time();
+      if (now.count() < std::atomic_ref(standing_.sure_until).load()) return {};
+      if (now >= give_up_at)
+        return fail(Errc::system, "the metadata server is away, or keeps losing the key " + key_);
+    }
+    return os::Deadline::stopped();
   }
 
   // An entry that is left behind costs its successor only a look at this node's ports.
@@ -129,23 +168,35 @@ class HttpDirectory final : public Directory {
                      const std::stop_token& stop) override {
     const auto value = store_.get(key_of(name), stop);
     if (!value) return tl::unexpected(value.error());
-    if (*value) return to_entry(name, **value);
+    if (*value) return to_entry(key_of(name), **value);
     return fail(Errc::not_found,
                 fmt::format("the metadata server knows no engine of Stile's called {}", name));
   }
 
   [[nodiscard]] bool may_begin(std::string_view /*name*/, RegionKey /*standing*/,
                                Duration /*asked_at*/, LeasedNames::Answer answer) const override {
-    return answer.front() != std::byte{0};
+    const Reading reading(answer);
+    return reading.standing.has_name != 0 && reading.is_sure();
+  }
+
+  [[nodiscard]] bool is_unsure(LeasedNames::Answer answer) const override {
+    const Reading reading(answer);
+    return reading.standing.has_name != 0 && !reading.is_sure();
   }
 
  private:
+  /// Most of Mooncake's servers let only the first of two engines write a key with "rpc_meta" in
+  /// it. The start keeps it apart from the entries of Mooncake's own engines.
+  [[nodiscard]] std::string key_of(std::string_view name) const {
+    return fmt::format("stile/{}rpc_meta/{}", cluster_, name);
+  }
+
   Status vacate(Node& node, std::string_view name, const std::stop_token& stop) const {
     const auto value = store_.get(key_, stop);
     if (!value) return tl::unexpected(value.error());
     if (!*value) return {};
-    Status dead = to_entry(name, **value).and_then([&](const Entry& holder) {
-      return require_dead(node, name, holder);
+    Status dead = to_entry(key_, **value).and_then([&](const Entry& holder) {
+      return require_dead(node, name, key_, holder);
     });
     if (!dead) return dead;
     // That took seconds, in which another successor may have been quicker.
@@ -161,15 +212,28 @@ class HttpDirectory final : public Directory {
     return *value ? **value == value_ : store_.put(key_, value_, stop);
   }
 
-  // Once lost, the name stays lost: senders have been told, and may have moved on.
+  // Only this engine writes its value. So the entry has been its own all the while between two
+  // looks that find it, unless it has written it in between, and no other can have renewed a lease
+  // then.
   void keep(const std::stop_token& stop) {
     const os::Deadline deadline{stop};
-    for (deadline.sleep(kLookEvery); !stop.stop_requested(); deadline.sleep(kLookEvery)) {
+    const Duration wait = kLooksToBeSure * look_every_;
+    for (std::optional<Duration> ours_since; !stop.stop_requested(); deadline.sleep(look_every_)) {
       try {
-        // A refusal to write is no proof of a rival. The next look finds that one's entry.
-        const auto value = store_.get(key_, stop);
-        if (value && !*value) std::ignore = store_.put(key_, value_, stop);
-        if (value && *value && **value != value_) return std::atomic_ref(standing_[0]).store(0);
+        Duration asked_at = os::boot_time();
+        auto value = store_.get(key_, stop);
+        if (value && !*value) {
+          ours_since.reset();
+          std::ignore = store_.put(key_, value_, stop);  // A refusal is no proof of a rival.
+          asked_at = os::boot_time();
+          value = store_.get(key_, stop);
+        }
+        if (!value || !*value) continue;
+        // Once lost, the name stays lost: senders have been told, and may have moved on.
+        if (**value != value_) return std::atomic_ref(standing_.has_name).store(0);
+        if (!ours_since) ours_since = os::boot_time();
+        if (asked_at - *ours_since >= wait)
+          std::atomic_ref(standing_.sure_until).store((asked_at + wait - look_every_ / 2).count());
       } catch (const std::bad_alloc&) {
         continue;
       }
@@ -177,8 +241,9 @@ class HttpDirectory final : public Directory {
   }
 
   const HttpStore store_;
-  /// The first is 1 for as long as this engine has its name.
-  std::array<std::uint64_t, LeasedNames::kStandingBytes / sizeof(std::uint64_t)> standing_{1};
+  const std::string cluster_;
+  const Duration look_every_;
+  Standing standing_;
   std::optional<Region> region_;
   std::string key_;
   std::string value_;
@@ -188,9 +253,10 @@ class HttpDirectory final : public Directory {
 
 }  // namespace
 
-Result<std::unique_ptr<Directory>> open_http_directory(std::string_view url) {
-  return HttpStore::open(url).map([](HttpStore store) -> std::unique_ptr<Directory> {
-    return std::make_unique<HttpDirectory>(std::move(store));
+Result<std::unique_ptr<Directory>> open_http_directory(std::string_view url, std::string cluster,
+                                                       Duration look_every) {
+  return HttpStore::open(url).map([&](HttpStore store) -> std::unique_ptr<Directory> {
+    return std::make_unique<HttpDirectory>(std::move(store), std::move(cluster), look_every);
   });
 }
 

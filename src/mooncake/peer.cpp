@@ -19,6 +19,7 @@ constexpr Duration kShortestPause = 200us;
 constexpr Duration kLongestPause = 20ms;
 /// A server can say at once that nobody has a name.
 constexpr Pause kBetweenSearches{5ms};
+constexpr Pause kWhileUnsure{50ms};
 
 /// The known process cannot serve a call, but whichever has its name now might.
 bool may_suit_successor(Errc code) {
@@ -38,9 +39,14 @@ Steps<Result<Binding>> Peer::bind(const Intent& intent) {
   const SharedProcess& known = intent.known;
   SharedQuestion slow;
   if (known && !known->record->is_lost) {
-    const Asked asked{known, known->ask_edition(intent.is_write)};
+    Asked asked{known, known->ask_edition(intent.is_write)};
     const bool is_done = co_await until_done(asked.question, kSlow);
     if (!is_done) slow = asked.question;
+    if (is_done && is_unsure(asked)) {
+      const Result<Asked> sure = co_await outwait_doubt(asked);
+      if (!sure) co_return tl::unexpected(sure.error());
+      asked = *sure;
+    }
     if (is_done && has_its_name(asked)) {
       Result<Binding> binding = co_await known->bind(asked.question, intent);
       if (binding) co_return unless_restarted(known, intent, std::move(*binding));
@@ -59,7 +65,7 @@ Steps<Result<Process::Copy>> Peer::probe() {
   const Result<Asked> holder = co_await ask_holder(known, nullptr, false);
   if (!holder) co_return tl::unexpected(holder.error());
   Result<Process::Copy> copy = co_await holder->process->read_table(holder->question);
-  if (copy) holder->process->awaits_probe = false;
+  if (copy) holder->process->accept();
   co_return copy;
 }
 
@@ -70,13 +76,33 @@ Steps<Result<Peer::Asked>> Peer::ask_holder(SharedProcess known, SharedQuestion 
     const Result<SharedProcess> reached = co_await reach(known, slow);
     if (!reached) co_return tl::unexpected(reached.error());
     known = *reached;
-    const Asked asked{known, known->ask_edition(for_write)};
-    co_await until_done(asked.question);
-    if (const auto error = asked.question->request.error()) co_return tl::unexpected(*error);
-    if (has_its_name(asked)) co_return asked;
+    const Asked first{known, known->ask_edition(for_write)};
+    co_await until_done(first.question);
+    Result<Asked> asked = co_await outwait_doubt(first);
+    if (!asked) co_return asked;
+    if (const auto error = asked->question->request.error()) co_return tl::unexpected(*error);
+    if (has_its_name(*asked)) co_return asked;
   }
   co_return fail(Errc::peer_restarted,
                  fmt::format("the process that was found as {} may have lost that name", name_));
+}
+
+Steps<Result<Peer::Asked>> Peer::outwait_doubt(Asked asked) {
+  for (const Instant give_up_at = after(transport_.timeout); is_unsure(asked);) {
+    if (steady_now() >= give_up_at) {
+      co_return fail(Errc::peer_failed,
+                     fmt::format("peer {} cannot reach the metadata server, and so another engine "
+                                 "may have its name",
+                                 name_));
+    }
+    for (const Instant ask_at = after(kWhileUnsure.longest); steady_now() < ask_at;)
+      co_yield kWhileUnsure;
+    asked.question = asked.process->ask_edition();
+    co_await until_done(asked.question);
+    if (const auto error = asked.question->request.error(); error && error->was_silence())
+      co_return tl::unexpected(*error);
+  }
+  co_return asked;
 }
 
 // A search gives up after two seconds, so others follow while the peer may come back. One that has
@@ -140,8 +166,10 @@ Steps<Result<Peer::SharedProcess>> Peer::search_once(Asked known, Preference pre
       left = known.question->asked_at + kWithoutEtcd - boot_time(transport_.tuning);
     const bool is_done = co_await until_done(known.question, left);
     is_holder = is_done && has_its_name(known);
+    awaits_answer = !is_done;
   }
-  if (is_holder) co_return known.process;
+  // The server may be away, or have lost its entry. The caller waits for that to be mended.
+  if (is_holder || (known.process && !awaits_answer && is_unsure(known))) co_return known.process;
   co_return tl::unexpected(found.error());
 }
 
@@ -163,14 +191,20 @@ bool Peer::has_its_name(const Asked& asked) const {
                                         LeasedNames::Answer(answer->standing_and_clock));
 }
 
+bool Peer::is_unsure(const Asked& asked) const {
+  if (!asked.process->found.standing) return false;
+  const Result<Process::Answer> answer = asked.process->hear(*asked.question);
+  return answer && directory_.is_unsure(LeasedNames::Answer(answer->standing_and_clock));
+}
+
 Peer::SharedProcess Peer::adopt(const Found& found, Instant found_at) {
   const std::lock_guard lock(mutex_);
   if (process_ && process_->found_at > found_at) return process_;
   const bool is_known = process_ && process_->found.table == found.table;
+  const bool is_successor = process_ || found.is_successor;
   SharedProcess process =
-      is_known ? process_ : std::make_shared<Process>(transport_, found, found_at);
+      is_known ? process_ : std::make_shared<Process>(transport_, found, found_at, is_successor);
   process->record->found_at(found.address);
-  if (process_ && !is_known) process->awaits_probe = true;
   process_ = process;
   return process;
 }
@@ -179,8 +213,7 @@ Peer::SharedProcess Peer::adopt(const Found& found, Instant found_at) {
 Result<Binding> Peer::unless_restarted(const SharedProcess& process, const Intent& intent,
                                        Binding binding) {
   is_slow = false;
-  const bool is_another = process != intent.known && (intent.known || process->awaits_probe);
-  if (!intent.awaited_probe && !is_another) return binding;
+  if (process->is_meant_by(intent)) return binding;
   return fail(Errc::peer_restarted,
               fmt::format("peer {} has restarted, and this transfer may be meant for the process "
                           "that has gone; give up on what was sent to that one, and then call "

@@ -49,12 +49,15 @@ class Peer {
 
   /// Gives a process that has the name, and the answer that shows it.
   Steps<Result<Asked>> ask_holder(SharedProcess known, SharedQuestion slow, bool for_write);
+  /// Once the question is done. Asks again for as long as the process is unsure of its name.
+  Steps<Result<Asked>> outwait_doubt(Asked asked);
   Steps<Result<SharedProcess>> reach(SharedProcess known, SharedQuestion slow);
   Steps<Result<SharedProcess>> search_once(Asked known, Preference preference);
 
   [[nodiscard]] std::shared_ptr<Search> share_search();
   /// Once the question is done: whether it answered, and may be sent a transfer now.
   [[nodiscard]] bool has_its_name(const Asked& asked) const;
+  [[nodiscard]] bool is_unsure(const Asked& asked) const;
   /// The process that has the name, by this search or by a later one.
   [[nodiscard]] SharedProcess adopt(const Found& found, Instant found_at);
   [[nodiscard]] Result<Binding> unless_restarted(const SharedProcess& process, const Intent& intent,

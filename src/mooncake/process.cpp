@@ -15,7 +15,6 @@ constexpr int kMoreReadings = 2;
 constexpr auto kMostDoubt = 500ms;
 /// At a peer with no raw clock. Less would fail first contacts, whose lookups take time.
 constexpr auto kMostSlewedDoubt = 100ms;
-constexpr std::size_t kFirstReadBytes = 128 * kRowBytes;
 /// Beside a longer transfer, the question's time does not count.
 constexpr std::uint64_t kMostGuessedBytes = 4 << 20;
 
@@ -28,12 +27,17 @@ Number number_in(std::span<const std::byte> bytes) {
 
 }  // namespace
 
-Process::Process(Transport& transport, Found its_found, Instant its_found_at)
+Process::Process(Transport& transport, Found its_found, Instant its_found_at, bool is_successor)
     : found(std::move(its_found)),
       found_at(its_found_at),
       record(transport.record_of(found.table.owner)),
-      awaits_probe(found.is_successor),
-      transport_(transport) {}
+      transport_(transport),
+      accepted_at_(is_successor ? kNever : Instant::min()) {}
+
+void Process::accept() {
+  Instant never = kNever;
+  accepted_at_.compare_exchange_strong(never, steady_now());
+}
 
 SharedQuestion Process::ask_edition(bool for_write) {
   const Question::Part edition{found.table.key, 0, kEditionBytes};
@@ -56,27 +60,26 @@ Result<Process::Answer> Process::hear(Question& question) {
   });
 }
 
+// One reading is under way at a time, or memory would grow as calls times buffers. One that began
+// too early for this call is seen to its end, and the next then serves all who have waited.
 Steps<Result<Process::Copy>> Process::read_table(SharedQuestion question) {
   const Result<Answer> answer = hear(*question);
   if (!answer) co_return tl::unexpected(answer.error());
-  const auto copy = std::make_shared<TableCopy>(answer->edition);
-  std::size_t size_bytes = kFirstReadBytes;
-  for (std::size_t start = kEditionBytes; start < kTableBytes;
-       start += size_bytes, size_bytes *= 4) {
-    size_bytes = std::min(size_bytes, kTableBytes - start);
-    const Result<SharedQuestion> rows = co_await read(found.table.key, start, size_bytes);
-    if (!rows) co_return tl::unexpected(rows.error());
-    if (!copy->add_rows(*(*rows)->answer(transport_.tuning))) break;
+  for (const Instant heard_at = steady_now(); true;) {
+    const std::shared_ptr<TableReading> reading = share_reading(answer->edition);
+    Result<Copy> copy = co_await reading->finish();
+    if (!copy || reading->edition == answer->edition || reading->began_at > heard_at)
+      co_return copy;
+    if (Copy kept = record->copy(); kept && kept->began_at > heard_at) co_return kept;
   }
-  copy->read_at = steady_now();
-  if (copy->rows() != 0) {
-    const Result<SharedQuestion> times =
-        co_await read(found.times.key, 0, copy->rows() * kTimeBytes);
-    if (!times) co_return tl::unexpected(times.error());
-    copy->set_times(*(*times)->answer(transport_.tuning));
-  }
-  record->keep_copy(copy);
-  co_return copy;
+}
+
+std::shared_ptr<TableReading> Process::share_reading(std::uint64_t edition) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<TableReading> reading = reading_.lock();
+  if (!reading || reading->is_over())
+    reading_ = reading = std::make_shared<TableReading>(transport_, found, record, edition);
+  return reading;
 }
 
 Steps<Result<Binding>> Process::bind(SharedQuestion question, const Intent& intent) {
@@ -105,7 +108,7 @@ Steps<Result<Binding>> Process::bind(SharedQuestion question, const Intent& inte
 // A copy from before the call has no later registration. Of several buffers one might have gone,
 // and then nothing must be sent. A standing has to be asked for each time.
 std::optional<Binding> Process::guess(const Intent& intent) {
-  if (found.standing || intent.awaited_probe || !record->has_streak(transport_.tuning.streak))
+  if (found.standing || !is_meant_by(intent) || !record->has_streak(transport_.tuning.streak))
     return std::nullopt;
   std::uint64_t room_bytes = kMostGuessedBytes;
   for (const std::uint64_t size_bytes : intent.spans.sizes_bytes) {
@@ -116,16 +119,6 @@ std::optional<Binding> Process::guess(const Intent& intent) {
   auto there = copy->buffers().remote(intent.spans.remote, intent.spans.sizes_bytes);
   if (!there || there->buffers.size() != 1) return std::nullopt;
   return Binding{record, std::move(there->pages), {}, /*is_guess=*/true};
-}
-
-Steps<Result<SharedQuestion>> Process::read(RegionKey key, std::uint64_t offset,
-                                            std::size_t size_bytes) {
-  const Question::Part part{key, offset, size_bytes};
-  const SharedQuestion question = transport_.ask(record, std::span(&part, 1), false);
-  co_await until_done(question);
-  if (const std::optional<Error> error = question->request.error())
-    co_return tl::unexpected(*error);
-  co_return question;
 }
 
 // It fails if any round trip shows that a buffer was registered after the call began. None can show

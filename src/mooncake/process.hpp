@@ -8,6 +8,7 @@
 #include "mooncake/clocks.hpp"
 #include "mooncake/search.hpp"
 #include "mooncake/spans.hpp"
+#include "mooncake/table_reading.hpp"
 #include "mooncake/transport.hpp"
 
 namespace stile::mooncake {
@@ -20,9 +21,7 @@ struct Intent {
   Spans spans{};
   Instant ordered_at{};  ///< When it began, to compare with TableCopy::read_at.
   Duration began_at{};   ///< The same, by unslewed_time().
-  // A probe that is made later does not speak for this call.
   std::shared_ptr<Process> known{};
-  bool awaited_probe = false;
   std::optional<PeerClock> known_clock{};
 };
 
@@ -30,14 +29,22 @@ struct Intent {
 /// they are given by reference.
 class Process {
  public:
-  using Copy = std::shared_ptr<const TableCopy>;
+  using Copy = TableReading::Copy;
 
   struct Answer {
     std::uint64_t edition;
     std::span<const std::byte> standing_and_clock;  ///< Empty unless it has a standing.
   };
 
-  Process(Transport& transport, Found its_found, Instant its_found_at);
+  /// A successor is one whose name another has had. Callers may still mean that one.
+  Process(Transport& transport, Found its_found, Instant its_found_at, bool is_successor);
+
+  /// A probe has found it, so the calls that begin from now on mean it.
+  void accept();
+  /// A probe does not speak for a call that began before it ended.
+  [[nodiscard]] bool is_meant_by(const Intent& intent) const {
+    return intent.ordered_at >= accepted_at_.load();
+  }
 
   /// For the table's edition, the peer's standing if it has one, and its clock.
   [[nodiscard]] SharedQuestion ask_edition(bool for_write = false);
@@ -59,17 +66,16 @@ class Process {
   const Found found;
   const Instant found_at;
   const std::shared_ptr<PeerRecord> record;
-  /// Another has had its name. Callers may still mean that one, until they say otherwise.
-  std::atomic<bool> awaits_probe;
 
  private:
-  /// Gives the question, which has been answered.
-  Steps<Result<SharedQuestion>> read(RegionKey key, std::uint64_t offset, std::size_t size_bytes);
+  [[nodiscard]] std::shared_ptr<TableReading> share_reading(std::uint64_t edition);
   Steps<Status> require_older(Duration made_at, const Intent& intent);
 
   Transport& transport_;
+  std::atomic<Instant> accepted_at_;
   mutable std::mutex mutex_;
   std::optional<PeerClock> clock_;
+  std::weak_ptr<TableReading> reading_;
 };
 
 }  // namespace stile::mooncake

@@ -69,6 +69,7 @@ class TableCopy {
   explicit TableCopy(std::uint64_t its_edition) : edition(its_edition) {}
 
   const std::uint64_t edition;  ///< As it was before the first row was read.
+  Instant began_at;             ///< No row was read before this.
   Instant read_at;              ///< When the last was.
 
   /// False if the table ends among them.

@@ -16,6 +16,8 @@ struct Tuning {
   /// Unless STILE_CONFIG has one. Transfers ride out an outage of etcd that is shorter, and an
   /// engine's start waits for longer.
   std::chrono::seconds name_lease{10};
+  /// How often an engine looks at its entry in an HTTP server. Its lease is a multiple of that.
+  Duration http_look_every = std::chrono::seconds(1);
   /// A copy of a peer's table that has gone unused for so long is dropped by a later call.
   Duration copy_life = std::chrono::seconds(20);
   /// The rest of what is known of a name is small, and guards against restarts and late bytes. It

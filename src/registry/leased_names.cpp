@@ -55,9 +55,10 @@ Result<LeasedNames> LeasedNames::claim(const Registry& registry, Node& node, std
                                        milliseconds length) {
   const milliseconds shortest =
       (registry::kRenewalsToMiss + 1) * registry::renewal_interval(registry.lease_);
-  if (length < shortest || length > 24h) {
+  if (length < shortest || length > kLongest) {
     return fail(Errc::invalid_argument,
-                fmt::format("a name lease must last from {} ms to a day", shortest.count()));
+                fmt::format("a name lease must last from {} ms to {} minutes", shortest.count(),
+                            kLongest.count()));
   }
   auto claim = registry.claim_with(node, name, length, {});
   if (!claim) return tl::unexpected(claim.error());

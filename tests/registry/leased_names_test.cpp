@@ -108,7 +108,9 @@ TEST_F(Leases, OfAnotherLengthAreRefusedUntilNoNodeHasTheOldOne) {
   held_.release();
   sender_.release();
   EXPECT_THAT(LeasedNames::claim(registry_, third, "third", 2s),
-              FailsWith(Errc::invalid_argument, "from 3000 ms to a day"));
+              FailsWith(Errc::invalid_argument, "from 3000 ms to 4 minutes"));
+  EXPECT_THAT(LeasedNames::claim(registry_, third, "third", 241s),
+              FailsWith(Errc::invalid_argument, "to 4 minutes"));
   EXPECT_THAT(LeasedNames::claim(registry_, third, "third", 5s), Succeeds());
 }
 

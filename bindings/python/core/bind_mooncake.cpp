@@ -119,6 +119,8 @@ void tune(Tuning& tuning, const std::string& name, py::handle value) {
   } else if (name == "copy_life_s" || name == "name_life_s") {
     (name == "copy_life_s" ? tuning.copy_life : tuning.name_life) =
         from_seconds(value.cast<double>());
+  } else if (name == "http_look_every_s") {
+    tuning.http_look_every = from_seconds(value.cast<double>());
   } else if (name == "many_names") {
     tuning.many_names = number_of(value);
   } else if (name == "most_resting" || name == "most_resting_bytes") {

@@ -29,12 +29,14 @@ class Worker:
     """An engine and a pool of memory, which it leaves to the test to register."""
 
     lease_s = 10  # The default.
+    http_look_every_s = 0.2  # A fifth of the default, and so are the leases that go by it.
     waits = False  # For a predecessor. That would end the races that tests set up for a new engine.
 
     def __init__(self, name="127.0.0.1", metadata_server="P2PHANDSHAKE"):
         self.engine = TransferEngine()
         with contextlib.ExitStack() as patches:
             patches.enter_context(mock.patch.dict(TUNING, name_lease_s=self.lease_s))
+            patches.enter_context(mock.patch.dict(TUNING, http_look_every_s=self.http_look_every_s))
             if metadata_server != "P2PHANDSHAKE" and not self.waits:
                 patches.enter_context(mock.patch.object(_core.Engine, "outlast_predecessor"))
             assert self.engine.initialize(name, metadata_server, "rdma", "") == 0

@@ -3,19 +3,22 @@
 import contextlib
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from engines import PAGE, SIZE, Far, Near, Worker
+from engines import PAGE, SIZE, Far, Near, Patient, Relay, Worker
 from stile import ClusterKey
-from stile.mooncake import TransferEngine
+from stile.mooncake import TransferEngine, _batches
 from support import PATIENCE_S, eventually
 
 NAME = "127.0.0.1:17777"
 KEY = f"stile/rpc_meta/{NAME}"
+HTTP_LEASE_S = 3 * Worker.http_look_every_s
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -51,11 +54,14 @@ class Server(ThreadingHTTPServer):
         self.entries: dict[str, bytes] = {}
         self.token, self.is_failing = "", False
         self.before_put: Callable[[], object] = tuple
+        self.after_put: Callable[[], object] = tuple
 
     def apply(self, method: str, key: str, body: bytes) -> tuple[int, bytes]:
         if method == "PUT":
             self.before_put()
-            return 200 if self.entries.setdefault(key, body) == body else 400, b""
+            is_first = self.entries.setdefault(key, body) == body
+            self.after_put()
+            return 200 if is_first else 400, b""
         if key not in self.entries:
             return 404, b""
         return 200, self.entries[key] if method == "GET" else self.entries.pop(key)
@@ -139,16 +145,66 @@ def test_of_two_that_claim_a_name_at_once_the_second_fails(server, caplog) -> No
     assert server.entries == {KEY: b"the first's"}
 
 
-def test_known_peers_need_no_server_and_return_to_one_that_restarts(server, near, spawn) -> None:
+def test_transfers_wait_for_a_server_that_restarts_and_gets_its_entries_back(
+    server, near, spawn, monkeypatch
+) -> None:
     far = holder(spawn, server)
     assert near.write(far) == 0
+    monkeypatch.setattr(_batches, "_PROMPT_S", 0)
     with server.lock:
         server.is_failing = True
         entries, server.entries = server.entries, {}
     far.unregister()
-    assert near.engine.send_probe(NAME) == near.write(far.register(), PAGE) == 0
-    server.is_failing = False
+    far.register()
+    time.sleep(HTTP_LEASE_S)
+    newcomer = near.submit(far, PAGE)
+    with ThreadPoolExecutor() as pool:
+        probe = pool.submit(near.engine.send_probe, NAME)
+        time.sleep(HTTP_LEASE_S)  # For them to fail, if they are going to.
+        server.is_failing = False
+        assert probe.result() == near.status(newcomer) == 0
+    assert far.read(PAGE, PAGE) == near.read(PAGE, PAGE)
     eventually(lambda: server.entries == entries)
+
+
+def test_a_holder_that_is_cut_off_from_the_server_gets_no_write_once_it_has_a_successor(
+    server, spawn, monkeypatch, caplog
+) -> None:
+    monkeypatch.setenv("MC_TRANSFER_TIMEOUT", "2")
+    near = Near("127.0.0.2", server.url)
+    with Relay(f"127.0.0.1:{server.server_port}") as relay:
+        old = Far(spawn, NAME, f"http://{relay.address}/metadata", kind=Patient).register()
+        old.name = NAME
+        eventually(lambda: near.write(old) == 0)
+        relay.refuse()
+        del server.entries[KEY]
+        Patient(NAME, server.url)
+        assert near.write(old, PAGE) == -1 and "cannot reach the metadata server" in caplog.text
+        assert old.read(PAGE, PAGE) == bytes(PAGE)
+
+
+def test_a_claim_fails_if_the_server_lets_a_later_writer_win(server, caplog) -> None:
+    server.after_put = lambda: server.entries.update({KEY: b"the second's"})
+    assert initialize(server.url) == -1 and "has just taken" in caplog.text
+    assert server.entries == {KEY: b"the second's"}
+
+
+@pytest.mark.parametrize("kind", ["http", "etcd"])
+def test_clusters_that_share_a_server_have_names_of_their_own(kind, request, monkeypatch) -> None:
+    url = request.getfixturevalue("server").url if kind == "http" else None
+    url = url or request.getfixturevalue("etcd")
+    monkeypatch.setenv("MC_TRANSFER_TIMEOUT", str(int(PATIENCE_S)))
+    holders = []
+    for cluster in "green", "", "blue", "green/sea":
+        monkeypatch.setenv("MC_METADATA_CLUSTER_ID", cluster)
+        holders.append(peer := Worker(NAME, url))
+        peer.name = NAME
+        assert peer.engine.register_memory(peer.base, SIZE) == 0
+    monkeypatch.setenv("MC_METADATA_CLUSTER_ID", "green/")
+    near = Near("127.0.0.2", url)
+    assert near.engine.get_first_buffer_address(NAME) == holders[0].base
+    assert near.write(holders[0]) == 0
+    assert [each.pool.any() for each in holders] == [True, False, False, False]
 
 
 def test_a_holder_whose_entry_is_replaced_sends_its_senders_on(server, near, spawn) -> None:

@@ -863,6 +863,7 @@ def test_stile_config_sets_the_name_lease_which_all_engines_must_share(
     for setting, complaint in (
         ("", 'name lease is 10000 ms, and that of "127.0.0.1" is 30000 ms'),
         ("name_lease_s = 2", "a whole number from 3"),
+        ("name_lease_s = 241", "a whole number from 3 to 240"),
         ('name_lease_s = "30"', "a whole number from 3"),
         ("lease = 30", "has only name_lease_s"),
     ):
