@@ -158,6 +158,11 @@ const std::shared_ptr<const Coverage>& Agent::publish() {
   return coverage_;
 }
 
+std::uint64_t Agent::edition() const {
+  const std::lock_guard lock(mutex_);
+  return edition_;
+}
+
 Result<std::string> Agent::metadata() {
   return backend_->metadata().map([this](Metadata metadata) {
     const std::lock_guard lock(mutex_);

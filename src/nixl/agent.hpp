@@ -26,6 +26,8 @@ class Agent {
   /// Gives the first error, such as not_found, having deregistered the others.
   [[nodiscard]] Status deregister_memory(std::span<const ByteRange> ranges);
 
+  /// It grows whenever the registrations change.
+  [[nodiscard]] std::uint64_t edition() const;
   [[nodiscard]] Result<std::string> metadata();
   /// Only of these, each of which must be exactly a registration.
   [[nodiscard]] Result<std::string> partial_metadata(std::span<const ByteRange> ranges);

@@ -284,21 +284,27 @@ void Backend::receive(Messages& messages) {
 }
 
 void Backend::flush() {
-  wait();
-  messenger_.flush({});
+  wait_for_transfers(/*is_last=*/true);
+  messenger_.flush();
   log_unheard(running());
 }
 
 void Backend::wait() {
+  wait_for_transfers(/*is_last=*/false);
+  messenger_.wait(TransferOptions::kLeastDeadline);
+}
+
+void Backend::wait_for_transfers(bool is_last) const {
   const std::vector<Running> all = running();
   std::uint64_t landed_bytes = 0;
   const auto has_moved = [&] {
     std::uint64_t total = 0;
     for (const Running& each : all) total += each.transfer.landed_bytes();
     // On a slow link a batch takes long. If it stands still, its endpoint fails, and it is
-    // retrying.
-    const auto is_moving = [](const Running& each) {
-      return each.transfer.state() == TransferState::moving;
+    // retrying, which its deadline ends.
+    const auto is_moving = [&](const Running& each) {
+      const TransferState state = each.transfer.state();
+      return state == TransferState::moving || (is_last && state == TransferState::retrying);
     };
     return std::exchange(landed_bytes, total) != total || std::ranges::any_of(all, is_moving);
   };
@@ -310,7 +316,6 @@ void Backend::wait() {
       break;
     }
   }
-  messenger_.wait(TransferOptions::kLeastDeadline);
 }
 
 bool Backend::awaits_a_peer() {
@@ -348,7 +353,7 @@ Status Backend::close() {
     tickets_.reset();
     memory_map_.reset();
   }
-  messenger_.flush(TransferOptions::kLeastDeadline);
+  messenger_.flush();
   // Closing would end a write that can still land, on whatever its receiver puts there next.
   for (const Running& each : running_) {  // Nothing changes the list any more.
     if (each.plan->operation == Operation::write) std::ignore = each.transfer.wait();

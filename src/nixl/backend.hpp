@@ -50,6 +50,7 @@ class Backend {
   Backend(Node& node, std::string name, std::chrono::nanoseconds deadline);
   ~Backend() { close(); }
 
+  [[nodiscard]] Node& node() const { return node_; }
   [[nodiscard]] const std::shared_ptr<const Peer>& self() const { return self_; }
   [[nodiscard]] std::chrono::nanoseconds deadline() const { return deadline_; }
   /// It rings after each post has ended.
@@ -83,10 +84,11 @@ class Backend {
   /// Appends what has arrived.
   void receive(Messages& messages);
 
-  /// For the end of the process. Waits for what is running, until nothing has moved for two
-  /// seconds, and logs what has not succeeded.
+  /// For the end of the process. Waits for what is running, and logs what has not succeeded. A
+  /// silent peer gets the deadline.
   void flush();
-  /// The same, for a process that may go on: it gives no message up, and logs nothing.
+  /// For a process that may go on. It waits until nothing has moved for two seconds, gives no
+  /// message up, and logs nothing.
   void wait();
   /// After wait(): whether work is left for a peer that has yet to be given the deadline.
   [[nodiscard]] bool awaits_a_peer();
@@ -107,6 +109,7 @@ class Backend {
                                                const std::optional<std::string>& notification,
                                                const std::shared_ptr<Messenger::Receipt>& receipt);
   [[nodiscard]] std::vector<Running> running() const;
+  void wait_for_transfers(bool is_last) const;
 
   Node& node_;
   const std::chrono::nanoseconds deadline_;

@@ -14,7 +14,8 @@ inline constexpr Service kExchangeService{64};
 /// About 170,000 registrations.
 inline constexpr std::size_t kMaxExchangedBytes = 4 << 20;
 
-/// It begins each call. The status is try_again if the listener has forgotten the earlier parts.
+/// It begins each call. The status is try_again if the listener has no room for it yet, or has
+/// forgotten the earlier parts.
 struct ExchangeCall {
   enum class Verb : std::uint32_t {
     /// A part of the caller's metadata follows. The last is answered as Agent::add_peer() is.

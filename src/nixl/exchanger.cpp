@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Most metadata fits the first round of a fetch.
+/// Most metadata fits the first round, and a listener with no room refuses all of that.
 constexpr std::size_t kFirstCalls = 16;
 constexpr std::size_t kMostCalls = 256;
 constexpr auto kPause = 20ms;
@@ -162,7 +162,7 @@ void Exchanger::issue_round(Destinations::value_type& each) try {
   const bool fetches = errand.verb == Verb::fetch;
   const std::string_view sent = fetches ? std::string_view() : errand.subject;
   const std::size_t step = fetches ? kMaxResultBytes : kSentPartBytes;
-  const std::size_t most = fetches && destination.offset == 0 ? kFirstCalls : kMostCalls;
+  const std::size_t most = destination.offset == 0 ? kFirstCalls : kMostCalls;
   destination.results.clear();
   destination.results.reserve(kMostCalls);
   std::string request;
@@ -199,6 +199,7 @@ void Exchanger::handle_round(Destinations::value_type& each, Errc code) {
   const Result<bool> is_done = read_results(destination);
   if (is_done) moved_at_ = Clock::now();
   if (is_done && !*is_done) return;
+  if (!is_done && is_done.error().code() == Errc::try_again) destination.put_off_at = Clock::now();
   // A listener that is starting has no service yet.
   if (!is_done &&
       (is_done.error().code() == Errc::try_again || is_done.error().code() == Errc::not_found)) {
@@ -241,6 +242,7 @@ void Exchanger::try_again(Destinations::value_type& each, const Error& error) {
   destination.fetched.clear();
   destination.resume_at = Clock::now() + kPause;
   const auto due = Clock::now() - agent_.backend().deadline();
+  if (destination.put_off_at > due) return;
   while (!destination.errands.empty() && destination.errands.front().began_at <= due) {
     // A listener that has gone has nothing to forget.
     const bool is_moot = destination.errands.front().verb == Verb::invalidate &&

@@ -59,6 +59,8 @@ class Exchanger {
     std::size_t offset = 0;
     std::string fetched{};
     Clock::time_point resume_at{};
+    /// When the listener last had no room. Waiting for a turn does not use up the deadline.
+    Clock::time_point put_off_at = Clock::time_point::min();
   };
   using Destinations = std::map<std::string, Destination>;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "nixl/packing.hpp"
+#include "node/node_core.hpp"
 
 namespace stile::nixl {
 namespace {
@@ -34,12 +35,17 @@ Result<std::unique_ptr<Listener>> Listener::start(Agent& agent, Config config, s
   config.cards.clear();
   config.io_threads = 1;
   config.busy_poll = {};
-  config.encrypt = config.key || !config.key_file.empty();  // Metadata holds the keys to memory.
+  node::KeyKeeper& keys = node::NodeCore::keys_of(agent.backend().node());
+  const std::vector<ClusterKey> first_keys = keys.current();
+  config.key_file.clear();
+  config.key = first_keys.empty() ? std::nullopt : std::optional(first_keys.front());
+  config.encrypt = config.key.has_value();  // Metadata holds the keys to memory.
   Result<Node> node = Node::start(config);
   if (!node) {
     return fail(node.error().code(),
                 fmt::format("cannot listen on port {}: {}", port, node.error().message()));
   }
+  node::NodeCore::keys_of(*node).mirror(keys);
   auto listener = std::make_unique<Listener>(agent, std::move(*node));
   Result<Serving> serving = listener->node_.serve(kExchangeService, *listener);
   if (!serving) return tl::unexpected(serving.error());
@@ -47,11 +53,17 @@ Result<std::unique_ptr<Listener>> Listener::start(Agent& agent, Config config, s
   return listener;
 }
 
-CallResult Listener::handle(const Caller& caller, std::span<const std::byte> request) noexcept try {
+CallResult Listener::handle(const Caller& caller, std::span<const std::byte> request) noexcept {
+  return handle(caller, request, Instant::clock::now());
+}
+
+CallResult Listener::handle(const Caller& caller, std::span<const std::byte> request,
+                            Instant now) noexcept try {
   std::string_view rest(reinterpret_cast<const char*>(request.data()), request.size());
   ExchangeCall call;
   if (!unpack(rest, call)) return {.status = Errc::invalid_argument};
   const std::lock_guard lock(mutex_);
+  now_ = now;
   switch (call.verb) {
     case Verb::send:
       return {.status = handle_send(caller, call, rest)};
@@ -69,16 +81,19 @@ CallResult Listener::handle(const Caller& caller, std::span<const std::byte> req
 Errc Listener::handle_send(const Caller& caller, const ExchangeCall& call, std::string_view part) {
   if (call.total_bytes > kMaxExchangedBytes || call.offset + part.size() > call.total_bytes)
     return Errc::invalid_argument;
-  const auto exchange =
-      call.offset == 0 ? begin({caller.session, Verb::send, {}, call.total_bytes}) : find(caller);
+  if (call.offset == 0) {
+    if (!make_room(caller, call.total_bytes)) return Errc::try_again;
+    begin({caller.session, Verb::send, std::make_shared<std::string>(), call.total_bytes});
+  }
+  const auto exchange = find(caller);
   if (exchange == unfinished_.end() || exchange->verb != Verb::send ||
-      exchange->total_bytes != call.total_bytes || exchange->bytes.size() != call.offset) {
+      exchange->total_bytes != call.total_bytes || exchange->bytes->size() != call.offset) {
     return Errc::try_again;
   }
-  exchange->bytes += part;
-  if (exchange->bytes.size() < call.total_bytes) return Errc::ok;
+  *exchange->bytes += part;
+  if (exchange->bytes->size() < call.total_bytes) return Errc::ok;
 
-  const Result<Metadata> metadata = Metadata::decode(end(exchange));
+  const Result<Metadata> metadata = Metadata::decode(*end(exchange));
   if (!metadata || metadata->address.incarnation != caller.address.incarnation)
     return Errc::invalid_argument;
   if (agent_.peer_count() >= kMostPeers && !agent_.backend().find_peer(metadata->name))
@@ -88,46 +103,71 @@ Errc Listener::handle_send(const Caller& caller, const ExchangeCall& call, std::
 }
 
 CallResult Listener::handle_fetch(const Caller& caller, const ExchangeCall& call) {
-  auto exchange = find(caller);
   if (call.offset == 0) {
-    Result<std::string> metadata = agent_.metadata();
-    if (!metadata) return {.status = metadata.error().code()};
-    const std::size_t total_bytes = metadata->size();
-    if (total_bytes > kMaxExchangedBytes) return {.status = Errc::out_of_bounds};
-    exchange = begin({caller.session, Verb::fetch, std::move(*metadata), total_bytes});
+    if (const Errc begun = begin_fetch(caller); begun != Errc::ok) return {.status = begun};
   }
+  const auto exchange = find(caller);
   if (exchange == unfinished_.end() || exchange->verb != Verb::fetch ||
       call.offset > exchange->total_bytes) {
     return {.status = Errc::try_again};
   }
   CallResult result;
-  result.size = static_cast<std::uint8_t>(exchange->bytes.copy(
+  result.size = static_cast<std::uint8_t>(exchange->bytes->copy(
       reinterpret_cast<char*>(result.data.data()), kMaxResultBytes, call.offset));
   if (result.size < kMaxResultBytes) end(exchange);
   return result;
 }
 
+Errc Listener::begin_fetch(const Caller& caller) {
+  if (!make_room(caller, 0)) return Errc::try_again;
+  const Result<Metadata> own = agent_.backend().metadata();
+  if (!own) return own.error().code();
+  const std::uint64_t edition = agent_.edition();
+  std::shared_ptr<std::string> bytes = offer_.bytes.lock();
+  if (bytes && offer_.edition == edition && offer_.address == own->address) {
+    unfinished_.push_front({caller.session, Verb::fetch, bytes, bytes->size()});
+    return Errc::ok;
+  }
+  // By the size of the last, so that those who must wait do not each have it encoded.
+  const std::size_t likely_bytes = bytes ? std::exchange(bytes, nullptr)->size() : 0;
+  if (!make_room(caller, likely_bytes)) return Errc::try_again;
+  Result<std::string> metadata = agent_.metadata();
+  if (!metadata) return metadata.error().code();
+  if (metadata->size() > kMaxExchangedBytes) return Errc::out_of_bounds;
+  if (!make_room(caller, metadata->size())) return Errc::try_again;
+  bytes = std::make_shared<std::string>(std::move(*metadata));
+  offer_ = {edition, own->address, bytes};
+  begin({caller.session, Verb::fetch, bytes, bytes->size()});
+  return Errc::ok;
+}
+
 // It moves to the front, so the calls that follow find it at once.
 Listener::Place Listener::find(const Caller& caller) {
   const auto found = std::ranges::find(unfinished_, caller.session, &Unfinished::session);
-  if (found != unfinished_.end()) unfinished_.splice(unfinished_.begin(), unfinished_, found);
+  if (found == unfinished_.end()) return found;
+  found->moved_at = now_;
+  unfinished_.splice(unfinished_.begin(), unfinished_, found);
   return found;
 }
 
-Listener::Place Listener::begin(Unfinished exchange) {
-  const auto earlier = std::ranges::find(unfinished_, exchange.session, &Unfinished::session);
-  if (earlier != unfinished_.end()) end(earlier);
+// To forget one that is moving would make it begin again, and displace the next.
+bool Listener::make_room(const Caller& caller, std::size_t size_bytes) {
+  if (const auto earlier = find(caller); earlier != unfinished_.end()) end(earlier);
   while (unfinished_.size() >= kMostUnfinished ||
-         unfinished_bytes_ + exchange.total_bytes > kMostUnfinishedBytes) {
+         unfinished_bytes_ + size_bytes > kMostUnfinishedBytes) {
+    if (now_ - unfinished_.back().moved_at < kAbandonedAfter) return false;
     end(std::prev(unfinished_.end()));
   }
-  unfinished_bytes_ += unfinished_.emplace_front(std::move(exchange)).total_bytes;
-  return unfinished_.begin();
+  return true;
 }
 
-std::string Listener::end(Place exchange) {
-  std::string bytes = std::move(exchange->bytes);
-  unfinished_bytes_ -= exchange->total_bytes;
+void Listener::begin(Unfinished exchange) {
+  unfinished_bytes_ += unfinished_.emplace_front(std::move(exchange)).total_bytes;
+}
+
+std::shared_ptr<const std::string> Listener::end(Place exchange) {
+  std::shared_ptr<const std::string> bytes = std::move(exchange->bytes);
+  if (bytes.use_count() == 1) unfinished_bytes_ -= exchange->total_bytes;
   unfinished_.erase(exchange);
   return bytes;
 }

@@ -16,6 +16,10 @@ namespace {
 /// How often it looks whether a full queue has been emptied.
 constexpr int kFullPauseMs = 2;
 
+std::size_t cost_bytes(const Messages::value_type& message) {
+  return sizeof message + message.first.size() + message.second.size();
+}
+
 }  // namespace
 
 void Mailbox::receive(Messages& messages) {
@@ -31,6 +35,16 @@ void Mailbox::receive(Messages& messages) {
   unclaimed_.clear();
   unclaimed_bytes_ = 0;
   if (has_unclaimed_) has_unclaimed_->lower();
+}
+
+void Mailbox::put_back(Messages messages) {
+  if (messages.empty()) return;
+  const std::lock_guard lock(mutex_);
+  unclaimed_.reserve(unclaimed_.size() + messages.size());
+  for (const auto& each : messages) unclaimed_bytes_ += cost_bytes(each);
+  unclaimed_.insert(unclaimed_.begin(), std::make_move_iterator(messages.begin()),
+                    std::make_move_iterator(messages.end()));
+  if (has_unclaimed_) has_unclaimed_->raise();
 }
 
 Result<int> Mailbox::descriptor() {
@@ -95,6 +109,7 @@ Status Mailbox::open_descriptors() {
     if (!either || ::epoll_ctl(either.get(), EPOLL_CTL_ADD, each, &readable) != 0)
       return os::cannot("make", "a descriptor to wait on");
   }
+  if (!unclaimed_.empty()) has_unclaimed->raise();
   arrivals_ = *arrivals;
   has_unclaimed_ = std::move(*has_unclaimed);
   has_changed_ = std::move(*has_changed);
@@ -116,8 +131,7 @@ void Mailbox::sort_arrivals() {
   for (; sorted_ < unsorted_.size(); ++sorted_) {
     Messages::value_type& message = unsorted_[sorted_];
     if (give_to_monitor(message)) continue;
-    const auto& [sender, text] = unclaimed_.emplace_back(std::move(message));
-    unclaimed_bytes_ += sizeof message + sender.size() + text.size();
+    unclaimed_bytes_ += cost_bytes(unclaimed_.emplace_back(std::move(message)));
     if (unclaimed_.size() == 1 && has_unclaimed_) has_unclaimed_->raise();
   }
   unsorted_.clear();

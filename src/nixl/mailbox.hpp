@@ -21,6 +21,8 @@ class Mailbox {
 
   /// Appends those that no monitor wants.
   void receive(Messages& messages);
+  /// Undoes that, for a caller that could not hand them over. They come before all others.
+  void put_back(Messages messages);
   /// Readable while there may be any.
   [[nodiscard]] Result<int> descriptor();
 

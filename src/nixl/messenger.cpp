@@ -51,6 +51,7 @@ Status Messenger::send(const std::shared_ptr<const Peer>& peer, std::string_view
                                           values::quote(peer->name), kMostQueuedBytes >> 20));
   }
   message.serial = ++last_serial_;
+  queue.joined_at = Clock::now();
   queue.cost_bytes += queue.messages.emplace_back(std::move(message)).cost_bytes();
   if (queue.in_flight) return {};
   changed_.notify_all();
@@ -77,25 +78,30 @@ Status Messenger::take_losses() {
 }
 
 void Messenger::wait(std::chrono::nanoseconds standstill) {
+  wait(standstill, {});
+}
+
+void Messenger::wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience) {
   std::unique_lock lock(mutex_);
   // Other threads may never stop sending.
   const auto is_awaited = [last = last_serial_](const Message& each) {
-    return each.serial <= last;
+    return each.serial <= last && !each.has_ended;
   };
-  const auto is_empty = [this] { return queues_.empty() && followers_.empty(); };
-  auto moved_at = std::chrono::steady_clock::now();
-  while (!changed_.wait_until(lock, moved_at + standstill, is_empty)) {
-    const auto before = moved_at;
+  for (const auto began_at = Clock::now();;) {
+    auto until = std::ranges::any_of(followers_, is_awaited) ? began_at + standstill : began_at;
     for (const auto& [incarnation, queue] : queues_) {
-      if (queue.moved_at > moved_at && std::ranges::any_of(queue.messages, is_awaited))
-        moved_at = queue.moved_at;
+      if (std::ranges::none_of(queue.messages, is_awaited)) continue;
+      const auto tried_from = std::max(queue.moved_at, std::min(queue.joined_at, began_at));
+      until =
+          std::max({until, std::max(queue.moved_at, began_at) + standstill, tried_from + patience});
     }
-    if (moved_at == before) return;
+    if (Clock::now() >= until) return;
+    changed_.wait_until(lock, until);
   }
 }
 
-void Messenger::flush(std::chrono::nanoseconds standstill) {
-  wait(standstill);
+void Messenger::flush() {
+  wait(TransferOptions::kLeastDeadline, deadline_);
   std::unique_lock lock(mutex_);
   try {
     for (auto& [incarnation, queue] : queues_) {
@@ -191,7 +197,7 @@ void Messenger::run() {
       std::erase_if(queues_, [](const auto& each) {
         return each.second.messages.empty() && !each.second.in_flight;
       });
-      if (queues_.empty()) changed_.notify_all();
+      changed_.notify_all();
       const std::string complaints = std::exchange(complaints_, {});
       const bool waits = has_work();
       lock.unlock();
@@ -216,13 +222,14 @@ void Messenger::release_followers() {
     queue.cost_bytes += message->cost_bytes();
     queue.messages.splice(queue.messages.end(), followers_, message);
     queue.receipts_end = queue.end();
+    queue.joined_at = Clock::now();
   }
 }
 
 void Messenger::take_outcomes(Queue& queue) {
   if (queue.in_flight && queue.in_flight->done()) {
     const Status outcome = queue.in_flight->wait({});
-    if (outcome) queue.moved_at = std::chrono::steady_clock::now();
+    if (outcome) queue.moved_at = Clock::now();
     if (!outcome && queue.is_lone) {
       lose_lone_messages(queue, outcome.error());
     } else {
@@ -270,7 +277,7 @@ Status Messenger::send_next(Queue& queue) {
 Status Messenger::send_probe(Queue& queue) {
   const std::uint64_t probed_end = queue.probes.empty() ? 0 : queue.probes.back().end;
   const bool has_new = queue.receipts_end > std::max({queue.first, queue.waited_end, probed_end});
-  if (!has_new || std::chrono::steady_clock::now() < queue.probe_at) return {};
+  if (!has_new || Clock::now() < queue.probe_at) return {};
   return notify(queue, MessageWriter(sender_), deadline_).map([&](const Transfer& transfer) {
     queue.probes.push_back({transfer, queue.end()});
   });
@@ -278,7 +285,7 @@ Status Messenger::send_probe(Queue& queue) {
 
 Result<Transfer> Messenger::notify(Queue& queue, const MessageWriter& writer,
                                    std::chrono::nanoseconds deadline) {
-  queue.probe_at = std::chrono::steady_clock::now() + kProbeInterval;
+  queue.probe_at = Clock::now() + kProbeInterval;
   const TransferOptions options{.notify = std::as_bytes(std::span(writer.bytes())),
                                 .deadline = deadline};
   const node::AcceptedStep step;

@@ -50,10 +50,11 @@ class Messenger {
   /// One of the errors that send() has yet to give. It forgets them all.
   [[nodiscard]] Status take_losses();
 
-  /// Waits until nothing is queued, or what was queued before the call has stood still for so long.
+  /// Waits until what was queued before the call has ended, or has stood still for so long.
   void wait(std::chrono::nanoseconds standstill);
-  /// The same. Lone messages that are then left fail.
-  void flush(std::chrono::nanoseconds standstill);
+  /// For the agent's end. Each message has the deadline, as a transfer would, counted from when it
+  /// was sent or its peer last took any. Lone messages that are then left fail.
+  void flush();
   /// Whether any message is worth waiting for. A lone one is not while it, or one ahead of it,
   /// has been logged: its peer has had the deadline already.
   [[nodiscard]] bool awaits_a_peer();
@@ -63,6 +64,8 @@ class Messenger {
   void close();
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   struct Message {
     std::shared_ptr<const Peer> peer;
     std::string text;
@@ -100,14 +103,16 @@ class Messenger {
     std::size_t sent_offset = 0;   ///< How much of the next has left.
     std::uint64_t waited_end = 0;  ///< Of those that need no probe.
 
-    std::chrono::steady_clock::time_point moved_at{};  ///< When its peer last took any.
+    Clock::time_point moved_at{};   ///< When its peer last took any.
+    Clock::time_point joined_at{};  ///< When the last was added.
 
     std::list<Probe> probes{};
-    std::chrono::steady_clock::time_point probe_at{};
+    Clock::time_point probe_at{};
 
     [[nodiscard]] std::uint64_t end() const { return first + messages.size(); }
   };
 
+  void wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience);
   [[nodiscard]] Queue& queue_for(const std::shared_ptr<const Peer>& peer);
   [[nodiscard]] Status give_up_predecessors(const Peer& peer);
   void run();

@@ -48,6 +48,11 @@ Result<int> NotificationMonitor::descriptor() const {
   return flag_->descriptor();
 }
 
+void NotificationMonitor::remind() const {
+  const std::lock_guard lock(mutex_);
+  if (flag_) flag_->raise();
+}
+
 void NotificationMonitor::close() {
   const std::lock_guard lock(mutex_);
   flag_.reset();

@@ -37,6 +37,8 @@ class NotificationMonitor {
   [[nodiscard]] Result<std::vector<Message>> take(std::chrono::nanoseconds timeout);
   /// Readable while it has any.
   [[nodiscard]] Result<int> descriptor() const;
+  /// Makes that readable until the next take(), for a caller that has yet to hand some over.
+  void remind() const;
   /// Drops what it has.
   void close();
 

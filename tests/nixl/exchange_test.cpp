@@ -33,14 +33,15 @@ class NixlListener : public testing::Test {
     std::string request;
     pack(request, header);
     request += rest;
-    return listener->handle({client.node.address(), session}, std::as_bytes(std::span(request)))
-        .status;
+    const Caller caller{client.node.address(), session};
+    return listener->handle(caller, std::as_bytes(std::span(request)), now).status;
   }
 
   Errc send_whole(const std::string& metadata) {
     return call(0, {Verb::send, 0, static_cast<std::uint32_t>(metadata.size())}, metadata);
   }
 
+  Instant now = Instant::clock::now();
   Party server{"server"};
   Party client{"client"};
   std::unique_ptr<Listener> listener = Listener::start(server.agent, {}, 0).value();
@@ -63,14 +64,56 @@ TEST_F(NixlListener, RefusesWhatIsMalformedTooLongOrAnothers) {
   EXPECT_TRUE(server.knows("client"));
 }
 
-TEST_F(NixlListener, ForgetsTheOldestUnfinishedExchangeAtEitherBound) {
-  for (const std::uint32_t total : {std::uint32_t{kMaxExchangedBytes}, 8U}) {
-    const std::size_t most =
-        std::min(Listener::kMostUnfinished, Listener::kMostUnfinishedBytes / total);
-    for (std::size_t session = 0; session <= most; ++session)
-      ASSERT_EQ(call(session, {Verb::send, 0, total}, "x"), Errc::ok);
-    EXPECT_EQ(call(0, {Verb::send, 1, total}, "x"), Errc::try_again);
-    EXPECT_EQ(call(1, {Verb::send, 1, total}, "x"), Errc::ok);
+class NixlListenersBound : public NixlListener, public testing::WithParamInterface<unsigned> {};
+INSTANTIATE_TEST_SUITE_P(BytesOfEach, NixlListenersBound, testing::Values(kMaxExchangedBytes, 8));
+
+TEST_P(NixlListenersBound, PutsANewcomerOffUntilAnExchangeHasBeenAbandoned) {
+  const unsigned total = GetParam();
+  const std::size_t most =
+      std::min(Listener::kMostUnfinished, Listener::kMostUnfinishedBytes / total);
+  for (std::size_t session = 0; session < most; ++session)
+    ASSERT_EQ(call(session, {Verb::send, 0, total}, "x"), Errc::ok);
+  now += Listener::kAbandonedAfter - 1ms;
+  EXPECT_EQ(call(most, {Verb::send, 0, total}, "x"), Errc::try_again);
+  EXPECT_EQ(call(most, {Verb::fetch, 0}), Errc::try_again);
+  EXPECT_EQ(call(0, {Verb::send, 1, total}, "x"), Errc::ok);
+  now += 1ms;
+  EXPECT_EQ(call(most, {Verb::send, 0, total}, "x"), Errc::ok);
+  EXPECT_EQ(call(0, {Verb::send, 2, total}, "x"), Errc::ok);
+  EXPECT_EQ(call(1, {Verb::send, 1, total}, "x"), Errc::try_again);
+  EXPECT_EQ(call(2, {Verb::send, 1, total}, "x"), Errc::ok);
+}
+
+TEST_F(NixlListener, GivesFetchesOfOneEditionOneCopyAndALaterFetchTheNext) {
+  std::vector<char> pool(1000);
+  std::vector<ByteRange> bytes;
+  for (const char& each : pool) bytes.push_back({reinterpret_cast<std::uintptr_t>(&each), 1});
+  ASSERT_TRUE(server.agent.register_memory(bytes));
+  const std::size_t size_bytes = server.agent.metadata()->size();
+  const std::size_t fetches = Listener::kMostUnfinishedBytes / size_bytes + 2;
+  for (std::size_t session = 0; session < fetches; ++session)
+    ASSERT_EQ(call(session, {Verb::fetch, 0}), Errc::ok);
+  EXPECT_TRUE(server.agent.deregister_memory(bytes));
+  const ExchangeCall last{Verb::fetch, static_cast<std::uint32_t>(size_bytes - 1)};
+  EXPECT_EQ(call(0, last), Errc::ok);
+  EXPECT_EQ(call(0, {Verb::fetch, 0}), Errc::ok);
+  EXPECT_EQ(call(0, last), Errc::try_again);
+  EXPECT_EQ(call(1, last), Errc::ok);
+}
+
+using NixlListenerTimed = NixlListener;
+
+TEST_F(NixlListenerTimed, ThatIsFullForLongerThanTheDeadlineStillTakesWhoeverWaits) {
+  Node node = Node::start({}).value();
+  Agent agent(std::make_shared<Backend>(node, "patient", 2s));
+  Exchanger exchanger(node, agent);
+  now += 3s - Listener::kAbandonedAfter;
+  for (std::size_t session = 0; session < Listener::kMostUnfinished; ++session)
+    ASSERT_EQ(call(session, {Verb::send, 0, 8}, "x"), Errc::ok);
+  ASSERT_TRUE(exchanger.send(port, agent.metadata().value()));
+  for (const Instant give_up_at = now + 1min; !server.knows("patient");) {
+    ASSERT_LT(Instant::clock::now(), give_up_at);
+    std::this_thread::sleep_for(1ms);
   }
 }
 

@@ -66,7 +66,7 @@ class OwnedAgent {
 
   /// Appends each message to its sender's list. It keeps the interpreter's lock, so that neither
   /// another thread nor a signal's handler comes between taking one and appending it.
-  void receive(const py::dict& into) {
+  void receive(const py::dict& into) try {
     const std::shared_ptr<Running> kept = running_.share();
     nixl::Messages messages;
     kept->mailbox.receive(messages);
@@ -87,6 +87,9 @@ class OwnedAgent {
         throw py::error_already_set();
       }
     }
+  } catch (...) {
+    put_back(py::dict());
+    throw;
   }
 
   /// Undoes receive(), for a caller that could not hand them over.
@@ -96,7 +99,10 @@ class OwnedAgent {
       for (const py::handle text : texts)
         messages.emplace_back(sender.cast<std::string>(), text.cast<std::string>());
     }
-    taken_.insert(taken_.begin(), messages.begin(), messages.end());
+    messages.insert(messages.end(), taken_.begin(), taken_.end());
+    if (messages.empty() || running_.closed() || running_.inherited()) return;
+    running_->mailbox.put_back(std::move(messages));
+    taken_.clear();
   }
 
   void wait() const {
@@ -151,7 +157,7 @@ class OwnedAgent {
 
  private:
   Owned<Running> running_;
-  std::deque<nixl::Messages::value_type> taken_;
+  std::deque<nixl::Messages::value_type> taken_;  // Only while a call is handing them over.
 };
 
 /// Only a thread that has the interpreter's lock changes which requests it watches.
@@ -370,6 +376,10 @@ void bind_monitors(py::module_& module) {
            [](const OwnedNotifications& self, const py::list& into, double timeout_s) {
              into.attr("extend")(take_notifications(self, timeout_s));
              return !into.empty();
+           })
+      .def("remind",
+           [](const OwnedNotifications& self) {
+             if (!self.closed()) self->remind();
            })
       .def("close", [](const OwnedNotifications& self) {
         if (!self.closed()) self->close();

@@ -63,6 +63,18 @@ def test_partial_metadata_adds_up_in_any_order_and_opens_nothing_else(rank, orde
         owner.get_partial_agent_metadata(piece)
 
 
+def test_whole_metadata_is_refused_once_a_later_part_has_replaced_its_memory(rank) -> None:
+    reader, owner, memory = rank("reader").agent, rank("owner").agent, noise(PAGE, 1)
+    first = register(owner, memory)
+    stale = owner.get_agent_metadata(), owner.get_partial_agent_metadata(first)
+    reader.add_remote_agent(stale[0])
+    owner.deregister_memory(first)
+    reader.add_remote_agent(owner.get_partial_agent_metadata(register(owner, memory)))
+    for metadata in stale:
+        with pytest.raises(nixl.nixlNotAllowedError, match="stale"):
+            reader.add_remote_agent(metadata)
+
+
 def test_partial_metadata_displaces_what_has_ended_at_its_addresses_and_keeps_what_lives(rank):
     reader, owner, memory = rank("reader"), rank("owner").agent, noise(PAGE, 1)
     add, part = reader.agent.add_remote_agent, owner.get_partial_agent_metadata
@@ -154,6 +166,25 @@ def test_only_agents_with_the_key_are_heard(rank, listening, monkeypatch, tmp_pa
     eventually(lambda: server.check_remote_metadata("member"))
     assert not server.check_remote_metadata("stranger")
     assert not stranger.check_remote_metadata("server")
+
+
+def test_the_port_has_the_keys_that_are_set_on_its_agents_node(
+    rank, listening, monkeypatch, tmp_path, capfd
+) -> None:
+    old, new = stile.ClusterKey.generate(), stile.ClusterKey.generate()
+    old.save(tmp_path / "key")
+    monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
+    (server, at), member = listening("server"), rank("member").agent
+    monkeypatch.setenv("STILE_NIXL_DEADLINE_S", "2")
+    expelled = rank("expelled").agent
+    for keys in [old, new], [new, old], [new]:
+        for agent in server, member:
+            agent.node.set_keys(keys)
+    for agent in member, expelled:
+        agent.fetch_remote_metadata("server", *at)
+    eventually(lambda: "could not" in complaints() or expelled.check_remote_metadata("server"))
+    assert not expelled.check_remote_metadata("server")
+    eventually(lambda: member.check_remote_metadata("server"))
 
 
 def test_what_cannot_be_done_is_refused_at_once(rank, listening):

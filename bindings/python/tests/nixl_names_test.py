@@ -73,3 +73,32 @@ def test_an_argument_with_no_effect_is_refused_or_logged_once(ranks, caplog):
         agent.get_new_notifs(["ucx"])
     with pytest.raises(nixl.nixlNotFoundError, match="storage"):
         agent.register_memory(ranks[0].registered, backends=["POSIX"])
+
+
+def test_custom_param_is_taken_and_logged_once_unless_it_is_empty(ranks, caplog) -> None:
+    sender, receiver = ranks
+    agent = sender.agent
+    _notices.unmet.cache_clear()
+    here = agent.get_xfer_descs(sender.pages[:1], "DRAM")
+    there = agent.get_xfer_descs(receiver.pages[:1], "DRAM")
+    for param in b"", b"hint":
+        for handle in (
+            agent.initialize_xfer("WRITE", here, there, "receiver", custom_param=param),
+            agent.make_prepped_xfer("WRITE", sender.here, [1], sender.there, [1], custom_param=param),
+        ):
+            agent.transfer(handle)
+            sender.finish(handle)
+        assert caplog.text.count("custom_param") == bool(param)
+    assert (receiver.pool[:2] == sender.pool[:2]).all()
+
+
+def test_one_network_backend_among_those_that_a_call_names_is_enough(ranks, caplog) -> None:
+    sender, receiver = ranks
+    _notices.unmet.cache_clear()
+    sender.agent.send_notif("receiver", b"hello", backend="")
+    assert receiver.hear("sender") == [b"hello"]
+    for backends in "UCX", ["UCX", "UCX_MO"], ("UCX_MO", "UCX"):
+        assert receiver.agent.get_new_notifs(backends) == {}
+    assert caplog.text.count("UCX_MO") == 1
+    with pytest.raises(KeyError, match="UCX_MO"):
+        receiver.agent.get_new_notifs(["UCX_MO", "POSIX"])

@@ -1,10 +1,12 @@
 """Waiting for NIXL's notifications: to arrive here, and to leave before the exit."""
 
+import functools
 import select
 
 import pytest
 from engines import Relay
-from support import PATIENCE_S, private_host, run_program
+from stile import nixl
+from support import PATIENCE_S, at_every_step, interrupt, private_host, run_program
 
 
 def test_an_agent_is_readable_while_it_has_notifications(ranks):
@@ -14,6 +16,50 @@ def test_an_agent_is_readable_while_it_has_notifications(ranks):
     assert select.select([receiver.agent], [], [], PATIENCE_S)[0]
     assert receiver.agent.get_new_notifs() == {"sender": [b"request 7"]}
     assert not select.select([receiver.agent], [], [], 0)[0]
+
+
+@pytest.mark.parametrize("has_monitor", [False, True])
+def test_what_an_interrupted_call_had_taken_still_wakes_a_waiter(ranks, has_monitor: bool) -> None:
+    sender, receiver = ranks
+    source, take, got = receiver.agent, receiver.agent.get_new_notifs, []
+    if has_monitor:
+        receiver.agent.add_notif_monitor(source := nixl.nixl_notification_monitor(), b"")
+        take = functools.partial(source.wait_any, 0)
+
+    def send() -> None:
+        sender.move("WRITE", [], [], b"note")
+        assert select.select([source], [], [], PATIENCE_S)[0]
+
+    send()
+    for _ in at_every_step(lambda: got.append(take()), interrupt):
+        is_readable = bool(select.select([source], [], [], 0)[0])
+        assert is_readable == bool(take())
+        send()
+
+
+@pytest.mark.parametrize(
+    "work, end",
+    [
+        ("agent.send_notif(peer, b'last')", "pass"),
+        ("agent.send_notif(peer, b'last')", "agent.close()"),
+        ("agent.transfer(agent.initialize_xfer('WRITE', none, none, peer, b'last'))", "pass"),
+    ],
+    ids=["exit", "close", "transfer"],
+)
+def test_the_end_rides_out_an_outage_as_a_transfer_would(rank, monkeypatch, work, end) -> None:
+    receiver = rank("receiver")
+    monkeypatch.setenv("STILE_NIXL_DEADLINE_S", str(int(PATIENCE_S)))
+    program = f"""
+        import stile.nixl
+        agent = stile.nixl.nixl_agent("brief")
+        peer = agent.add_remote_agent({receiver.agent.get_agent_metadata()})
+        none = agent.get_xfer_descs([], "DRAM")
+        agent.node.inject(stile.Fault.DROP, seconds=7)
+        {work}
+        {end}
+    """
+    run_program(program, stderr=r"(.* lane .*\n)*")
+    assert receiver.agent.get_new_notifs() == {"brief": [b"last"]}
 
 
 @pytest.mark.parametrize("end", ["pass", "agent.close()"])

@@ -111,8 +111,8 @@ class nixl_agent(Metadata, Closing):
     def close(self) -> None:
         """Cancels its transfers and deregisters its memory, as dropping it does.
 
-        Notifications from `send_notif` are waited for, until none has moved for two seconds. Having
-        closed, it raises if any was lost and `send_notif` has not said so.
+        Notifications from `send_notif` are waited for, through an outage that a transfer would
+        ride out. Having closed, it raises if any was lost and `send_notif` has not said so.
         """
         with translated, self.node:
             self._session.close(raises=True)
@@ -222,9 +222,11 @@ class nixl_agent(Metadata, Closing):
         backends: Sequence[str] = (),
         skip_desc_merge: bool = False,
         trace: object = None,
+        *,
+        custom_param: bytes = b"",
     ) -> nixl_xfer_handle:
         """A "READ" or a "WRITE" of the descriptors at these indices: lists, or integer arrays."""
-        writes = self._is_write(operation, backends, trace)
+        writes = self._is_write(operation, backends, trace, custom_param)
         with translated:
             local = local_xfer_side._for(self), _core.Integers(local_indices, 1)
             remote = remote_xfer_side._for(self), _core.Integers(remote_indices, 1)
@@ -240,21 +242,27 @@ class nixl_agent(Metadata, Closing):
         notif_msg: str | bytes = b"",
         backends: Sequence[str] = (),
         trace: object = None,
+        *,
+        custom_param: bytes = b"",
     ) -> nixl_xfer_handle:
         """A "READ" or a "WRITE" of all these descriptors."""
-        writes = self._is_write(operation, backends, trace)
+        writes = self._is_write(operation, backends, trace, custom_param)
         local = self.prep_xfer_dlist(self.name, local_descs)._for(self)
         remote = self.prep_xfer_dlist(remote_agent, remote_descs)._for(self)
         with translated:
             request = self._core.plan(writes, local, None, remote, None)
         return nixl_xfer_handle(self, request, notif_msg)
 
-    def _is_write(self, operation: str, backends: Sequence[str], trace: object) -> bool:
+    def _is_write(
+        self, operation: str, backends: Sequence[str], trace: object, custom_param: bytes
+    ) -> bool:
         if operation not in ("READ", "WRITE"):
             raise UnknownOperation(f'the operation must be "READ" or "WRITE", not {operation!r}')
         self._check_backends(backends)
         if trace:
             _cannot_trace()
+        if custom_param:
+            unmet("custom_param", "it is for a backend of NIXL's")
         return operation == "WRITE"
 
     def transfer(
@@ -317,7 +325,7 @@ class nixl_agent(Metadata, Closing):
         They are lost if it is replaced, or silent for ten minutes. The next call for that agent
         then raises, and sends nothing.
         """
-        self._check_backends(None if backend is None else [backend])
+        self._check_backends(backend)
         if trace:
             _cannot_trace()
         with translated_as_a_loss:

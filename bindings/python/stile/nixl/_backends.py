@@ -69,7 +69,8 @@ class Backends:
 
     def create_backend(self, backend: str, initParams: Mapping[str, str] | None = None) -> None:
         """Only checks the name. Stile's settings come from the environment."""
-        self._check_backends([backend])
+        if backend not in _NETWORK_BACKENDS:
+            raise _unknown(backend)
         for name, value in (initParams or {}).items():
             if name in ("num_threads", "num_workers", "num_cpus"):
                 needless(f"the backend parameter {name}", _THREADS)
@@ -79,14 +80,15 @@ class Backends:
 
     @staticmethod
     def _check_backends(names: Iterable[str] | None) -> None:
-        for name in names or ():
-            if name in _NETWORK_BACKENDS:
-                continue
-            meant = str(name).strip().upper()
-            advice = "For storage, use NIXL itself with the STILE plugin."
-            if meant in _NETWORK_BACKENDS:
-                advice = f"Did you mean {meant!r}?"
-            raise UnknownBackend(f"Stile stands in for network backends, not {name!r}. {advice}")
+        """A call may use any of those that it names, so one that means Stile is enough."""
+        if not names:
+            return
+        names = [names] if isinstance(names, str) else list(names)
+        others = [name for name in names if name not in _NETWORK_BACKENDS]
+        if others and others == names:
+            raise _unknown(others[0])
+        for name in others:
+            unmet(f"the backend {name!r}", "it stands in only for network backends")
 
     def get_backend_capabilities(self, backend: str) -> list[str]:
         """Transfers to other agents and to itself, notifications, and completion monitors."""
@@ -123,3 +125,11 @@ class Backends:
         raise nixlNotSupportedError("Stile lacks NIXL's device API")
 
     release_mem_view = get_remote_descs = prep_mem_view
+
+
+def _unknown(name: object) -> UnknownBackend:
+    meant = str(name).strip().upper()
+    advice = "For storage, use NIXL itself with the STILE plugin."
+    if meant in _NETWORK_BACKENDS:
+        advice = f"Did you mean {meant!r}?"
+    return UnknownBackend(f"Stile stands in for network backends, not {name!r}. {advice}")

@@ -80,11 +80,17 @@ class nixl_notification_monitor(Closing):
 
     def wait_any(self, timeout_ms: int = -1) -> list[tuple[str, str, bytes]]:
         """All that it has, once it has any: the receiver's name, the sender's, and the message."""
-        with _while_open():
-            _waiting.block(
-                lambda seconds: self._core.take_into(self._taken, 0 if self._taken else seconds),
-                _seconds(timeout_ms),
-            )
+
+        def take(seconds: float) -> bool:
+            return self._core.take_into(self._taken, 0 if self._taken else seconds)
+
+        try:
+            with _while_open():
+                _waiting.block(take, _seconds(timeout_ms))
+        except BaseException:
+            if self._taken:
+                self._core.remind()
+            raise
         taken, self._taken = self._taken, []
         return taken
 
