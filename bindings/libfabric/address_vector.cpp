@@ -96,6 +96,7 @@ int AddressVector::insert_text(const char* text, const char* service, fi_addr_t*
 fi_addr_t AddressVector::add(Spelling spelling) {
   // All that can throw comes first.
   const Address& address = spelling.address;
+  note_peer(*domain_, address);
   for (const auto& [socket, fallback] : address.lanes)
     sockets_.try_emplace({socket.ip, socket.port});
   if (vacant_.empty()) addresses_.emplace_back();

@@ -16,6 +16,7 @@ Rights rights_for(std::uint64_t access) {
 
 int open_region(Domain& domain, const iovec& segment, std::uint64_t access, fid_mr** out,
                 void* context) {
+  if (refuses_memory(domain)) return -FI_EOPNOTSUPP;
   const std::span memory(static_cast<std::byte*>(segment.iov_base), segment.iov_len);
   const std::uint64_t first_offset =
       domain.has_virtual_addresses() ? reinterpret_cast<std::uintptr_t>(memory.data()) : 0;

@@ -44,6 +44,11 @@ std::optional<std::string_view> host_count() {
   return {};
 }
 
+std::string too_many_hosts(std::string_view count) {
+  return "Open MPI 4 loses puts on three or more hosts, and this job has " + std::string(count) +
+         ". Start it by mpirun on one or two";
+}
+
 }  // namespace
 
 std::optional<std::string> open_mpi_hazard() {
@@ -56,8 +61,37 @@ std::optional<std::string> open_mpi_hazard() {
   // An even layout is not enough, since a window may be on any part of the ranks.
   const auto hosts = host_count();
   if (hosts == "1" || hosts == "2") return {};
-  return "Open MPI 4 loses puts on three or more hosts, and this job has " +
-         std::string(hosts.value_or("an unknown number")) + ". Start it by mpirun on one or two";
+  return too_many_hosts(hosts.value_or("an unknown number"));
+}
+
+void OpenMpiGrowth::note_domain(const void* domain, const Address& own) {
+  const bool is_open_mpis = is_open_mpi_4_starting();
+  if (is_open_mpis) joined_communicators_ = find<const int>("ompi_comm_num_dyncomm");
+  {
+    const std::lock_guard lock(mutex_);
+    hosts_.erase(domain);  // One that has been closed may have had its address.
+    if (is_open_mpis) hosts_.try_emplace(domain);
+  }
+  note_peer(domain, own);
+}
+
+void OpenMpiGrowth::note_peer(const void* domain, const Address& peer) {
+  const std::lock_guard lock(mutex_);
+  const auto known = hosts_.find(domain);
+  if (known == hosts_.end()) return;
+  Host host;
+  for (const LaneAddress& lane : peer.lanes) host.insert(lane.socket.ip);
+  known->second.insert(std::move(host));
+}
+
+std::optional<std::string> OpenMpiGrowth::hazard(const void* domain) {
+  const int* const joined = joined_communicators_;
+  if (joined == nullptr) return {};
+  const std::lock_guard lock(mutex_);
+  const auto known = hosts_.find(domain);
+  if (known == hosts_.end() || *joined <= 0 || known->second.size() <= 2) return {};
+  return too_many_hosts(std::to_string(known->second.size()) +
+                        " with the ranks that it has spawned or joined");
 }
 
 }  // namespace stile::fabric

@@ -39,13 +39,18 @@ std::optional<std::filesystem::path> path_setting(const char* name) {
   return value;
 }
 
-/// Not through libfabric's log, which is off by default: Open MPI would only say that it can make
-/// no window.
-bool refuses_caller() {
+OpenMpiGrowth open_mpi_growth;
+
+bool allows_unsafe_mpi() {
   int is_allowed = 0;
   fi_param_get_bool(&provider, "allow_unsafe_mpi", &is_allowed);
-  const auto hazard = is_allowed != 0 ? std::nullopt : open_mpi_hazard();
-  if (!hazard) return false;
+  return is_allowed != 0;
+}
+
+/// Not through libfabric's log, which is off by default: Open MPI would only say that it can make
+/// no window.
+bool refuses(const std::optional<std::string>& hazard) {
+  if (!hazard || allows_unsafe_mpi()) return false;
   const std::string line =
       "stile: " + *hazard + ", or set FI_STILE_ALLOW_UNSAFE_MPI=1 to run the risk.\n";
   static_cast<void>(std::fputs(line.c_str(), stderr));
@@ -53,6 +58,14 @@ bool refuses_caller() {
 }
 
 }  // namespace
+
+void note_peer(const fid_domain& domain, const Address& peer) {
+  open_mpi_growth.note_peer(&domain, peer);
+}
+
+bool refuses_memory(const fid_domain& domain) {
+  return refuses(open_mpi_growth.hazard(&domain));
+}
 
 Result<Config> load_config() {
   const auto file = path_setting("config");
@@ -84,8 +97,18 @@ Fabric::Fabric() {
 }
 
 int Fabric::open_domain(fi_info* info, fid_domain** out, void* context) {
-  if (refuses_caller()) return -FI_EOPNOTSUPP;
-  return Domain::open(*this, *info, out, context);
+  if (refuses(open_mpi_hazard())) return -FI_EOPNOTSUPP;
+  const int status = Domain::open(*this, *info, out, context);
+  if (status != FI_SUCCESS) return status;
+  try {
+    // As its peers will spell it.
+    const auto own = from_name(Domain::from(*out).name().data());
+    open_mpi_growth.note_domain(*out, own.value_or(Spelling()).address);
+  } catch (const std::bad_alloc&) {
+    fi_close(&(*out)->fid);
+    throw;
+  }
+  return status;
 }
 
 }  // namespace stile::fabric

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "object.hpp"
+#include "stile/address.hpp"
 #include "stile/config.hpp"
 
 namespace stile::fabric {
@@ -22,6 +23,11 @@ inline constexpr const char* kName = "stile";
 
 /// To libfabric's log, which FI_LOG_LEVEL=warn shows. Its calls can return only a number.
 void warn(std::string_view message);
+
+// For the guard against Open MPI's jobs that grow (open_mpi.hpp).
+void note_peer(const fid_domain& domain, const Address& peer);
+/// It says why on standard error.
+[[nodiscard]] bool refuses_memory(const fid_domain& domain);
 
 class Fabric final : public Object<Fabric, fid_fabric, FI_CLASS_FABRIC> {
  public:

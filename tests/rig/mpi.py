@@ -33,15 +33,16 @@ exec nsenter --net=/run/netns/h$host unshare --uts bash -c "hostname host$host; 
 
 
 def launch(
-    provider: str, slots: Sequence[int], arguments: str, options: str = ""
+    provider: str, slots: Sequence[int], arguments: str, options: str = "", spare: int = 0
 ) -> subprocess.CompletedProcess[str]:
+    """The last `spare` slots are left for ranks that the program spawns."""
     hosts = ",".join(f"10.3.0.{at + 1}:{count}" for at, count in enumerate(slots))
     command = f"""mpirun --allow-run-as-root --oversubscribe --bind-to none
         --mca plm_rsh_agent {SCRATCH}/shell --mca plm_rsh_no_tree_spawn 1 --mca pml ob1
         --mca osc rdma --mca btl self,tcp,ofi --mca btl_ofi_provider_include {provider}
         --mca btl_tcp_if_include 10.3.0.0/24 --mca oob_tcp_if_include 10.3.0.0/24
         --mca mpi_yield_when_idle 1 --timeout 20 --host {hosts} {options}
-        -n {sum(slots)} {SCRATCH}/program {arguments}"""
+        -n {sum(slots) - spare} {SCRATCH}/program {arguments}"""
     return subprocess.run(command.split(), capture_output=True, text=True, check=False)
 
 

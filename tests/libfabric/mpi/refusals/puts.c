@@ -1,7 +1,10 @@
 // puts MASK [threads]: each rank that has a bit in MASK puts one word into the others' windows.
+// puts spawn N: the job spawns N more ranks, and all do so. With `connect`, it disconnects from
+// them first, and they meet again at a port.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
 enum { kWords = 40, kFirstWord = 100 };
 
@@ -27,9 +30,42 @@ static void exchange(MPI_Comm members) {
   MPI_Win_free(&window);
 }
 
+static void meet_again(MPI_Comm* others, int is_child) {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  char port[MPI_MAX_PORT_NAME] = "";
+  const int has_port = !is_child && rank == 0;
+  if (has_port) MPI_Open_port(MPI_INFO_NULL, port);
+  const int parents_root = has_port ? MPI_ROOT : MPI_PROC_NULL;
+  MPI_Bcast(port, sizeof port, MPI_CHAR, is_child ? 0 : parents_root, *others);
+  MPI_Comm_disconnect(others);
+  (is_child ? MPI_Comm_connect : MPI_Comm_accept)(port, MPI_INFO_NULL, 0, MPI_COMM_WORLD, others);
+}
+
+static void grow(char** argv) {
+  MPI_Comm others = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&others);
+  const int is_child = others != MPI_COMM_NULL;
+  if (!is_child) {
+    MPI_Comm_spawn(argv[0], argv + 1, (int)strtol(argv[2], NULL, 0), MPI_INFO_NULL, 0,
+                   MPI_COMM_WORLD, &others, MPI_ERRCODES_IGNORE);
+  }
+  if (strcmp(argv[1], "connect") == 0) meet_again(&others, is_child);
+  MPI_Comm all = MPI_COMM_NULL;
+  MPI_Intercomm_merge(others, is_child, &all);
+  exchange(all);
+  MPI_Comm_free(&all);
+  MPI_Comm_disconnect(&others);
+}
+
 int main(int argc, char** argv) {
+  const int has_threads = argc > 2 && strcmp(argv[2], "threads") == 0;
   int level = 0;
-  MPI_Init_thread(&argc, &argv, argc > 2 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SERIALIZED, &level);
+  MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SERIALIZED, &level);
+  if (argc > 2 && !has_threads) {
+    grow(argv);
+    return MPI_Finalize();
+  }
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   const int is_member = (strtoul(argv[1], NULL, 2) >> (unsigned)rank & 1U) != 0;

@@ -12,14 +12,16 @@ OVERRIDE = "FI_STILE_ALLOW_UNSAFE_MPI"
 faults = []
 
 
-def expect_refusal(slots: Sequence[int], arguments: str, reason: str) -> None:
-    job = launch("stile", slots, arguments)
+def expect_refusal(slots: Sequence[int], arguments: str, reason: str, spare: int = 0) -> None:
+    job = launch("stile", slots, arguments, spare=spare)
     if not job.returncode or reason not in job.stderr or OVERRIDE not in job.stderr or job.stdout:
         faults.append(f"{slots} {arguments} was not refused: {job.stdout} {job.stderr}")
 
 
-def expect_right_answers(slots: Sequence[int], arguments: str, options: str = "") -> None:
-    job = launch("stile", slots, arguments, options)
+def expect_right_answers(
+    slots: Sequence[int], arguments: str, options: str = "", spare: int = 0
+) -> None:
+    job = launch("stile", slots, arguments, options, spare)
     if job.returncode or job.stdout or OVERRIDE in job.stderr:
         faults.append(f"{slots} {arguments} {options} failed: {job.stdout} {job.stderr}")
 
@@ -32,6 +34,9 @@ expect_right_answers((2, 1), "111")
 expect_right_answers((1, 4), "11111")
 expect_right_answers((2, 2, 2), "111111", f"-x {OVERRIDE}=1")
 expect_right_answers((1, 1), "11 threads", f"-x {OVERRIDE}=1")
+for way in "spawn", "connect":
+    expect_refusal((2, 1, 1), f"{way} 2", "spawned or joined", spare=2)
+    expect_right_answers((2, 2), f"{way} 2", spare=2)
 
 sh("ip link set lo up")
 settings = {"OMPI_MCA_btl": "self,ofi", "OMPI_MCA_btl_ofi_provider_include": "stile"}
