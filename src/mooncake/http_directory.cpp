@@ -57,8 +57,8 @@ std::string to_value(const Address& address, RegionKey standing) {
 
 Result<Directory::Entry> to_entry(std::string_view key, const std::string& value) {
   const auto json = nlohmann::json::parse(value, nullptr, /*allow_exceptions=*/false);
-  const auto field = [&](const char* key) {
-    const auto found = json.find(key);
+  const auto field = [&](const char* name) {
+    const auto found = json.find(name);
     return found != json.end() && found->is_string() ? found->get<std::string>() : std::string();
   };
   const Result<Address> address = Address::parse(field("address"));
