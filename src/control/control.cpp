@@ -28,9 +28,8 @@ constexpr std::string_view kOutcomeUnknown = "; the request may have taken effec
 /// It does not wait, since the socket has other clients. Its own asks again.
 Result<JsonText> step_drain(Node& node, const ControlServer::Audit& audit) {
   if (audit && !node::NodeCore::of(node).context->leaving.is_self()) audit(R"({"drain":{}})");
-  return node::NodeCore::of(node).drainer().drain_from_outside(node).map([] {
-    return JsonText::object();
-  });
+  return node::NodeCore::of(node).drainer().drain_from_outside(node).map(
+      [] { return JsonText::object(); });
 }
 
 Result<JsonText> execute(Node& node, const JsonValue& request, const ControlServer::Audit& audit) {

@@ -102,6 +102,7 @@ Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline
       dead_peers_(std::make_shared<DeadPeers>(self_->name, transfers_)),
       notifications_(node.notifications().set_aside(kMessageMagic)) {
   transfers_.make_failures_final();
+  node::Commitments::of(node)->add_chore(dead_peers_);
 }
 
 Result<Metadata> Backend::metadata() const {

@@ -43,6 +43,12 @@ void DeadPeers::forget(const Peer& peer) {
     entry.mapped().transfer.cancel();
 }
 
+void DeadPeers::drop() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [incarnation, each] : probes_) each.transfer.cancel();
+  probes_.clear();
+}
+
 void DeadPeers::close() {
   const std::lock_guard lock(mutex_);
   transfers_ = nullptr;
@@ -53,8 +59,12 @@ void DeadPeers::probe(const Peer& peer) {
   if (transfers_ == nullptr) return;
   const TransferOptions options{.notify = std::as_bytes(std::span(notification_)),
                                 .deadline = kProbeLasts};
-  if (const auto sent = transfers_->push(peer.address, {}, {}, options))
-    probes_.insert_or_assign(peer.address.incarnation, Probe{*sent, Clock::now()});
+  const Result<Transfer> sent = transfers_->push(peer.address, {}, {}, options);
+  if (!sent) return;
+  const Probe fresh{*sent, Clock::now()};
+  if (const auto [place, is_first] = probes_.try_emplace(peer.address.incarnation, fresh);
+      !is_first)
+    std::exchange(place->second, fresh).transfer.cancel();  // Or nothing could end it early.
 }
 
 }  // namespace stile::nixl

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "nixl/peer.hpp"
+#include "node/drain/commitments.hpp"
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
@@ -16,7 +17,7 @@ namespace stile::nixl {
 /// A peer is dead from when its silence has failed a transfer, for as long as a probe is trying to
 /// reach it and has no answer. So the knowledge is never older than the last attempt to dial.
 /// Any thread may use it.
-class DeadPeers {
+class DeadPeers final : public node::Chore {
  public:
   /// Dialling costs CPU time, so probes end when nobody has wanted the peer for about so long.
   static constexpr std::chrono::seconds kProbeLasts{60};
@@ -28,6 +29,8 @@ class DeadPeers {
   /// Gives peer_failed for one that is dead.
   [[nodiscard]] Status check(const Peer& peer);
   void forget(const Peer& peer);
+  /// A draining agent reads nothing, so it need not know.
+  void drop() override;
   /// From now on the transfers are not used.
   void close();
 

@@ -269,13 +269,14 @@ TEST_F(Damage, IsNotAssumedOfSomebodyElsesFile) {
 /// received blocks 0 to 6 of ten, and still held block 6. No release may change them.
 struct ReleasedFile : Damage, testing::WithParamInterface<const char*> {
   ReleasedFile() {
-    std::filesystem::copy_file(
-        std::string(STILE_RELEASED_FILES "/") + GetParam() + ".slots", path);
+    std::filesystem::copy_file(std::string(STILE_RELEASED_FILES "/") + GetParam() + ".slots", path);
     wipe(4096 + 32, 32);  // Its boot is over, which is another matter.
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedFile, testing::Values("version-1-stopped", "version-1-killed", "checked-stopped", "checked-killed"),
+INSTANTIATE_TEST_SUITE_P(, ReleasedFile,
+                         testing::Values("version-1-stopped", "version-1-killed", "checked-stopped",
+                                         "checked-killed"),
                          [](const auto& each) {
                            std::string name = each.param;
                            std::ranges::replace(name, '-', '_');

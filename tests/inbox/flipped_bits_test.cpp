@@ -126,9 +126,9 @@ class Scene {
     return file.take(program, damaged).map([&](const handoff::Arrival& block) {
       EXPECT_EQ(block.sender->to_string(), kSender);
       EXPECT_EQ(block.size_bytes, kBlockBytes);
-      EXPECT_EQ(std::ranges::count(file.memory().subspan(block.offset, kBlockBytes),
-                                   filling(block.id)),
-                kBlockBytes);
+      EXPECT_EQ(
+          std::ranges::count(file.memory().subspan(block.offset, kBlockBytes), filling(block.id)),
+          kBlockBytes);
       return block.id;
     });
   }

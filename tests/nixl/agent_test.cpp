@@ -179,6 +179,14 @@ TEST_P(NixlDrain, DeliversTheMessagesThatItHasAcceptedAndRefusesMore) {
   EXPECT_TRUE(backend.take_losses());
 }
 
+TEST_F(NixlAgent, DrainsThoughItIsProbingADeadPeer) {
+  const std::shared_ptr<const Peer> peer = backend.find_peer("receiver").value();
+  ASSERT_TRUE(sender.node.inject({.action = FaultAction::kill}));
+  backend.dead_peers()->add(*peer);
+  ASSERT_FALSE(backend.dead_peers()->check(*peer));
+  EXPECT_TRUE(sender.node.drain(DeadPeers::kProbeLasts / 2));
+}
+
 TEST_F(NixlAgent, CountsADeadPeersSilenceOnceForAllThatWaitAndTellsOfALostMessageOnce) {
   const auto plan = sender.write_to(receiver, 0);
   ASSERT_TRUE(sender.node.inject({.action = FaultAction::kill}));

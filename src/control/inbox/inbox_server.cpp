@@ -72,8 +72,7 @@ class BlockLender {
   void run() {
     for (bool accepts = true;;) {
       // With no descriptors left the socket stays readable, and watching it would spin.
-      watched_.assign({{stop_.get(), POLLIN, 0},
-                       {accepts ? listener_.socket() : -1, POLLIN, 0}});
+      watched_.assign({{stop_.get(), POLLIN, 0}, {accepts ? listener_.socket() : -1, POLLIN, 0}});
       for (const Program& each : programs_) watched_.push_back({each.socket.get(), POLLIN, 0});
       ::poll(watched_.data(), watched_.size(), accepts ? kBetweenInspectionsMs : kBetweenAcceptsMs);
       if (watched_[0].revents != 0) return;

@@ -43,7 +43,8 @@ class SlotsFile {
   [[nodiscard]] Result<handoff::Arrival> take(std::uint64_t program,
                                               std::optional<std::size_t>& damaged_offset) const;
 
-  /// For its taker, before that tells the server. The word may not get there before the program ends.
+  /// For its taker, before that tells the server. The word may not get there before the program
+  /// ends.
   void note_release(std::size_t slot) const noexcept;
   [[nodiscard]] bool was_released(std::size_t slot) const;
 

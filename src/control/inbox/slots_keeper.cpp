@@ -146,10 +146,10 @@ void SlotsKeeper::report_damage() {
   if (std::exchange(has_mended_, false))
     report_(fmt::format("something has damaged the records of {}; they have been put right", path));
   if (!is_in_doubt_ || std::exchange(has_reported_doubt_, true)) return;
-  report_(fmt::format(
-      "{} is damaged, and does not say whether {} has been received; the inbox takes "
-      "no more blocks until it is restarted with --inbox-recovery salvage",
-      path, name_of(block_at(settled_))));
+  report_(
+      fmt::format("{} is damaged, and does not say whether {} has been received; the inbox takes "
+                  "no more blocks until it is restarted with --inbox-recovery salvage",
+                  path, name_of(block_at(settled_))));
 }
 
 // Programs that have it mapped may still receive its blocks, but no other can attach.
@@ -172,8 +172,8 @@ void SlotsKeeper::inspect(bool has_programs) try {
 void SlotsKeeper::rescue() {
   const Result<std::filesystem::path> copy = file_.save_a_copy();
   is_rescued_ = copy.has_value();
-  const std::string what = fmt::format("the blocks that waited in {}, which has been removed,",
-                                       file_.path().native());
+  const std::string what =
+      fmt::format("the blocks that waited in {}, which has been removed,", file_.path().native());
   report_(copy ? fmt::format("{} are now in {}", what, copy->native())
                : fmt::format("{} will be lost: {}", what, copy.error().message()));
 }

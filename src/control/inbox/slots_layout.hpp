@@ -49,7 +49,7 @@ struct SlotsFile::Header {
   /// Unless zero, records have their checks, and `taken` passes a block before its slot is cleared.
   /// All of that is in bytes that were unused, so programs of earlier releases still attach.
   std::uint64_t has_checks;
-  std::uint64_t is_sealed;  ///< Unless zero, `taken` is exact.
+  std::uint64_t is_sealed;              ///< Unless zero, `taken` is exact.
   std::atomic<std::uint64_t> programs;  ///< How many have attached.
 };
 

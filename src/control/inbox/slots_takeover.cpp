@@ -32,7 +32,8 @@ tl::unexpected<Error> in_use(const std::filesystem::path& path) {
 /// To read a hole takes a page, and on a full tmpfs that is a signal. Copies often have holes.
 Status fill_holes(const std::filesystem::path& path, std::size_t size_bytes) {
   const File file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
-  if (!file || ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) == 0 ||
+  if (!file ||
+      ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) == 0 ||
       errno != ENOSPC)
     return {};
   return os::cannot("make room to read", path);
@@ -136,9 +137,10 @@ Result<std::optional<SlotsFile::Estate>> SlotsFile::weigh(SlotsFile old, bool is
   }
   if (is_rebuilt && estate.problem.empty()) estate.problem = fmt::format("{} is damaged", path);
   if (!estate.problem.empty()) {
-    const bool can_salvage =
-        estate.file.has_checks_ || estate.blocks.empty() ||
-        std::ranges::any_of(estate.blocks, [](const Arrival& each) { return each.checksum.has_value(); });
+    const bool can_salvage = estate.file.has_checks_ || estate.blocks.empty() ||
+                             std::ranges::any_of(estate.blocks, [](const Arrival& each) {
+                               return each.checksum.has_value();
+                             });
     if (const Status goes_on = judge(recovery, estate.problem, can_salvage); !goes_on)
       return tl::unexpected(goes_on.error());
     if (recovery.choice == Choice::discard) return std::nullopt;
@@ -174,7 +176,8 @@ Result<std::optional<SlotsFile::Estate>> SlotsFile::predecessor(const std::files
       if (!estate || *estate) return estate;
     } else {
       const char* const what = is_later ? "from another version of Stile" : "damaged";
-      const Status goes_on = judge(recovery, fmt::format("{} is {}", path.native(), what), !is_later);
+      const Status goes_on =
+          judge(recovery, fmt::format("{} is {}", path.native(), what), !is_later);
       if (!goes_on) return tl::unexpected(goes_on.error());
     }
     if (const Status removed = remains->remove(); !removed) return tl::unexpected(removed.error());

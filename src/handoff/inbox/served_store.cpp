@@ -54,7 +54,8 @@ class ServedStore final : public BlockStore, public CallHandler {
     }
     serving_ = std::move(*serving);
     tally_ = node::Tally::of(node);
-    tally_->watch(this, [this] { return *status(); }, is_persistent);
+    tally_->watch(
+        this, [this] { return *status(); }, is_persistent);
     return {};
   }
 

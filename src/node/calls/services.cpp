@@ -58,7 +58,8 @@ void Services::remove(Service& service) {
 CallResult Services::handle(Service service, const Caller& caller, Bytes request,
                             DueRing& ring) noexcept {
   std::unique_lock lock(mutex_);
-  if (service == Service::inbox && (are_inboxes_held() || !takes_deliveries())) return {.status = Errc::try_again};
+  if (service == Service::inbox && (are_inboxes_held() || !takes_deliveries()))
+    return {.status = Errc::try_again};
   const auto found = entries_.find(service);
   if (found == entries_.end() || found->second.stopping) return {.status = Errc::not_found};
   Entry& entry = found->second;

@@ -91,6 +91,21 @@ bool Commitments::empty() const {
   return counts_.empty() && leavers_.empty();
 }
 
+void Commitments::add_chore(std::weak_ptr<Chore> chore) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(chores_, [](const auto& each) { return each.expired(); });
+  chores_.push_back(std::move(chore));
+}
+
+void Commitments::drop_chores() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::weak_ptr<Chore>> chores = chores_;
+  lock.unlock();
+  for (const auto& each : chores) {
+    if (const std::shared_ptr<Chore> chore = each.lock()) chore->drop();
+  }
+}
+
 void Commitments::hear_farewell(std::uint64_t process) {
   const auto leaving = leaving_.lock();
   const std::lock_guard lock(mutex_);

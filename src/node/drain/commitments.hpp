@@ -32,6 +32,17 @@ class AcceptedStep {
   [[nodiscard]] static bool is_under_way();
 };
 
+/// What a layer does of its own accord, such as looking for a dead peer's return. No user waits for
+/// it, so a drain does not either.
+class Chore {
+ public:
+  /// Cancels what it has under way. A drain calls this again and again, from any thread.
+  virtual void drop() = 0;
+
+ protected:
+  ~Chore() = default;
+};
+
 /// The work lasts until this is reset or destroyed.
 using Commitment = std::shared_ptr<const struct Committed>;
 
@@ -55,6 +66,9 @@ class Commitments : public std::enable_shared_from_this<Commitments> {
   [[nodiscard]] bool cover(std::uint64_t process, const Committed& work) const;
   [[nodiscard]] bool empty() const;
 
+  void add_chore(std::weak_ptr<Chore> chore);
+  void drop_chores();
+
   /// From now on no new work is accepted for it.
   void hear_farewell(std::uint64_t process);
 
@@ -70,6 +84,7 @@ class Commitments : public std::enable_shared_from_this<Commitments> {
   mutable std::mutex mutex_;
   std::map<std::uint64_t, std::size_t> counts_;  // Of work for one process.
   Leavers leavers_;
+  std::vector<std::weak_ptr<Chore>> chores_;
 };
 
 }  // namespace stile::node

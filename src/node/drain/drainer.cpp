@@ -37,8 +37,8 @@ bool can_be_dialled(const Address& address, const Session& session) {
   SocketAddress source = address.lanes.front().socket;
   source.ip = session.source();
   return source.is_loopback() || !std::ranges::all_of(address.lanes, [](const auto& lane) {
-    return lane.socket.is_loopback();
-  });
+           return lane.socket.is_loopback();
+         });
 }
 
 }  // namespace
@@ -68,6 +68,7 @@ const char* Drainer::Sender::why_awaited() const {
 Status Drainer::drain(Node& node, Duration timeout) {
   NodeCore::of(node).context->leaving.add_self();
   for (const Instant start = clock_now();;) {
+    commitments->drop_chores();
     const std::string awaited = step(node);
     if (awaited.empty()) return {};
     const Duration spent = clock_now() - start;
