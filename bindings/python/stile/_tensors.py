@@ -56,8 +56,10 @@ def _cuda_capsule(tensor: Any) -> object:
         return newest_capsule(tensor, stream=-1)
 
 
-def _plain(tensor: Any) -> Any:
-    """Refuses what torch exports although the bytes are not the values, or are not there."""
+def require_plain(tensor: Any) -> None:
+    """Raises BufferError for one of torch whose bytes are not its values, or are not there."""
+    if tensor.is_conj():
+        raise BufferError("it is conjugated lazily; pass tensor.resolve_conj(), which is a copy")
     if tensor.is_neg():
         raise BufferError("it is negated lazily; pass tensor.resolve_neg(), which is a copy")
     end_bytes = (tensor.storage_offset() + tensor.numel()) * tensor.element_size()
@@ -67,6 +69,10 @@ def _plain(tensor: Any) -> Any:
             raise BufferError("its storage has been freed or shrunk")
         if tensor.data_ptr() == tensor.storage_offset() * tensor.element_size():
             raise BufferError("it has no storage; if it wraps another tensor, pass that")
+
+
+def _plain(tensor: Any) -> Any:
+    require_plain(tensor)
     # A view of our own keeps the storage, even if `tensor.data` or `set_()` points the caller's
     # tensor elsewhere. Nor does it record gradients, which would keep torch from exporting it.
     return tensor.detach()

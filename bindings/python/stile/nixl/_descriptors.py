@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
-from .. import _core, _storages
+from .. import _core, _storages, _tensors
 from ._errors import (
     UnknownMemory,
     UnusableList,
@@ -196,4 +196,9 @@ def _describe(tensor: Any) -> tuple[int, int, int]:
     if not tensor.is_contiguous():
         raise UnusableList("a tensor is not contiguous")
     _storages.lock(tensor)  # Only to wait for a share that has begun.
+    if _tensors.is_of_torch(tensor):
+        try:
+            _tensors.require_plain(tensor)
+        except BufferError as refusal:
+            raise UnusableList(f"a tensor cannot be used in place: {refusal}") from None
     return tensor.data_ptr(), tensor.numel() * tensor.element_size(), max(tensor.get_device(), 0)
