@@ -249,3 +249,26 @@ def test_no_handoff_is_written_in_another_layout(guarded, change, needs_one_layo
     guarded.add_request(request)
     mismatches = change.keys() - (set() if needs_one_layout else {"ranks", "block"})
     assert (request.kv_transfer_params is None) == bool(mismatches)
+
+
+@pytest.mark.parametrize(
+    "attention, tokens, most_dropped",
+    [
+        ({"sliding_window": 32}, 79, 2),
+        ({"sliding_window": 32}, 80, 3),
+        ({"sliding_window": 32}, 20, 0),
+        ({"attention_chunk_size": 32}, 64, 2),
+        ({"attention_chunk_size": 32}, 65, 4),
+    ],
+)
+def test_decode_computes_a_prompt_whose_last_token_needs_a_block_that_prefill_has_dropped(
+    guarded, attention: dict[str, int], tokens: int, most_dropped: int
+) -> None:
+    managers = [Record(block_size=16, **attention)]
+    guarded.kv_cache_manager.coordinator = Record(single_type_managers=managers)
+    for dropped, matched in (most_dropped, (20, True)), (most_dropped + 1, (0, False)):
+        request = Record(request_id=str(dropped), num_prompt_tokens=tokens, sampling_params=None)
+        request.prompt_token_ids = range(tokens)
+        request.kv_transfer_params = {"do_remote_prefill": True, "stile_dropped_blocks": dropped}
+        guarded.add_request(request)
+        assert guarded.connector.get_num_new_matched_tokens(request, 0) == matched

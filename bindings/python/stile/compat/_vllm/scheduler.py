@@ -28,6 +28,7 @@ SAVE = "_save_handoffs"
 _Call = Callable[..., Any]
 _SOUND = "\0sound"
 _PROMPT, _LAYOUT, _DROPPED = "stile_prompt", "stile_layout", "stile_dropped_blocks"
+_IS_INCOMPLETE = "_handoff_lacks_blocks"
 _NULL_BLOCK = 0  # vLLM puts it in place of a block that a sliding window has left behind.
 _log = logging.getLogger("vllm.stile")
 
@@ -59,6 +60,9 @@ class _Guard:
         elif params.get(_LAYOUT) and params[_LAYOUT] not in _layouts(self._scheduler.vllm_config):
             _log.warning("Unlike this server, prefill has %s. Computing it here.", params[_LAYOUT])
             request.kv_transfer_params = None
+        elif params.get(_DROPPED) and params[_DROPPED] > self._needless_blocks(request):
+            _log.warning("Prefill has dropped blocks that %s needs. Computing it here.", name)
+            setattr(request, _IS_INCOMPLETE, True)
         if params.get("do_remote_prefill") and not params.get("remote_request_id"):
             params["remote_request_id"] = name
         # If it can, prefill keeps the id, by which a decode without this plugin frees the blocks.
@@ -155,6 +159,19 @@ class _Guard:
         self._just_finished.clear()
         return batches
 
+    def _needless_blocks(self, request: Any) -> int:
+        """Those before all that the prompt's last token attends to. Decode computes that token.
+
+        Prefill drops more with each step that it takes beyond the prompt.
+        """
+        manager = self._scheduler.kv_cache_manager.coordinator.single_type_managers[0]
+        last, first = request.num_prompt_tokens - 1, 0
+        if window := getattr(manager, "sliding_window", None):
+            first = max(last - window + 1, 0)
+        elif chunk := getattr(manager, "attention_chunk_size", None):
+            first = last - last % chunk
+        return int(first // manager.block_size)
+
     def _whole_handoffs(self, step: Any) -> Iterator[tuple[str, list[int]]]:
         """The prompts for decode that this step computes to their end, with their blocks."""
         cached = step.scheduled_cached_reqs
@@ -202,7 +219,8 @@ def guard_connector(owner: Any) -> None:
     @around(owner)
     def get_num_new_matched_tokens(self: Any, old: _Call, request: Any, computed: int) -> Any:
         """No cache has a prompt's logprobs. The connector then only has prefill free its blocks."""
-        if getattr(request.sampling_params, "prompt_logprobs", None) is not None:
+        wants_logprobs = getattr(request.sampling_params, "prompt_logprobs", None) is not None
+        if wants_logprobs or hasattr(request, _IS_INCOMPLETE):
             return 0, False
         return old(request, computed)
 
