@@ -108,7 +108,7 @@ def test_a_load_that_ends_after_lmcaches_timeout_is_a_miss():
     assert [Adapter().query_load_result(name) for name in ("prompt", "late")] == ["hit", "miss"]
 
 
-@pytest.mark.parametrize("tag, is_kept", [("p2p", True), ("engine", False)])
+@pytest.mark.parametrize("tag, is_kept", [("p2p", True), ("prefetch:7", True), ("engine", False)])
 def test_lmcache_keeps_pages_until_the_peer_that_writes_them_is_done(tag, is_kept) -> None:
     class Manager:
         def _put_staging(self, key, tag, entry):
@@ -122,8 +122,71 @@ def test_lmcache_keeps_pages_until_the_peer_that_writes_them_is_done(tag, is_kep
     assert not entry.write_lock.is_locked()
 
 
+@pytest.mark.parametrize("paused", [None, "before it is submitted", "as it is polled"])
+def test_lmcache_commits_no_write_that_outlasts_its_sources_lock(paused, monkeypatch) -> None:
+    clock = Record(now=0)
+    monkeypatch.setattr(_lmcache, "time", Record(monotonic=lambda: clock.now))
+
+    class Result(Record):
+        def is_finished(self) -> bool:
+            return self.finished
+
+    def query_status(_transfer: int) -> Result:
+        clock.now += 300 * (paused == "as it is polled")
+        return Result(finished=True, succeeded_mask=[True, True])
+
+    class Manager:
+        def reserve_read(self, keys: str) -> None:
+            clock.now += 300 * (paused == "before it is submitted")
+
+    class Adapter:
+        _config, _store_lock = Record(read_ttl_s=300), threading.Lock()
+        _tc_client, _store_tasks = Record(query_status=query_status), {1: Record(deadline=1000)}
+
+        def submit_store_task(self, keys: str, objects: str) -> int:
+            return 1
+
+        def _check_write(self, task: Record, transfer: int, now: float) -> list[bool]:
+            return self._tc_client.query_status(transfer).succeeded_mask
+
+    _lmcache.guard_read_lock_times(Record(BaseL1Manager=Manager))
+    _lmcache.guard_sources(Record(P2PL2Adapter=Adapter))
+    Manager().reserve_read("ab")
+    task = Adapter._store_tasks[Adapter().submit_store_task("ab", "AB")]
+    assert Adapter()._check_write(task, 5, 0) == [paused is None] * 2
+
+
+def test_lmcaches_nixl_client_forgets_a_transfer_only_once_it_has_ended() -> None:
+    ended: list[int] = []
+
+    class Client:
+        _lock, _tasks = threading.Lock(), {1: "read"}
+
+        def cancel(self, task_id: int) -> bool:
+            ended.append(task_id)
+            return bool(self._tasks.pop(task_id))
+
+        def close(self) -> None:
+            self._tasks.clear()
+
+    class Adapter:
+        _load_tasks = {7: Record(deadline=time.monotonic() + 3600, failed=False, read_task_id=1)}
+        _tc_client = Client()
+
+        def query_load_result(self, task_id: int) -> str:
+            return "miss" if self._load_tasks[task_id].failed else Client._tasks[1]
+
+        _check_write = _start_transfer = print
+
+    _lmcache.guard_nixl(Record(NixlTransferChannelClient=Client))
+    _lmcache.guard(Record(P2PL2Adapter=Adapter))
+    Client().close()
+    assert ended == [1] and Adapter().query_load_result(7) == "miss"
+
+
+@pytest.mark.parametrize("closes", [False, True])
 @pytest.mark.parametrize("version", ["0.5.9", "0.6.0"])
-def test_lmcache_can_cancel_a_mooncake_transfer(near, far, monkeypatch, version: str):
+def test_lmcache_can_cancel_a_mooncake_transfer(near, far, monkeypatch, version: str, closes: bool):
     monkeypatch.setitem(sys.modules, "lmcache", Record(__version__=version))
     assert near.write(far.register(), SIZE - PAGE) == 0
     near.node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=30_000)
@@ -136,8 +199,15 @@ def test_lmcache_can_cancel_a_mooncake_transfer(near, far, monkeypatch, version:
         def cancel(self, task_id):
             return False
 
+        def close(self) -> None:
+            self._tasks.clear()
+
     _lmcache.guard_mooncake(Record(MooncakeTeTransferChannelClient=Client))
-    Client().cancel(1)
+    if closes:  # Another adapter may share it, and go on polling.
+        Client().close()
+        assert Client._tasks and near.engine._running().batches[batch_id].wait(0)
+    else:
+        Client().cancel(1)
     near.node.clear_faults()
     assert near.status(batch_id) == -1
     assert far.read(SIZE - MIB, PAGE) == bytes(PAGE)

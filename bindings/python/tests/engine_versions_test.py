@@ -130,7 +130,7 @@ import sys, types
 from stile.mooncake import TransferEngine
 
 class Manager:
-    _put_staging = print
+    _put_staging = reserve_read = print
 
 sys.modules["lmcache"] = types.SimpleNamespace(__version__="0.6.0")
 base = sys.modules["lmcache.v1.distributed.l1_manager.base"] = types.ModuleType("base")

@@ -2,13 +2,15 @@
 
 At its own timeout LMCache frees them, here or at the peer, and lets the transfer run on. With this
 it cancels the transfer first, and waits for the end. A load that ends late is still a miss, since
-the owner's lock on its pages may have expired. That lock begins at the lookup. Pages that are
-reserved for a peer's write never expire, since a writer that has been paused goes on before it can
-cancel anything.
+the owner's lock on its pages may have expired. That lock begins at the lookup. Likewise a write
+that outlasts the lock on its source has failed. Pages that are reserved for a load, or for a peer's
+write, never expire, since a process that has been paused goes on before it can cancel anything.
 """
 
+import contextlib
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable, Collection
 from typing import Any
@@ -16,9 +18,31 @@ from typing import Any
 from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservations, _versions
 from ._patching import around, when_imported
 
-_PEERS_TAG = "p2p"
+_PEERS_TAG, _LOADS_TAGS = "p2p", "prefetch:"
 _TRUSTED_SHARE_OF_TTL = 0.99  # The owner's clock may run faster than ours.
 _Call = Callable[..., Any]
+
+
+_read_lock = threading.local()  # `taken_at` is from just before this thread last took one.
+
+
+class _Channel:
+    """An adapter's transfer client, in which a write that has outlasted its source has failed."""
+
+    def __init__(self, client: Any):
+        self._client = client
+        self.source_ends: dict[int, float] = {}  # By transfer.
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._client, name)
+
+    def query_status(self, transfer: int) -> Any:
+        result = self._client.query_status(transfer)
+        # Only now, since the process may have been paused just before.
+        if result.is_finished() and time.monotonic() > self.source_ends.get(transfer, math.inf):
+            logging.getLogger("stile.compat").warning("An LMCache write outlasted its source's lock.")
+            return type(result)(finished=True, succeeded_mask=[False] * len(result.succeeded_mask))
+        return result
 
 
 def guard(module: Any) -> None:
@@ -95,18 +119,62 @@ def guard_read_locks(module: Any) -> None:
         old(held)
 
 
+def guard_sources(module: Any) -> None:
+    owner = module.P2PL2Adapter
+
+    @around(owner)
+    def submit_store_task(self: Any, old: _Call, keys: Any, objects: Any) -> Any:
+        locked_at = vars(_read_lock).pop("taken_at", time.monotonic())
+        task_id = old(keys, objects)
+        with self._store_lock:
+            if (task := self._store_tasks.get(task_id)) is not None:
+                task.stile_source_end = locked_at + self._config.read_ttl_s * _TRUSTED_SHARE_OF_TTL
+                task.deadline = min(task.deadline, task.stile_source_end)
+        return task_id
+
+    @around(owner)
+    def _check_write(self: Any, old: _Call, task: Any, transfer: int, now: float) -> Any:
+        if not isinstance(self._tc_client, _Channel):
+            self._tc_client = _Channel(self._tc_client)
+        self._tc_client.source_ends[transfer] = getattr(task, "stile_source_end", task.deadline)
+        try:
+            return old(task, transfer, now)
+        finally:
+            del self._tc_client.source_ends[transfer]
+
+
+def guard_nixl(module: Any) -> None:
+    @around(module.NixlTransferChannelClient)
+    def close(self: Any, _old: _Call) -> None:
+        """As for Mooncake. Each is forgotten only once it has ended."""
+        with self._lock:
+            task_ids = list(self._tasks)
+        for task_id in task_ids:
+            with contextlib.suppress(KeyError):
+                self.cancel(task_id)
+
+
 def guard_mooncake(module: Any) -> None:
     owner = module.MooncakeTeTransferChannelClient
     has_one_batch = _versions.version_of("lmcache") == "0.5.9"
+
+    def batches_of(task: Any) -> list[int]:
+        return [task[0]] if has_one_batch else list(task.pending_batches)
 
     @around(owner)
     def cancel(self: Any, old: _Call, task_id: int) -> bool:
         """False: a later poll finds that it has ended."""
         with self._lock:
-            task = self._tasks[task_id]
-            batch_ids = [task[0]] if has_one_batch else list(task.pending_batches)
+            batch_ids = batches_of(self._tasks[task_id])
         self._ctx.mooncake_te_engine._cancel(batch_ids)
         return False
+
+    @around(owner)
+    def close(self: Any, _old: _Call) -> None:
+        """LMCache would forget transfers that still run, though another adapter may be using it."""
+        with self._lock:
+            batch_ids = [each for task in self._tasks.values() for each in batches_of(task)]
+        self._ctx.mooncake_te_engine._cancel(batch_ids, waits=True)
 
 
 class _LastingLock:
@@ -131,18 +199,29 @@ class _LastingLock:
 def guard_reservations(module: Any) -> None:
     @around(module.BaseL1Manager)
     def _put_staging(self: Any, old: _Call, key: Any, tag: str, entry: Any) -> None:
-        if tag == _PEERS_TAG:
+        if tag == _PEERS_TAG or tag.startswith(_LOADS_TAGS):
             entry.write_lock = _LastingLock()
         old(key, tag, entry)
 
 
+def guard_read_lock_times(module: Any) -> None:
+    @around(module.BaseL1Manager)
+    def reserve_read(self: Any, old: _Call, *arguments: Any, **keywords: Any) -> Any:
+        _read_lock.taken_at = time.monotonic()
+        return old(*arguments, **keywords)
+
+
 def _without_deadline(task: Any, poll: _Call) -> Any:
-    """NIXL raises for a failed transfer, which LMCache would poll for ever. That one is overdue."""
+    """NIXL raises for a failed transfer, which LMCache would poll for ever. That one is overdue.
+
+    So is one that its client has forgotten, which has ended.
+    """
     deadline, task.deadline = task.deadline, math.inf
     try:
         return poll()
     except Exception as error:
-        if not type(error).__name__.startswith("nixl"):  # They have no base of their own.
+        is_nixls = type(error).__name__.startswith("nixl")  # They have no base of their own.
+        if not is_nixls and not isinstance(error, KeyError):
             raise
         logging.getLogger("stile.compat").warning("An LMCache transfer failed: %s", error)
         deadline = -math.inf
@@ -154,7 +233,11 @@ def _without_deadline(task: Any, poll: _Call) -> Any:
 def _is_given_up(channel: Any, task: Any, transfer: int) -> bool:
     if time.monotonic() <= task.deadline:
         return False
-    if is_cancelled := bool(channel.cancel(transfer)):
+    try:
+        is_cancelled = bool(channel.cancel(transfer))
+    except KeyError:
+        return True
+    if is_cancelled:
         logging.getLogger("stile.compat").warning("An LMCache transfer timed out: cancelled it.")
     return is_cancelled
 
@@ -176,9 +259,10 @@ def _guard_async_backend(module: Any) -> None:
 
 
 _SERVERS, _BACKENDS = _versions.LMCACHE_SERVERS, _versions.LMCACHE_BACKENDS
-_guard_in(_SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks)
+_guard_in(_SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks, guard_sources)
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
-_guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations)
+_guard_in(_SERVERS, "distributed.transfer_channel.impl.nixl_impl", guard_nixl)
+_guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations, guard_read_lock_times)
 _guard_in(_SERVERS, "distributed.p2p", _lmcache_reservations.guard_writer)
 _guard_in(_SERVERS, "multiprocess.modules.p2p_controller", _lmcache_reservations.guard_owner)
 _guard_in(_BACKENDS, "storage_backend.pd_backend", _lmcache_pd.guard)

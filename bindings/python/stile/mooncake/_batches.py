@@ -67,11 +67,13 @@ class BatchCalls(EngineBase):
         """Empty, since no batch can be submitted with completion notification."""
         return []
 
-    def _cancel(self, batch_ids: Sequence[int]) -> None:
-        """For stile.compat. It returns at once, and their statuses tell when they have ended."""
-        for batch_id in batch_ids:
-            if (transfer := self._running().batches.get(batch_id)) is not None:
-                transfer.cancel()
+    def _cancel(self, batch_ids: Sequence[int], *, waits: bool = False) -> None:
+        """For stile.compat. It takes no status, so those still tell how they have ended."""
+        transfers = [it for at in batch_ids if (it := self._running().batches.get(at)) is not None]
+        for transfer in transfers:
+            transfer.cancel()
+        for transfer in transfers if waits else ():
+            _waiting.block(transfer.wait, None)
 
     def _carry(
         self,
