@@ -404,6 +404,9 @@ int run_command_line(int argc, char** argv) {
   Flags flags;
   add_commands(app, flags);
   try {
+    // The parser takes this for the bare flag, and it is what an unset variable leaves.
+    if (std::find(argv, argv + argc, std::string_view("--insecure=")) != argv + argc)
+      throw CLI::ValidationError("--insecure", "the value is empty; give true or false");
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     if (argc > 1) return app.exit(error) == 0 ? 0 : 2;

@@ -18,6 +18,7 @@ struct Slots : testing::Test {
     std::uint64_t wanted = 0;
     std::uint64_t arrived = 0;
     std::deque<RegionKey> keys{};
+    Instant asks_at{};
   };
 
   Errc ask(Sender& sender, Kind kind) {
@@ -28,9 +29,10 @@ struct Slots : testing::Test {
       request.key = sender.keys.at(0);
       sender.keys.pop_front();
     }
-    const auto result = table.handle(node.address(), std::as_bytes(std::span(&request, 1)), now);
+    const auto result = asked->handle(node.address(), std::as_bytes(std::span(&request, 1)), now);
     if (const auto answer = result.as<InboxAnswer>()) {
       sender.arrived = answer->arrived;
+      sender.asks_at = now + 1us * answer->retry_us;
       std::ranges::remove_copy(answer->keys, std::back_inserter(sender.keys), RegionKey{});
     }
     return result.status;
@@ -53,6 +55,7 @@ struct Slots : testing::Test {
   Node node = must(Node::start({}));
   Region region = must(node.register_region(memory));
   SlotTable table{region, kSlots, 1, kStreams};
+  SlotTable* asked = &table;
   Instant now = Clock::now();
 };
 
@@ -93,6 +96,23 @@ TEST_F(Slots, GoInTurnToADistantSenderThatIsAlwaysLateToAsk) {
     if (tick % 40 == 0) send_all_it_may(distant);
   }
   EXPECT_GE(distant.arrived, 15U);
+}
+
+TEST_F(Slots, KeepUpWithTheirReceiverHoweverLongTheLineIs) {
+  SlotTable roomy(region, kSlots, 1);
+  asked = &roomy;
+  std::vector<Sender> senders;
+  while (senders.size() < 2000) senders.push_back(open(senders.size(), 1000));
+  std::size_t received = 0;
+  for (int tick = 0; tick < 1000; ++tick, now += 1ms) {
+    for (Sender& each : senders) {
+      if (now >= each.asks_at) send_all_it_may(each);
+    }
+    if (roomy.ready() == 0) continue;
+    roomy.release(roomy.take().offset, now);
+    ++received;
+  }
+  EXPECT_GE(received, 850U);
 }
 
 struct TricklingSenders : Slots {

@@ -181,6 +181,12 @@ TEST_F(Maintenance, NorOneWhoseConnectionsItHasClosedItself) {
   must(target.drain(kPatience));
 }
 
+TEST_F(Maintenance, ButAPeerThatHasStoppedIsKnownForThatThoughALaneIsDown) {
+  must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
+  must(target.set_lane_enabled(1, false));
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
+}
+
 TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
   const std::jthread checks([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(200ms))
@@ -211,6 +217,7 @@ TEST_F(Maintenance, ADrainedNodeConfirmsNothingThatWouldHaveToBeTaken) {
   });
   EXPECT_EQ(must(inbox.status()).ready, 0U);
   EXPECT_EQ(target.notifications().size(), 0U);
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
 }
 
 TEST_F(Maintenance, ADrainFromOutsideWaitsUntilTheProgramHasTakenWhatWouldDieWithIt) {

@@ -167,6 +167,10 @@ TEST_F(Agent, TakesAMalformedAddressForBadUsage) {
               Complained(1, "no interface"));
 }
 
+TEST_F(Agent, DoesNotTakeAnEmptyValueForLeaveToRunWithoutAKey) {
+  EXPECT_THAT(refused({"--insecure="}), Complained(2, "empty"));
+}
+
 TEST_F(Agent, TakesMalformedFlagsForEtcdForBadUsage) {
   EXPECT_THAT(refused({"--etcd", "a b", "--node-name", "a"}), Complained(2, "a b"));
   EXPECT_THAT(refused({"--etcd", "localhost:1", "--node-name", "a b"}), Complained(2, "bad name"));

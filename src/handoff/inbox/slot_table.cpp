@@ -85,8 +85,10 @@ CallResult SlotTable::handle(const Address& sender, Bytes message, Instant now,
   }
   const std::uint64_t to_come = request.wanted - std::min(request.wanted, stream.arrived);
   set_demand(stream, std::min<std::uint64_t>(to_come, kMostClaimed));
-  if (std::exchange(stream.was_passed_over, false) && stream.Hook<InLine>::is_linked())
+  if (std::exchange(stream.was_passed_over, false) && stream.Hook<InLine>::is_linked()) {
+    stream.ticket = line_.front().ticket;
     line_.splice(line_.begin(), line_, line_.iterator_to(stream));
+  }
   stream.peak_window = std::clamp<std::size_t>(request.window, stream.peak_window, kMostClaimed);
   supply(stream, now);
   return answer(stream, now);
@@ -220,7 +222,7 @@ CallResult SlotTable::answer(Stream& stream, Instant now) {
   } catch (const std::bad_alloc&) {  // It is asked for again.
   }
   if (told < InboxAnswer::kKeys && stream.granted.size() < stream.demand) {
-    const Duration delay = retry_delay(now);
+    const Duration delay = retry_delay(stream, now);
     answer.retry_us = static_cast<std::uint32_t>(delay / 1us);
     stream.due_at = now + delay;
   }
@@ -273,6 +275,7 @@ void SlotTable::serve_line(Instant now) {
     if (take_back_from(first, now) || !is_short(first)) continue;
     allot(first);
     moved_at_ = now;
+    line_pace_ += (std::min(now - std::exchange(served_at_, now), kLongestRetry) - line_pace_) / 16;
   }
 }
 
@@ -287,6 +290,7 @@ void SlotTable::refile(Stream& stream) {
     if (belongs && !is_in) list.push_back(stream);
     if (is_in && !belongs) list.erase(list.iterator_to(stream));
   };
+  if (!stream.Hook<InLine>::is_linked() && is_short(stream)) stream.ticket = ++tickets_;
   file(line_, stream.Hook<InLine>::is_linked(), is_short(stream));
   file(holders_, stream.Hook<Holding>::is_linked(), stream.claimed() > 0);
 }
@@ -372,9 +376,12 @@ bool SlotTable::is_short(const Stream& stream) const {
   return stream.claimed() < std::min(stream.demand, share());
 }
 
-// A call cannot wait here, so senders poll: the less often, the longer no slot has come free.
-Duration SlotTable::retry_delay(Instant now) const {
-  const Duration for_line = kRetryPerWaiter * static_cast<Duration::rep>(line_.size());
+// A call cannot wait here, so senders poll: the less often, the longer no slot has come free. But a
+// slot lies idle until its sender asks, so each is back by half of the time to its turn.
+Duration SlotTable::retry_delay(const Stream& stream, Instant now) const {
+  Duration for_line = kRetryPerWaiter * static_cast<Duration::rep>(line_.size());
+  if (stream.Hook<InLine>::is_linked())
+    for_line = std::min(for_line, line_pace_ * (stream.ticket - line_.front().ticket) / 2);
   return std::max(std::clamp((now - moved_at_) / 4, kShortestRetry, kLongestRetry),
                   std::min(for_line, kSilenceAllowed / 4));
 }

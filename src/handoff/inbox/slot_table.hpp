@@ -79,6 +79,7 @@ class SlotTable {
     Instant due_at = kNever;  ///< When it was told to ask again.
     Duration lateness{};      ///< By so much it has lately missed that, as by its round trip.
     bool was_passed_over = false;
+    std::int64_t ticket = 0;  ///< They rise along the line.
     /// It grows each time that it runs out, so that no link is too slow to finish a block.
     Duration silence_allowed = kSilenceAllowed;
   };
@@ -130,7 +131,7 @@ class SlotTable {
 
   [[nodiscard]] std::size_t share() const;
   [[nodiscard]] bool is_short(const Stream& stream) const;
-  [[nodiscard]] Duration retry_delay(Instant now) const;
+  [[nodiscard]] Duration retry_delay(const Stream& stream, Instant now) const;
 
   const Region& region_;
   const std::size_t block_bytes_;
@@ -148,6 +149,9 @@ class SlotTable {
   Ranking<BySize, &Process::size>::Set by_size_;
   std::uint64_t turns_ = 0;
   List<Stream, InLine> line_;  // Those that are short of slots get one each, in turn.
+  std::int64_t tickets_ = 0;
+  Instant served_at_{};
+  Duration line_pace_{};  // For each that is served.
   List<Stream, Holding> holders_;
   std::size_t busy_streams_ = 0;  // Those with any demand.
 

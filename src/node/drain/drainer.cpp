@@ -17,8 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenSteps = 20ms;
-/// All that can be known of a sender that cannot be asked is that it has sent nothing for so long.
-constexpr Duration kQuiet = 1s;
+constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
 
 // In the order in which work moves, so that none is missed.
 bool has_own_work(const NodeCore& core) {
@@ -43,16 +42,13 @@ bool can_be_dialled(const Address& address, const Session& session) {
 
 }  // namespace
 
-bool Drainer::Sender::is_done(Instant now) const {
+bool Drainer::Sender::is_done() const {
   if (answer == Answer::clear) return true;
-  const bool is_quiet = now - heard_at >= kQuiet;
-  if (answer == Answer::unable) return is_quiet;
-  if (!can_be_dialled) {
-    if (presence.is_connected) return is_quiet;
+  if (presence.is_connected) return false;
+  // It cannot be told, but it hangs up once it has been idle.
+  if (answer == Answer::unable || !can_be_dialled)
     return !presence.was_cut_off || presence.sessions == 0;
-  }
   if (!is_absent) return false;
-  if (presence.is_connected) return has_failed && is_quiet;
   // A firewall may refuse for a moment. But if each newcomer had its two seconds, a health check
   // that comes more often would never let the drain end.
   return has_failed || (came_late && !presence.was_cut_off);
@@ -61,7 +57,7 @@ bool Drainer::Sender::is_done(Instant now) const {
 const char* Drainer::Sender::why_awaited() const {
   if (answer == Answer::busy) return "has work for this node";
   if (presence.is_connected && (answer == Answer::unable || !can_be_dialled || is_absent))
-    return "cannot be told, and still sends";
+    return "cannot be told, and is still connected";
   return "has not answered";
 }
 
@@ -90,19 +86,30 @@ Status Drainer::drain_from_outside(Node& node) {
                           blocks, notifications));
 }
 
+// Whoever comes after the end is not waited for, since its blocks would never be taken.
 std::string Drainer::step(Node& node) {
   const std::lock_guard lock(mutex_);
+  Services& services = *NodeCore::of(node).context->services;
+  if (services.takes_deliveries()) {
+    if (std::string awaited = awaited_work(node); !awaited.empty()) return awaited;
+    services.stop_deliveries();
+  }
+  // Each session's lock is taken once more, so that no delivery is still under way.
+  return survey(node) ? "" : kSlowPage;
+}
+
+std::string Drainer::awaited_work(Node& node) {
   const Instant now = clock_now();
   if (!completions_) completions_.emplace();
   take_answers();
-  const bool knows_all = survey(node, now);
+  const bool knows_all = survey(node);
   began_at_ = std::min(began_at_, now);
 
   std::size_t awaited = 0;
   std::string first;
   for (auto& [process, sender] : senders_) {
-    if (sender.endpoint) sender.is_absent = FailureReport::of(*sender.endpoint).is_absent;
-    if (sender.is_done(now)) {
+    if (sender.endpoint) sender.is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
+    if (sender.is_done()) {
       if (sender.is_asked) sender.endpoint.reset();  // Or its call would be this node's own work.
       continue;
     }
@@ -113,17 +120,14 @@ std::string Drainer::step(Node& node) {
   }
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
-  constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
   if (!knows_all) return kSlowPage;
-  const NodeCore& core = NodeCore::of(node);
-  if (now - began_at_ < Farewells::kSettling || has_own_work(core)) return "this node's own work";
-  // Each session's lock is taken once more, so that no delivery is still under way.
-  core.context->services->stop_deliveries();
-  return survey(node, now) ? "" : kSlowPage;
+  if (now - began_at_ < Farewells::kSettling || has_own_work(NodeCore::of(node)))
+    return "this node's own work";
+  return {};
 }
 
 /// False if a session could not be looked at.
-bool Drainer::survey(Node& node, Instant now) {
+bool Drainer::survey(Node& node) {
   const Context& context = *NodeCore::of(node).context;
   std::map<std::uint64_t, Presence> found;
   bool knows_all = true;
@@ -137,18 +141,13 @@ bool Drainer::survey(Node& node, Instant now) {
     if (origin.connections == 0 && context.leaving.has(process)) continue;
     senders_.try_emplace(process, Sender{.address = *address,
                                          .can_be_dialled = can_be_dialled(*address, *session),
-                                         .came_late = began_at_ != kNever,
-                                         .heard_at = now});
+                                         .came_late = began_at_ != kNever});
     Presence& presence = found[process];
     ++presence.sessions;
     presence.is_connected |= origin.connections > 0;
     presence.was_cut_off |= session->may_be_trusted();
-    for (const auto& lane : origin.lanes) presence.received_bytes += lane.received_bytes;
   }
-  for (auto& [process, sender] : senders_) {
-    const Presence before = std::exchange(sender.presence, found[process]);
-    if (sender.presence.received_bytes > before.received_bytes) sender.heard_at = now;
-  }
+  for (auto& [process, sender] : senders_) sender.presence = found[process];
   return knows_all;
 }
 

@@ -41,7 +41,6 @@ class Drainer {
     std::size_t sessions = 0;
     bool is_connected = false;
     bool was_cut_off = false;  ///< A connection has ended, and not by its doing.
-    std::uint64_t received_bytes = 0;
   };
 
   /// It is taken for gone only on evidence. Silence is none, and nor is a connection's end: it may
@@ -50,22 +49,22 @@ class Drainer {
     Address address;
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
-    Instant heard_at{};
     Presence presence{};
 
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
     bool is_asked = false;
     bool has_failed = false;
-    bool is_absent = false;  ///< Each of its lanes refuses, or leads to another process.
+    bool is_absent = false;  ///< Its lanes refuse, or lead to another process.
 
-    [[nodiscard]] bool is_done(Instant now) const;
+    [[nodiscard]] bool is_done() const;
     [[nodiscard]] const char* why_awaited() const;
   };
 
   /// What it still waits for, or nothing.
   [[nodiscard]] std::string step(Node& node);
-  [[nodiscard]] bool survey(Node& node, Instant now);
+  [[nodiscard]] std::string awaited_work(Node& node);
+  [[nodiscard]] bool survey(Node& node);
   void take_answers();
   void ask(Node& node, Sender& sender);
 

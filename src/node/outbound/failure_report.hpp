@@ -17,6 +17,8 @@ struct FailureReport {
   bool has_stalled = false;
   /// Since the process last spoke, every lane has refused a connection, or led to another node.
   bool is_absent = false;
+  /// At least half of them have, and none has led to the process. The others may be down.
+  bool is_mostly_absent = false;
   /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.
   std::uint64_t presumed = 0;
   /// How often payload has been acknowledged in order. It wraps.

@@ -56,6 +56,7 @@ FailureReport Outbound::failure_report() const {
   return {.is_forgotten = failure.forgotten,
           .has_stalled = failure.stalled,
           .is_absent = identity_.was_nowhere(),
+          .is_mostly_absent = identity_.is_mostly_nowhere(situation()),
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
           .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),

@@ -189,6 +189,12 @@ bool PeerIdentity::has_declined_any() const {
                              [](const Finding& each) { return each.who != Incarnation::unknown; });
 }
 
+bool PeerIdentity::is_mostly_nowhere(const Situation& situation) const {
+  return was_nowhere_ ||
+         (!findings_.empty() && lanes_to(pin_) == 0 &&
+          2 * std::popcount(untried_lanes(situation)) <= std::popcount(situation.lanes));
+}
+
 bool PeerIdentity::has_tried_every_lane(const Situation& situation) const {
   return untried_lanes(situation) == 0;
 }

@@ -71,6 +71,9 @@ class PeerIdentity {
   [[nodiscard]] bool is_presumed() const { return is_presumed_; }
   [[nodiscard]] bool was_nowhere() const { return was_nowhere_; }
 
+  /// At least half of the lanes have refused or led elsewhere, and none to the pinned process.
+  [[nodiscard]] bool is_mostly_nowhere(const Situation& situation) const;
+
   /// Every lane has led to the pinned process.
   [[nodiscard]] bool holds_every_lane(const Situation& situation) const {
     return (situation.lanes & ~unsigned{held_lanes_}) == 0;
