@@ -48,7 +48,8 @@ bool Drainer::Sender::is_done() const {
   // It cannot be told, but it hangs up once it has been idle.
   if (answer == Answer::unable || !can_be_dialled)
     return !presence.was_cut_off || presence.sessions == 0;
-  if (!is_absent) return false;
+  // Its host may have gone since it hung up, as a container's does.
+  if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
   // A firewall may refuse for a moment. But if each newcomer had its two seconds, a health check
   // that comes more often would never let the drain end.
   return has_failed || (came_late && !presence.was_cut_off);
@@ -147,7 +148,12 @@ bool Drainer::survey(Node& node) {
     presence.is_connected |= origin.connections > 0;
     presence.was_cut_off |= session->may_be_trusted();
   }
-  for (auto& [process, sender] : senders_) sender.presence = found[process];
+  for (auto& [process, sender] : senders_) {
+    Presence& presence = found[process];
+    if (presence.sessions == 0)
+      presence.was_cut_off = sender.presence.was_cut_off || sender.presence.is_connected;
+    sender.presence = presence;
+  }
   return knows_all;
 }
 
