@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(stile VERSION 0.4.0 LANGUAGES C CXX
+project(stile VERSION 0.4.1 LANGUAGES C CXX
   DESCRIPTION "One-sided remote writes and atomics over lanes that fail")
 
 include(CMakeDependentOption)

@@ -25,3 +25,17 @@ In the chosen one, damage goes unseen only if it hits such a block after such a 
 A program checks a block only if it has waited for 100 ms: no check covers the time after it anyway.
 
 **A boot in doubt.** The agent refuses to start. A checksum proves a block whole, but not that it has not been received, so to salvage is the operator's choice. A file that shows no waiting block only gets a warning, or every crash would need an operator.
+
+## Every block, and the agent's own copy
+
+The third row did not last. A plain `cp` of a busy agent's file nearly always has records without a checksum, and [restored with wrong bytes](bugs/backup-of-a-running-inbox-restores-wrong-bytes.md).
+
+| Option | Why not, or why |
+|---|---|
+| Believe such a block only in the very file that the agent wrote, by its inode and birth time | A copy that is restored in place has the same inode. And damage to those blocks stays unseen |
+| Refuse to start while one waits | Every kill of a busy agent would need an operator |
+| **Hash every block before its answer, and check each as it is taken** | It deletes a class, a timer and two thresholds |
+
+COST
+
+The counts in the header had no check either. A checksum cannot cover words that several processes change, but the agent knows all of them except a block's state. So it keeps its own copy and [puts the file right](bugs/damaged-inbox-header-skips-blocks-in-silence.md), which costs no block. It does not restore a state: a program may have taken that block a moment before.

@@ -85,7 +85,7 @@ Result<std::optional<InboxServer>> serve_inbox(const AgentSettings& settings, No
   const InboxOptions& options = settings.inbox_options;
   const auto warn = [](std::string_view text) { spdlog::warn("{}", text); };
   return InboxServer::start(node, settings.inbox, options.slots, options.block_bytes,
-                            {settings.inbox_recovery, warn, warn});
+                            {settings.inbox_recovery, warn}, warn);
 }
 
 std::string announcement(const Node& node, const Region& region,

@@ -30,9 +30,6 @@ struct InboxRecovery {
   Choice choice = Choice::refuse;
   /// Is told what is given up, or may have been lost, before start() returns.
   std::function<void(std::string_view)> log{};
-  /// Is told, from any thread and while the server lasts, that its file has been damaged or
-  /// removed. Without it, that goes to stderr.
-  std::function<void(std::string_view)> report{};
 };
 
 /// Opens the node's inbox in shared memory, and from a thread of its own lends the blocks to
@@ -62,6 +59,12 @@ class InboxServer {
   [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
                                                  std::size_t slots, std::size_t block_bytes,
                                                  const InboxRecovery& recovery);
+  /// `report` is told, from any thread and while the server lasts, that its file has been damaged
+  /// or removed. Without it, that goes to standard error.
+  [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
+                                                 std::size_t slots, std::size_t block_bytes,
+                                                 const InboxRecovery& recovery,
+                                                 std::function<void(std::string_view)> report);
 
   InboxServer(InboxServer&&) noexcept = default;
   InboxServer& operator=(InboxServer&&) noexcept = default;

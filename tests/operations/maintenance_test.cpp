@@ -228,6 +228,8 @@ TEST_F(Maintenance, ADrainFromOutsideWaitsUntilTheProgramHasTakenWhatWouldDieWit
   Outbox outbox = must(Outbox::open(origin, target.address()));
   must(must(outbox.send(note)).wait());
   must(endpoint.notify(note));
+  must(target.notifications().receive(kPatience));
+  must(endpoint.notify(note));
   must(target.drain(kPatience));
   EXPECT_THAT(client.drain(0s), FailsWith(Errc::try_again, "1 blocks and 1 notifications"));
   must(inbox.receive(kPatience));

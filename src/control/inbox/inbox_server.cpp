@@ -193,14 +193,21 @@ Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& 
 Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,
                                        std::size_t slots, std::size_t block_bytes,
                                        const InboxRecovery& recovery) {
+  return start(node, socket, slots, block_bytes, recovery, {});
+}
+
+Result<InboxServer> InboxServer::start(Node& node, const std::filesystem::path& socket,
+                                       std::size_t slots, std::size_t block_bytes,
+                                       const InboxRecovery& recovery,
+                                       std::function<void(std::string_view)> report) {
   auto file = InboxOptions{slots, block_bytes}.validate().and_then([&] {
     return control::SlotsFile::create(control::slots_file(socket), slots, block_bytes, recovery);
   });
   if (!file) return tl::unexpected(file.error());
   auto inherited = file->inherited();
   if (!inherited) return tl::unexpected(inherited.error());
-  auto lender =
-      std::make_shared<control::BlockLender>(std::move(*file), *inherited, socket, recovery.report);
+  auto lender = std::make_shared<control::BlockLender>(std::move(*file), *inherited, socket,
+                                                       std::move(report));
   return lender->start(node, std::move(*inherited)).map([&] {
     return InboxServer(std::move(lender));
   });

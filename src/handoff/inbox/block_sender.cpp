@@ -31,8 +31,7 @@ std::string_view meaning(Errc code) {
              "or may not have reached the old one; for a new process, get a fresh address";
     case Errc::out_of_bounds:
       return "its inbox's memory is missing, as when a file has been truncated, damaged or "
-             "removed, "
-             "or its file system is full, and the block may or may not have arrived";
+             "removed, or its file system is full, and the block may or may not have arrived";
     case Errc::origin_failed:
       return "this node ran out of memory, and the block may or may not have arrived";
     default:

@@ -79,7 +79,9 @@ Status Drainer::drain_from_outside(Node& node) {
   if (Status drained = drain(node, {}); !drained) return drained;
   const NodeCore& core = NodeCore::of(node);
   const std::uint64_t blocks = core.tally->blocks_that_die_with_the_process();
-  const std::size_t notifications = core.context->notifications->size();
+  // A program that has never taken one may have no use for them, as an agent has none.
+  NotificationQueue& queue = *core.context->notifications;
+  const std::size_t notifications = queue.taken() > 0 ? queue.size() : 0;
   if (blocks + notifications == 0) return {};
   return fail(Errc::try_again,
               fmt::format("the drain still waits for the node's program to take {} blocks and {} "

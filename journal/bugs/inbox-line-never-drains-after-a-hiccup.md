@@ -1,0 +1,13 @@
+# A long line made an inbox so slow that the line never drained
+
+**Status:** fixed.
+
+**Found by** an independent model that tested the core under overload.
+
+**How it showed.** 4,000 outboxes offered 1,200 blocks a second. After a pause of 2 s the receiver got 60 a second, for good.
+
+**Cause.** A freed slot lies idle until its sender next asks, and all waiters asked the less often the longer the line was.
+
+**Fix.** A waiter is told to come back by half of the time to its turn, by its place and the line's pace.
+
+**Test.** `Slots.KeepUpWithTheirReceiverHoweverLongTheLineIs` in tests/inbox.
