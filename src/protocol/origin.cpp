@@ -184,8 +184,15 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
   // A question that goes down with it has been asked, so the next dial is not the first.
   if (channel.is_up() && is_waiting()) excuse_delay_in_asking(now);
   const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
-  if (channel.references) forget_references(*channel.references, now);
-  dialer_.lose(channel, now);
+  try {
+    if (channel.references) forget_references(*channel.references, now);
+    dialer_.lose(channel, now);
+  } catch (...) {
+    // Its work is about to be abandoned, but its lane must not point to it. This takes no memory.
+    channel.flights.clear();
+    paths_.hang_up(channel);
+    throw;
+  }
   if (queue_.waiting()) {
     // An acknowledgement may have gone down with it, whichever end hung up.
     if (channel.dial.greeted_at() != kNever) paths_.probe_all(now);
