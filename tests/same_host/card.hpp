@@ -37,6 +37,8 @@ class Card {
   /// As for memory that has not been exposed.
   void lend(bool lends) { lends_ = lends; }
   void read_in_vain(bool reads) { reads_in_vain_ = reads; }
+  /// Its movers say that they are closing, and stay so until they are closed.
+  void begin_to_close(bool begins) { has_begun_to_close_ = begins; }
   /// What its movers come to when they are closed.
   void close_to(Stage stage) {
     const std::lock_guard lock(mutex_);
@@ -68,6 +70,7 @@ class Card {
 
     [[nodiscard]] Stage stage() const override {
       const std::lock_guard lock(card_.mutex_);
+      if (!is_closing && card_.has_begun_to_close_) return Stage::closing;
       return is_closing ? card_.closes_to_ : is_open_ ? Stage::open : Stage::joining;
     }
     stile::Bytes take_message() override {
@@ -152,6 +155,7 @@ class Card {
   Translate translate_ = nullptr;
   std::atomic<bool> lends_{true};
   std::atomic<bool> reads_in_vain_{false};
+  std::atomic<bool> has_begun_to_close_{false};
   mutable std::mutex mutex_;
   std::vector<QueuePair*> pairs_;
   bool holds_ = false;

@@ -117,6 +117,24 @@ TEST_F(WithCards, AGrantIsNotFreeWhileItIsLentAndThenIsWithoutTheOrigin) {
   await("the grant is free", [&] { return grant.try_revoke(); });
 }
 
+// The handler has the session, so the connection cannot take the turn in which it would close it.
+TEST_F(WithCards, AHandlerRevokesALoanWhoseMoverHasBegunToCloseByItself) {
+  const ByteRange range{0, kPieceBytes};
+  Grant grant = must(region.grant({&range, 1}));
+  Doer revoker([&] {
+    targets_card.begin_to_close(true);
+    const Errc code = code_of(grant.revoke());
+    targets_card.begin_to_close(false);
+    return code;
+  });
+  const Serving serving = must(target.serve(Service::first_free, revoker));
+  hold_a_get(grant.handle().at(0));
+  must(endpoint.call({.service = Service::first_free, .in_order = false}, Tag{2}));
+  std::ignore = next();
+  std::ignore = next();
+  EXPECT_TRUE(grant.try_revoke());
+}
+
 TEST_F(WithCards, ACancelledPutKeepsItsBufferUntilTheCardHasClosed) {
   origins_card.close_to(Stage::closing);
   targets_card.close_to(Stage::closing);

@@ -56,10 +56,10 @@ void MoverPins::recall(const RegionView& view, Instant now, bool may_wake) {
     if (!entry.pin || (entry.view != &view && entry.region != &view)) continue;
     entry.recalled_at = std::min(entry.recalled_at, now);
     if (now - entry.recalled_at < protocol::kContestedPullTimeout) continue;
-    if (mover_->stage() == Stage::open) {
-      mover_->close();
-      if (may_wake && wake_) wake_();
-    }
+    // One that has begun to close by itself has woken its connection, but may need this to finish.
+    const bool was_open = mover_->stage() == Stage::open;
+    mover_->close();
+    if (was_open && may_wake && wake_) wake_();
     const Stage stage = mover_->stage();
     if (stage == Stage::stuck) recalls_.has_given_up_ = true;
     if (stage != Stage::closing) entry.pin.reset();
