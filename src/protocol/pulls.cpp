@@ -4,10 +4,11 @@
 #include <cstring>
 
 #include "protocol/markers.hpp"
-#include "protocol/tuning.hpp"
 
 namespace stile::protocol {
 namespace {
+
+using namespace std::chrono_literals;
 
 bool continues(const Read& read, const Reference& from, const Place& to) {
   return !read.from.stride && !read.to.stride && !from.stride && !to.stride &&
@@ -81,11 +82,12 @@ void Pulls::end(const Pull& pull, Instant now) noexcept {
   moved_at_ = now;
 }
 
-// The first retry is at once, since most losses are the lane's and not its mover's.
+// The first retry is at once, since most losses are the lane's and not its mover's. One that has
+// lasted may only have been idle, so it has to outlast the longest delay.
 void JoinBackoff::handle_lost(Instant joined_at, Instant now) {
   constexpr Duration kShortest = 10ms;
   constexpr Duration kLongest = 10s;
-  if (now - joined_at >= kStableAfter) delay_ = {};
+  if (now - joined_at >= kLongest) delay_ = {};
   retry_at_ = now + delay_;
   delay_ = std::clamp(4 * delay_, kShortest, kLongest);
 }

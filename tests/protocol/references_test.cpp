@@ -386,8 +386,19 @@ TEST(JoinBackoff, ALaneWhoseMoversKeepFailingKeepsToBytesForLongerEachTime) {
   EXPECT_TRUE(backoff.allows_joining(now));
   for (int losses = 0; losses < 4; ++losses) backoff.handle_lost(now, now);
   EXPECT_FALSE(backoff.allows_joining(now + 500ms));
-  backoff.handle_lost(now + 1s, now + 3s);
-  EXPECT_TRUE(backoff.allows_joining(now + 3s));
+  backoff.handle_lost(now + 1s, now + 11s);
+  EXPECT_TRUE(backoff.allows_joining(now + 11s));
+}
+
+TEST(JoinBackoff, MoversThatFailAtEachRareUseComeToBeTriedEveryTenSeconds) {
+  JoinBackoff backoff;
+  Instant now = Instant{} + 1h;
+  for (int losses = 0; losses < 8; ++losses) {
+    const Instant joined_at = std::max(now, backoff.retry_at());
+    now = joined_at + 1500ms;
+    backoff.handle_lost(joined_at, now);
+  }
+  EXPECT_EQ(backoff.retry_at(), now + 10s);
 }
 
 }  // namespace
