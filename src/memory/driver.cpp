@@ -8,8 +8,8 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
-#include <tuple>
 
+#include "memory/ordering.hpp"
 #include "os/fork.hpp"
 
 namespace stile::memory {
@@ -118,7 +118,7 @@ void Driver::look_for_gpus() {
   for (const char* sign : {"/proc/driver/nvidia", "/dev/nvidiactl", "/dev/dxg", "/dev/nvmap"}) {
     if (::access(sign, F_OK) == 0) is_expected = true;
   }
-  std::ignore = of_process();
+  make_all_copies_synchronous();
 }
 
 // Where pinned memory has other addresses on the device, single copies translate them. A batch

@@ -24,7 +24,8 @@ struct Driver : cuda::Calls {
   [[nodiscard]] static const Driver* if_expected() {
     return is_expected.load(std::memory_order_relaxed) ? of_process() : nullptr;
   }
-  /// Whether this machine has one, for which the application may load the driver later.
+  /// As a node starts: whether this machine has one, for which the application may load the driver
+  /// later. If it has done so, this does as make_all_copies_synchronous().
   static void look_for_gpus();
 
   /// For a copy of it that serves one device.

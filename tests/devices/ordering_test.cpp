@@ -19,9 +19,24 @@ TEST_F(AnyDriverOrdering, APlainCopyIntoARegionHasLandedWhenItReturns) {
   expect_a_get_to_see_a_plain_copy(allocate(kPieceBytes));
 }
 
+TEST_F(Ordering, SoItHasIfTheNodeStartedBeforeCuda) {
+  gpu.driver().set_context_flags(gpu.device(), 0);
+  expect_a_get_to_see_a_plain_copy(allocate(kPieceBytes));
+}
+
 TEST_F(Ordering, SoHasOneIntoARegionOfSeveralMappings) {
+  gpu.driver().set_context_flags(gpu.device(), 0);  // As if the node had started before CUDA.
   const std::uint64_t start = stand_in::map_in_pieces(gpu.device(), "##", kPieceBytes);
   expect_a_get_to_see_a_plain_copy({std::bit_cast<std::byte*>(start), 2 * kPieceBytes});
+}
+
+TEST_F(AnyDriverOrdering, SoHasOneIntoABufferThatIsNotRegistered) {
+  const Bytes source = allocate(kPieceBytes);
+  const Bytes there = allocate(kPieceBytes, Where::host);
+  const RemoteAddress at = start_of(there);
+  gpu.write_plainly(address_of(source), pattern(kPieceBytes, 3));
+  EXPECT_EQ(finish(peer.put(source, at, Tag{})), Errc::ok);
+  EXPECT_TRUE(holds(there, 3));
 }
 
 TEST_F(AnyDriverOrdering, APushInsideACaptureIsRefusedAndSpoilsNothing) {
