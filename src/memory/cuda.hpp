@@ -46,9 +46,6 @@ inline constexpr int kReadInStreamOrder = 1;
 inline constexpr unsigned kOverlapWithCompute = 1;
 /// A device's attribute: it reaches pinned memory by the host's addresses. Under WSL it does not.
 inline constexpr int kUsesHostAddresses = 91;
-/// Another: for whom a card's writes need no flush. From kOrderedForOwner on, its own kernels.
-inline constexpr int kRdmaWritesOrdering = 118;
-inline constexpr int kOrderedForOwner = 100;
 inline constexpr int kDmaBufHandle = 1;
 inline constexpr int kUnifiedMemory = 4;
 inline constexpr unsigned kEnablePeerAccess = 1;

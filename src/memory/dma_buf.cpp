@@ -32,16 +32,7 @@ Result<DmaBuf> export_dma_buf(Bytes range, int ordinal) {
                                           start, driver->name_of(code)));
   }
   ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-  return DmaBuf{os::File(descriptor), begin, end - begin};
-}
-
-bool orders_rdma_writes(int ordinal) {
-  const Driver* const driver = Driver::of_process();
-  int device = 0;
-  int ordering = 0;
-  return driver != nullptr && driver->get_device(&device, ordinal) == Code::ok &&
-         driver->device_attribute(&ordering, cuda::kRdmaWritesOrdering, device) == Code::ok &&
-         ordering >= cuda::kOrderedForOwner;
+  return DmaBuf{os::File::closed_on_fork([&] { return descriptor; }), begin, end - begin};
 }
 
 }  // namespace stile::memory

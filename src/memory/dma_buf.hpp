@@ -1,4 +1,4 @@
-// What a network card needs in order to reach a GPU's memory. Both call the driver, so they are not
+// What a network card needs in order to reach a GPU's memory. It calls the driver, so it is not
 // for an I/O thread.
 #pragma once
 
@@ -19,8 +19,5 @@ struct DmaBuf {
 /// For a range of one allocation on that device, widened to whole pages. Whether or not the driver
 /// can give one, it does as make_copies_synchronous(), since a card waits for no stream either.
 [[nodiscard]] Result<DmaBuf> export_dma_buf(Bytes range, int ordinal);
-
-/// Whether a kernel that begins after a card's completion is sure to see what the card has written.
-[[nodiscard]] bool orders_rdma_writes(int ordinal);
 
 }  // namespace stile::memory

@@ -1,8 +1,11 @@
 #include "os/memory_map.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -21,6 +24,7 @@ struct Mapping {
   std::uint64_t end = 0;
   bool readable = false;
   bool writable = false;
+  bool shared = false;
   // Only of a shared one, and only if the survey wants files.
   std::uint64_t offset = 0;
   std::uint64_t device = 0;
@@ -31,6 +35,20 @@ struct Mapping {
     std::error_code deleted;
     return path.starts_with('/') && !path.starts_with("/SYSV") &&
            !std::filesystem::is_character_file(path, deleted);
+  }
+
+  // The kernel's own files are on mounts that have no name. One that was deleted has its folder.
+  [[nodiscard]] bool is_on_disk() const {
+    const auto is_in_memory = [&](const std::filesystem::path& on_its_mount) {
+      struct stat file {};
+      struct statfs mount {};
+      return ::stat(on_its_mount.c_str(), &file) == 0 && file.st_dev == device &&
+             ::statfs(on_its_mount.c_str(), &mount) == 0 &&
+             (mount.f_type == TMPFS_MAGIC || mount.f_type == HUGETLBFS_MAGIC);
+    };
+    return is_of_a_file() && path != "/dev/zero (deleted)" && path != "/anon_hugepage (deleted)" &&
+           !path.starts_with("/memfd:") && !is_in_memory(path) &&
+           !is_in_memory(std::filesystem::path(path).parent_path());
   }
 };
 
@@ -66,7 +84,8 @@ std::optional<Mapping> parse(std::string_view line, bool wants_files) {
   Mapping mapping{.readable = line[space + 1] == 'r', .writable = line[space + 2] == 'w'};
   std::from_chars(line.data(), &line[dash], mapping.start, 16);
   std::from_chars(&line[dash + 1], &line[space], mapping.end, 16);
-  if (wants_files && line.substr(space + 1, 4).ends_with('s')) {
+  mapping.shared = line.substr(space + 1, 4).ends_with('s');
+  if (wants_files && mapping.shared) {
     std::istringstream rest{std::string(line.substr(space))};
     rest.imbue(std::locale::classic());
     unsigned device_major = 0;
@@ -94,6 +113,7 @@ class MemoryMap::Survey {
   std::uint64_t end;
   Protection weakest = Protection::writable;
   std::vector<SharedFile>* files = nullptr;
+  Backing* backing = nullptr;  // Only with `files`.
 
   [[nodiscard]] bool finished() const { return next >= end || weakest == Protection::unmapped; }
 
@@ -105,6 +125,10 @@ class MemoryMap::Survey {
     if (files != nullptr && mapping.start <= next && mapping.is_of_a_file()) {
       files->push_back({next, std::min(end, mapping.end), mapping.device, mapping.inode,
                         mapping.offset + (next - mapping.start)});
+    }
+    if (backing != nullptr && mapping.start <= next) {
+      backing->is_private |= !mapping.shared;
+      backing->is_on_disk |= mapping.is_on_disk();
     }
     next = mapping.end;
   }
@@ -131,6 +155,14 @@ std::vector<SharedFile> MemoryMap::shared_files(Bytes memory) const {
   return files;
 }
 
+Backing MemoryMap::backing(Bytes memory) const {
+  const auto start = reinterpret_cast<std::uintptr_t>(memory.data());
+  std::vector<SharedFile> files;
+  Backing backing;
+  Survey survey{.next = start, .end = start + memory.size(), .files = &files, .backing = &backing};
+  return ask_any_thread(survey) ? backing : Backing{.is_private = true, .is_on_disk = true};
+}
+
 // The process's list is its main thread's, and is empty if that had left when it was opened.
 bool MemoryMap::ask_any_thread(Survey& survey) const {
   return ask(survey) || (of_this_process_ && MemoryMap("/proc/thread-self/maps").ask(survey));
@@ -144,8 +176,9 @@ bool MemoryMap::query(Survey& survey) const {
     Mapping mapping{.start = query.start,
                     .end = query.end,
                     .readable = (query.flags & Query::kReadable) != 0,
-                    .writable = (query.flags & Query::kWritable) != 0};
-    if (survey.files != nullptr && (query.flags & Query::kShared) != 0) {
+                    .writable = (query.flags & Query::kWritable) != 0,
+                    .shared = (query.flags & Query::kShared) != 0};
+    if (survey.files != nullptr && mapping.shared) {
       std::array<char, PATH_MAX> path{};
       query.name_bytes = path.size();
       query.name_address = reinterpret_cast<std::uintptr_t>(path.data());

@@ -23,6 +23,12 @@ struct SharedFile {
   std::uint64_t offset = 0;
 };
 
+/// Each is true if it holds of any page of a range.
+struct Backing {
+  bool is_private = false;
+  bool is_on_disk = false;  ///< Stores to it have to be written back to a file.
+};
+
 /// Any thread may use it. It keeps the file open, so that it still works when the process has
 /// run out of descriptors.
 class MemoryMap {
@@ -35,6 +41,8 @@ class MemoryMap {
   [[nodiscard]] Protection weakest(Bytes memory) const;
   /// Not devices or System V segments, whose numbers do not tell their bytes. None without /proc.
   [[nodiscard]] std::vector<SharedFile> shared_files(Bytes memory) const;
+  /// Without /proc, both are taken to hold.
+  [[nodiscard]] Backing backing(Bytes memory) const;
 
  private:
   class Survey;

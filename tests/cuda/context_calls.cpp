@@ -31,7 +31,8 @@ int cuDeviceGetAttribute(int* value, int attribute, int device) {
   const Call call(Needs::init);
   if (call.error) return call.error;
   *value = call.machine.devices.at(device).uses_host_addresses ? 1 : 0;
-  return attribute == 91 ? kOk : kInvalidValue;
+  if (attribute == 118) *value = 100;  // As on Hopper, a card's writes are ordered for its kernels.
+  return attribute == 91 || attribute == 118 ? kOk : kInvalidValue;
 }
 
 int cuDevicePrimaryCtxRetain(Device** context, int device) {

@@ -47,8 +47,6 @@ static_assert(offsetof(StridedCopy, slice_bytes) == offsetof(CUDA_MEMCPY2D, Widt
 
 #if CUDA_VERSION >= 12080
 static_assert(same(kDmaBufHandle, CU_MEM_RANGE_HANDLE_TYPE_DMA_BUF_FD));
-static_assert(same(kRdmaWritesOrdering, CU_DEVICE_ATTRIBUTE_GPU_DIRECT_RDMA_WRITES_ORDERING));
-static_assert(same(kOrderedForOwner, CU_GPU_DIRECT_RDMA_WRITES_ORDERING_OWNER));
 static_assert(same(kOverlapWithCompute, CU_MEMCPY_FLAG_PREFER_OVERLAP_WITH_COMPUTE));
 static_assert(same(kContextSyncsMemops, CU_CTX_SYNC_MEMOPS));
 static_assert(same(Code::stub_library, CUDA_ERROR_STUB_LIBRARY));

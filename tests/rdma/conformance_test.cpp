@@ -14,8 +14,7 @@ struct ByVerbs {
   [[nodiscard]] std::unique_ptr<Mover> dialler(MutableBytes memory) {
     end.emplace("198.18.0.1");
     if (kDestination == Destination::exposed) end->expose({.bytes = memory});
-    if (kDestination == Destination::flushed)
-      end->expose({.bytes = memory, .device = 0, .needs_flush = true});
+    if (kDestination == Destination::flushed) end->expose({.bytes = memory, .device = 0});
     return end->make(Role::dialler);
   }
   [[nodiscard]] std::unique_ptr<Mover> listener(MutableBytes memory) {

@@ -24,7 +24,7 @@ struct DirectEnd final : Owner {
   [[nodiscard]] std::unique_ptr<Mover> make(Role role) {
     return kind.make({.role = role, .owner = *this, .wake = [] {}});
   }
-  void expose(Memory memory) { exposures.push_back(test::must(kind.expose(std::move(memory)))); }
+  void expose(const Memory& memory) { exposures.push_back(test::must(kind.expose(memory))); }
 
   const SocketAddress local;
   const std::shared_ptr<Rail> rail;

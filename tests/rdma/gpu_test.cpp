@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <bit>
+#include <filesystem>
 
 #include "cuda/stand_in.hpp"
+#include "direct_end.hpp"
 #include "direct_nodes.hpp"
 #include "lanes/rdma/verbs.hpp"
 #include "memory/application.hpp"
@@ -81,6 +83,26 @@ TEST_F(RdmaGpu, NoByteIsStagedUntilTheCablesGoDead) {
     EXPECT_TRUE(stages_a_round());
   }
   await("such a round again", [&] { return !stages_a_round(); });
+}
+
+TEST_F(RdmaGpu, IsFlushedThoughItsDriverSaysThatItsOwnKernelsNeedNoFlush) {
+  let_cards_reach_the_gpu();
+  movers::verbs::DirectEnd end("198.18.0.1");
+  const auto exposure = must(end.kind.expose(back.on_gpu.subspan(5000), /*readable=*/false));
+  movers::verbs::Exposures& exposures = end.rail->exposures();
+  const auto landing = exposures.landing(*exposures.card(), back.on_gpu.last(100));
+  EXPECT_TRUE(landing && landing->flush);
+}
+
+TEST_F(RdmaGpu, TakesNoDescriptorForEachExposure) {
+  let_cards_reach_the_gpu();
+  const auto count = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = count();
+  std::vector<Exposure> exposures(20);
+  for (Exposure& each : exposures) each = must(origin.expose(out.on_gpu, /*readable=*/true));
+  EXPECT_LT(count(), before + 20);
 }
 
 TEST_F(RdmaGpu, ThatNoCardCanReachIsStagedAndTheNodeSaysWhy) {

@@ -9,6 +9,7 @@
 
 #include "change.hpp"
 #include "direct_end.hpp"
+#include "protocol/lease.hpp"
 #include "support/blocks.hpp"
 #include "support/result_matchers.hpp"
 
@@ -147,7 +148,7 @@ TEST_F(RdmaMover, EndsAPullToAGpuWithAReadFromItEvenIfItFails) {
     flushes += pair->pd == domain ? 1 : 0;
     return real(pair, first, bad);
   });
-  near.expose({.bytes = memory, .device = 0, .needs_flush = true});
+  near.expose({.bytes = memory, .device = 0});
   Read read = whole();
   EXPECT_TRUE(movers.pull(read));
   EXPECT_EQ(flushes, 1U);
@@ -157,24 +158,52 @@ TEST_F(RdmaMover, EndsAPullToAGpuWithAReadFromItEvenIfItFails) {
   EXPECT_EQ(flushes, 2U);
 }
 
-TEST_F(RdmaMover, PinsAGpuByItsDmaBufOrElseByItsAddress) {
-  static int offered = -1;
-  const Driver driver;
-  driver.calls.reg_dmabuf_mr = [](ibv_pd*, std::uint64_t, std::size_t, std::uint64_t, int file,
-                                  int) -> ibv_mr* {
-    offered = file;
-    return nullptr;
-  };
-  os::File file(::open("/dev/null", O_RDONLY | O_CLOEXEC));
-  const int descriptor = file.get();
-  near.expose({.bytes = memory, .device = 0, .dma_buf = std::move(file)});
-  EXPECT_EQ(offered, descriptor);
+TEST_F(RdmaMover, PinsAGpuThatGivesNoDmaBufByItsAddress) {
+  near.expose({.bytes = memory, .device = 0});
   EXPECT_TRUE(movers.pull(whole()));
   EXPECT_TRUE(near.kind.reaches_devices());
 
   EXPECT_THAT(near.kind.expose({.bytes = {std::bit_cast<std::byte*>(4096UL), 4096}, .device = 0}),
               test::FailsWith(Errc::system, "needs dma-buf or nvidia-peermem"));
   EXPECT_FALSE(near.kind.reaches_devices());
+}
+
+// Older kernels would let it, and the file system would not learn that the page is dirty.
+TEST_F(RdmaMover, NeverAsksToWriteToAFileOnADisk) {
+  static std::atomic<unsigned> asked;
+  static decltype(&ibv_reg_mr_iova2) real = nullptr;
+  const Driver driver;
+  real = std::exchange(driver.calls.reg_mr_iova2, [](ibv_pd* domain, void* start, std::size_t size,
+                                                     std::uint64_t address, unsigned access) {
+    asked |= access;
+    return real(domain, start, size, address, access);
+  });
+  const auto asks_to_write = [&](const os::File& file) {
+    void* const start = ::mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, file.get(), 0);
+    asked = 0;
+    EXPECT_TRUE(near.kind.expose({static_cast<std::byte*>(start), kBytes}, /*readable=*/true));
+    ::munmap(start, kBytes);
+    return (asked & IBV_ACCESS_LOCAL_WRITE) != 0;
+  };
+  EXPECT_FALSE(asks_to_write(os::File(::open("/bin/bash", O_RDONLY | O_CLOEXEC))));
+  for (const int each : {::memfd_create("file", 0), ::open("/run", O_TMPFILE | O_RDWR, 0600)}) {
+    ASSERT_EQ(::ftruncate(each, kBytes), 0);
+    EXPECT_TRUE(asks_to_write(os::File(each)));
+  }
+}
+
+// Real cards take about half a second over a try, however little is asked for.
+TEST_F(RdmaMover, GivesUpAReadWithinALeasesTermOnACardThatIsSlowToRetry) {
+  static std::atomic<int> tries;
+  static decltype(&ibv_modify_qp) real = nullptr;
+  const Driver driver;
+  real = std::exchange(driver.calls.modify_qp, [](ibv_qp* pair, ibv_qp_attr* state, int mask) {
+    if ((mask & IBV_QP_RETRY_CNT) != 0) tries = 1 + state->retry_cnt;
+    return real(pair, state, mask);
+  });
+  Movers(near, far).join();
+  EXPECT_GT(tries, 0);
+  EXPECT_LT(tries.load() * std::chrono::milliseconds(2 * 268), protocol::kLeaseTerm * 2 / 3);
 }
 
 TEST_F(RdmaMover, SharesItsPortsBudgetWithTheOthersThatAreReading) {

@@ -6,8 +6,6 @@
 namespace stile::lanes::rdma {
 namespace {
 
-constexpr std::uint8_t kRetries = 6;  // Soft-RoCE takes 7 to mean for ever.
-
 struct Parameters {
   Gid gid{};
   std::uint32_t queue_pair = 0;
@@ -69,7 +67,7 @@ int connect(ibv_qp& pair, const Attachment& at, std::uint32_t first_packet,
       .max_dest_rd_atomic = limits.most_reads,
       .min_rnr_timer = 12,
       .timeout = limits.timeout,
-      .retry_cnt = kRetries,
+      .retry_cnt = limits.retries,
       .rnr_retry = 0};  // Credit sees to it that a receive is always posted.
   int error =
       verbs().modify_qp(&pair, &state,

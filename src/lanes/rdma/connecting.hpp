@@ -9,6 +9,7 @@ namespace stile::lanes::rdma {
 
 struct Limits {
   std::uint8_t timeout = 0;  ///< A lost packet is sent again after 4 µs times two to this power.
+  std::uint8_t retries = 6;  ///< Soft-RoCE takes 7 to mean for ever.
   std::uint8_t most_reads = 0;  ///< That may be in flight, each way.
 };
 

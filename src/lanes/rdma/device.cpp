@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "lanes/rdma/forks.hpp"
 #include "lanes/socket.hpp"
 #include "os/thread.hpp"
 #include "values/errno_text.hpp"
@@ -94,7 +95,7 @@ Result<std::shared_ptr<Device>> Device::open(const DeviceName& name, const Socke
   for (ibv_device* const each : std::span(list.get(), count)) {
     others.emplace_back(each->name);
     if (!name.device.empty() && name.device != each->name) continue;
-    Owned<ibv_context> context(verbs().open_device(each));
+    Owned<ibv_context> context = open_device(*each);
     if (!context) {
       others.back() += fmt::format(" (which cannot be opened: {})", values::errno_text(errno));
       continue;
@@ -160,7 +161,7 @@ void Device::give_back(std::unique_ptr<LockedPages> pages) noexcept {
 Status Device::start(std::function<void()> on_loss) {
   const std::string attempt = fmt::format("use {}", name());
   domain_.reset(verbs().alloc_pd(context()));
-  if (domain_) channel_.reset(verbs().create_comp_channel(context()));
+  if (domain_) channel_ = make_channel(*context());
   if (channel_) stop_signal_ = os::File(::eventfd(0, EFD_CLOEXEC));
   if (!stop_signal_) return system_failure(attempt);
   for (const int fd : {channel_->fd, context_->async_fd}) ::fcntl(fd, F_SETFL, O_NONBLOCK);

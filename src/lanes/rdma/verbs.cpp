@@ -22,6 +22,7 @@ Result<Verbs> load() {
   STILE_VERBS(STILE_FIND)
 #undef STILE_FIND
   find(found.query_gid_table, "_ibv_query_gid_table");
+  find(found.dofork_range, "ibv_dofork_range");
   if (missing != nullptr)
     return fail(Errc::system, fmt::format("libibverbs is too old: it lacks {}", missing));
   // Before Linux 5.12, a fork() would leave the card with the child's copy of the driver's queues.

@@ -27,6 +27,8 @@ struct Verbs {
   STILE_VERBS(STILE_DECLARE)
 #undef STILE_DECLARE
   decltype(&_ibv_query_gid_table) query_gid_table = nullptr;
+  int (*dofork_range)(void* start,
+                      std::size_t size_bytes) = nullptr;  ///< Its drivers' header has it.
 };
 // NOLINTEND(bugprone-macro-parentheses)
 
@@ -36,12 +38,9 @@ struct Verbs {
 
 struct Destroy {
   void operator()(ibv_device** list) const { verbs().free_device_list(list); }
-  void operator()(ibv_context* context) const { verbs().close_device(context); }
+  void operator()(ibv_context* context) const;
   void operator()(ibv_pd* domain) const { verbs().dealloc_pd(domain); }
-  // Once a card has gone its queues cannot be destroyed, and they keep their channel.
-  void operator()(ibv_comp_channel* channel) const {
-    if (verbs().destroy_comp_channel(channel) == EBUSY) ::close(channel->fd);
-  }
+  void operator()(ibv_comp_channel* channel) const;
   void operator()(ibv_mr* memory) const { verbs().dereg_mr(memory); }
   void operator()(ibv_cq* queue) const { verbs().destroy_cq(queue); }
   void operator()(ibv_qp* pair) const { verbs().destroy_qp(pair); }

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "lanes/rdma/device.hpp"
-#include "os/file.hpp"
+#include "os/pages.hpp"
 #include "values/bytes.hpp"
 
 namespace stile::movers::verbs {
@@ -15,9 +15,11 @@ namespace stile::movers::verbs {
 struct Memory {
   MutableBytes bytes;
   bool readable = false;
-  std::optional<int> device{};  ///< If it is a GPU's.
-  bool needs_flush = false;     ///< A completion may overtake the card's writes to it.
-  os::File dma_buf{};           ///< If its driver gave one. `bytes` is then whole pages.
+  /// If it is a GPU's. A completion may then overtake the card's writes to it. The driver's word
+  /// against that covers only that GPU's own kernels, and not another GPU or another card.
+  std::optional<int> device{};
+  /// A file system would not learn of a card's writes to it, so the CPU makes them.
+  bool is_on_disk = false;
 };
 
 /// A byte of a GPU's. Once the card has read it, that card's earlier writes to that GPU are there.
@@ -59,7 +61,7 @@ class Card {
   const lanes::rdma::Entry last_entry_;
   const std::uint8_t most_reads_;
   lanes::rdma::Owned<ibv_pd> flush_domain_;
-  std::byte sink_{};
+  const MappedPages sink_{1, false};  // Children may go without all of its page.
   lanes::rdma::Owned<ibv_mr> sink_pin_;
 };
 

@@ -1,12 +1,12 @@
 #include "movers/verbs/direct.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
-#include "memory/dma_buf.hpp"
+#include "lanes/rdma/forks.hpp"
 #include "memory/locator.hpp"
 #include "movers/verbs/verbs_mover.hpp"
+#include "os/memory_map.hpp"
 
 namespace stile::movers::verbs {
 namespace {
@@ -32,24 +32,31 @@ class Exposure {
 };
 
 Result<Memory> locate(MutableBytes bytes, bool readable) {
-  return memory::Locator().device_of(bytes).map([&](std::optional<int> device) {
-    Memory found{.bytes = bytes, .readable = readable, .device = device};
-    if (!device) return found;
-    found.needs_flush = !memory::orders_rdma_writes(*device);
-    if (Result<memory::DmaBuf> exported = memory::export_dma_buf(bytes, *device)) {
-      found.bytes = {std::bit_cast<std::byte*>(exported->address), exported->size_bytes};
-      found.dma_buf = std::move(exported->file);
-    }
-    return found;
-  });
+  const Result<std::optional<int>> device = memory::Locator().device_of(bytes);
+  if (!device) return tl::unexpected(device.error());
+  if (*device) return Memory{.bytes = bytes, .readable = readable, .device = *device};
+  const os::Backing backing = os::MemoryMap().backing(bytes);
+  if (backing.is_private && !lanes::rdma::forks_copy_pinned_pages()) {
+    return fail(Errc::system,
+                "this kernel cannot keep private memory pinned across a fork; use a shared "
+                "mapping, or Linux 5.13 or later");
+  }
+  if (backing.is_on_disk && !readable) {
+    return fail(Errc::system,
+                "a card may not write to a file on a disk; keep the file on tmpfs or hugetlbfs");
+  }
+  return Memory{.bytes = bytes, .readable = readable, .is_on_disk = backing.is_on_disk};
 }
 
 }  // namespace
 
+Rail& Direct::any_rail() const {
+  return **std::ranges::find_if(rails_, [](const auto& each) { return each != nullptr; });
+}
+
 // Every rail has the same exposures.
 bool Direct::suits(const Place& place) const {
-  const auto rail = std::ranges::find_if(rails_, [](const auto& each) { return each != nullptr; });
-  return (*rail)->exposures().has({place.start, place.stride.extent_of(place.size())});
+  return any_rail().exposures().has({place.start, place.stride.extent_of(place.size())});
 }
 
 std::unique_ptr<Mover> Direct::make(const Setting& setting) const {
@@ -57,11 +64,14 @@ std::unique_ptr<Mover> Direct::make(const Setting& setting) const {
 }
 
 Result<std::shared_ptr<void>> Direct::expose(MutableBytes memory, bool readable) const {
-  return locate(memory, readable).and_then([&](Memory found) { return expose(std::move(found)); });
+  const Result<Memory> found = locate(memory, readable);
+  if (found) return expose(*found);
+  if (found.error().code() == Errc::system) any_rail().note(tl::unexpected(found.error()));
+  return tl::unexpected(found.error());
 }
 
-Result<std::shared_ptr<void>> Direct::expose(Memory memory) const {
-  const auto shared = std::make_shared<const Memory>(std::move(memory));
+Result<std::shared_ptr<void>> Direct::expose(const Memory& memory) const {
+  const auto shared = std::make_shared<const Memory>(memory);
   const auto exposure = std::make_shared<Exposure>();
   for (const std::shared_ptr<Rail>& rail : rails_) {
     const Status added = rail ? exposure->add(rail, shared) : Status();

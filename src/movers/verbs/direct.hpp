@@ -26,9 +26,11 @@ class Direct final : public Kind {
   [[nodiscard]] Result<std::shared_ptr<void>> expose(MutableBytes memory,
                                                      bool readable) const override;
   /// The same, once it is known where the memory is.
-  [[nodiscard]] Result<std::shared_ptr<void>> expose(Memory memory) const;
+  [[nodiscard]] Result<std::shared_ptr<void>> expose(const Memory& memory) const;
 
  private:
+  [[nodiscard]] Rail& any_rail() const;
+
   const std::vector<std::shared_ptr<Rail>> rails_;
   mutable std::atomic<bool> has_missed_a_device_{false};
 };

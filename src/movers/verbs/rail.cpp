@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "movers/close_watch.hpp"
 #include "os/thread.hpp"
 
 namespace stile::movers::verbs {
@@ -71,7 +72,8 @@ void Rail::detach() {
   // In steps, so that a pause of the process does not use the time up.
   constexpr int kSteps = 20;
   for (int step = 0; step < kSteps && standing_ > 0; ++step)
-    torn_down_.wait_for(lock, Duration(kStuckAfter) / kSteps, [&] { return standing_ == 0; });
+    torn_down_.wait_for(lock, Duration(CloseWatch::kStuckAfter) / kSteps,
+                        [&] { return standing_ == 0; });
   lock.unlock();
   const std::lock_guard news(news_mutex_);
   settings_.reset();

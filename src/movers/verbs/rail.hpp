@@ -59,7 +59,6 @@ class Rail {
     std::atomic<std::uint64_t> copied_bytes{0};
   };
 
-  static constexpr std::chrono::seconds kStuckAfter{2};
   /// A queue pair that has been idle for so long gives way to a new one, when there is no room.
   static constexpr std::chrono::seconds kIdleAfter{1};
 

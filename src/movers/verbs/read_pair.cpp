@@ -69,13 +69,14 @@ lanes::LinkParameters ReadPair::parameters() const {
 }
 
 // An answer that was delayed may land until the reader's retries end, which must be well within a
-// lease's term. These take 4 µs times 2^13, seven times: a quarter of a second.
+// lease's term. A try is to take 4 µs times 2^14, but Mellanox's firmware gives each about half a
+// second. So there is one retry, and the lanes make good what is lost twice.
 Status ReadPair::connect(const lanes::LinkParameters& peers) {
-  constexpr std::uint8_t kTimeout = 13;
   if (!rdma::share_a_link_layer(at_, peers))
     return fail(Errc::invalid_argument, "one end is on InfiniBand, and the other on RoCE");
   const std::string attempt = fmt::format("reach the peer from {}", card_.device().name());
-  errno = rdma::connect(*pair_, at_, first_packet_, peers, {kTimeout, card_.most_reads()});
+  errno = rdma::connect(*pair_, at_, first_packet_, peers,
+                        {.timeout = 14, .retries = 1, .most_reads = card_.most_reads()});
   return errno == 0 ? Status() : lanes::system_failure(attempt);
 }
 

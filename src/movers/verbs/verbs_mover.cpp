@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "lanes/rdma/connecting.hpp"
+#include "movers/close_watch.hpp"
 #include "movers/verbs/reader.hpp"
 
 namespace stile::movers::verbs {
@@ -18,9 +19,6 @@ using namespace std::chrono_literals;
 using Stage = Mover::Stage;
 using lanes::LinkParameters;
 
-/// Whoever waits for a close keeps looking. A longer gap than this may be a pause of the whole
-/// process, which is no fault of the card's.
-constexpr Duration kLongestGap = 100ms;
 constexpr Duration kFirstRetry = 50ms;
 constexpr Duration kLongestRetry = 2s;
 
@@ -34,9 +32,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
   [[nodiscard]] Stage stage() const {
     if (!is_closing_) return has_opened_ ? Stage::open : Stage::joining;
     if (!has_opened_ || is_torn_down_) return Stage::closed;
-    const Instant now = Instant::clock::now();
-    waited_ticks_ += std::min(now - looked_at_.exchange(now), kLongestGap).count();
-    return Duration(waited_ticks_) < Rail::kStuckAfter ? Stage::closing : Stage::stuck;
+    return watch_.look();
   }
 
   [[nodiscard]] Bytes take_message() {
@@ -135,7 +131,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
   /// With `wake_mutex_` held.
   void begin_to_close() noexcept {
     if (is_closing_) return;
-    looked_at_ = Instant::clock::now();
+    watch_.begin();
     is_closing_ = true;
     rail_.retire(*this);
   }
@@ -246,8 +242,7 @@ class VerbsMover final : public Rail::Member, rdma::Joiners::Job, rdma::Completi
   std::atomic<Instant> used_at_{kNever};
   std::atomic<bool> has_unsent_{false};
   std::atomic<bool> is_torn_down_{false};
-  mutable std::atomic<Instant> looked_at_{};
-  mutable std::atomic<Duration::rep> waited_ticks_{0};  // For it to close.
+  mutable CloseWatch watch_;
 
   std::mutex wake_mutex_;  // These three change under it.
   std::function<void()> wake_;

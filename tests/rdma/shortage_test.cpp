@@ -1,0 +1,29 @@
+// Memory runs out while payload goes by READ.
+#include "direct_nodes.hpp"
+#include "starvation/moving.hpp"
+
+namespace stile::test {
+namespace {
+
+void sweep(Moving::End end) {
+  const auto one_rail = [](int side) {
+    Config config = direct_config(side);
+    config.lanes.resize(1);
+    return config;
+  };
+  std::vector<std::byte> out(Moving::kBytes);
+  std::vector<std::byte> back(Moving::kBytes);
+  std::vector<std::byte> theirs(Moving::kBytes);
+  Moving{one_rail(1), one_rail(2), {out}, {back}, {theirs}}.fail_each_allocation(end, 3);
+}
+
+TEST(RdmaShortMemory, AtTheOriginGivesNoWrongByteAndAResetMendsAll) {
+  sweep(Moving::End::origin);
+}
+
+TEST(RdmaShortMemory, AtTheTargetFailsNothing) {
+  sweep(Moving::End::target);
+}
+
+}  // namespace
+}  // namespace stile::test
