@@ -7,6 +7,7 @@
 //   M1. A pull that has ended writes nothing more. If it is ok, every CPU sees its bytes.
 //   M2. Closing ends every pull, without the help of the peer or the network.
 //   M3. Nothing that is written to a source after its lender has closed reaches a destination.
+//       A lender that dies, or calls exec(), has closed, though it has run no code to say so.
 #pragma once
 
 #include <cstddef>
@@ -80,7 +81,8 @@ class Mover {
   /// one end has closed, so that source must not be freed. It then closes, and wakes its owner.
   [[nodiscard]] virtual bool is_reading_in_vain() const { return false; }
 
-  /// It goes on to `closed` with no other call. poll() need not tell of the pulls that this ends.
+  /// It goes on to `closed` with no other call, which one that has begun `closing` by itself may
+  /// not. poll() need not tell of the pulls that this ends.
   virtual void close() noexcept = 0;
 };
 

@@ -1,7 +1,7 @@
 #include "movers/same_host.hpp"
 
+#include <pthread.h>
 #include <sodium.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "os/timely.hpp"
+#include "values/check.hpp"
 
 namespace stile::movers {
 namespace {
@@ -26,6 +27,10 @@ constexpr std::size_t kLeastSliceBytes = 32 << 10;
 std::atomic<unsigned> open_sockets{0};
 constexpr unsigned kMostSocketsForADialler = 8;
 constexpr unsigned kMostSocketsForAListener = 48;
+
+[[gnu::constructor(101)]] void forget_sockets_in_children() {
+  STILE_CHECK(::pthread_atfork(nullptr, nullptr, [] { open_sockets = 0; }) == 0);
+}
 
 os::File make_socket() {
   return os::File::closed_on_fork(
@@ -44,10 +49,13 @@ pid_t owner_of(const sockaddr_un& name) {
   return known && owner.uid == ::geteuid() ? owner.pid : 0;
 }
 
-std::uint64_t draw_guard() {
-  std::uint64_t value = 0;
-  while (value == 0) randombytes_buf(&value, sizeof value);
-  return value;
+// A lender that chose it could name a word that some other program has too. It is never zero.
+std::uint64_t guard_value(const Binding& binding, Role owner) {
+  std::array<std::uint64_t, 2> digest{};
+  const std::array<std::uint8_t, 2> purpose{'g', static_cast<std::uint8_t>(owner)};
+  crypto_generichash(reinterpret_cast<unsigned char*>(digest.data()), sizeof digest, purpose.data(),
+                     purpose.size(), binding.data(), binding.size());
+  return digest.front() | 1U;
 }
 
 // Whoever reads it next is another core or a device, so whole lines go past the cache.
@@ -92,6 +100,7 @@ class SameHostMover::Batch {
   [[nodiscard]] bool add(const Read& read) {
     const Place from{std::bit_cast<std::byte*>(read.from.address), read.to.size(),
                      read.from.stride};
+    forks_ = std::max(forks_, static_cast<std::uint32_t>(read.from.key >> kForksShift));
     for (std::size_t position = 0; position < from.size();) {
       const bool is_full = sources_.is_full() || destinations_.is_full();
       if ((is_full || size_bytes_ == kScratchBytes) && !flush()) return false;
@@ -117,7 +126,7 @@ class SameHostMover::Batch {
  private:
   /// The kernel pins each by itself, so neighbours are made one.
   struct Slices {
-    std::array<iovec, kMostSlices + 1> all;  // The last is for the guard.
+    std::array<iovec, kMostSlices> all;
     std::size_t count = 0;
 
     [[nodiscard]] bool is_full() const { return count == kMostSlices; }
@@ -133,18 +142,14 @@ class SameHostMover::Batch {
   };
 
   [[nodiscard]] bool fetch() {
-    std::uint64_t guard = 0;
-    const std::array into{iovec{scratch_, size_bytes_}, iovec{&guard, sizeof guard}};
-    sources_.all.at(sources_.count) = {std::bit_cast<void*>(mover_.peers_guard_.address),
-                                       sizeof guard};
-    ssize_t got = 0;
-    const auto read = [&, peer = mover_.peer_] {
-      got = ::process_vm_readv(peer, into.data(), into.size(), sources_.all.data(),
-                               sources_.count + 1, 0);
-    };
-    return mover_.owner_.wait_for_peer(std::ref(read)) &&
-           got == static_cast<ssize_t>(size_bytes_ + sizeof guard) &&
-           guard == mover_.peers_guard_.value;
+    const PeerProcess::Fetch what{.sources = std::span(sources_.all).first(sources_.count),
+                                  .into = {scratch_, size_bytes_},
+                                  .guard = mover_.peers_guard_,
+                                  .forks = forks_,
+                                  .trusts_filters = mover_.trusts_filters_};
+    bool ok = false;
+    const auto read = [&, peer = mover_.peer_] { ok = peer->fetch(what); };
+    return mover_.owner_.wait_for_peer(std::ref(read)) && ok;
   }
 
   // Closing waits only for this, and not for a fetch, which may be waiting for a page of the
@@ -169,10 +174,15 @@ class SameHostMover::Batch {
   Slices sources_{};
   Slices destinations_{};
   std::size_t size_bytes_ = 0;
+  std::uint32_t forks_ = 0;
 };
 
-SameHostMover::SameHostMover(Role role, const Binding& binding, Owner& owner)
-    : role_(role), binding_(binding), owner_(owner), guard_(draw_guard()) {
+SameHostMover::SameHostMover(Role role, const Binding& binding, Owner& owner, bool trusts_filters)
+    : role_(role),
+      binding_(binding),
+      owner_(owner),
+      trusts_filters_(trusts_filters),
+      guard_(guard_value(binding, role)) {
   if (role == Role::dialler) offer();
 }
 
@@ -207,10 +217,16 @@ void SameHostMover::offer() {
 }
 
 bool SameHostMover::meet(const Guard& peers) {
-  if (peers.value == 0) return false;
-  peer_ = owner_of(socket_name(binding_, role_ == Role::dialler ? Role::listener : Role::dialler));
+  const Role its_role = role_ == Role::dialler ? Role::listener : Role::dialler;
+  if (peers.value != guard_value(binding_, its_role)) return false;
+  const pid_t pid = owner_of(socket_name(binding_, its_role));
+  if (pid != 0) peer_ = PeerProcess::find(pid);
   peers_guard_ = peers;
-  return peer_ != 0 && Batch(*this, Duration::max(), nullptr).flush();
+  return peer_ && is_peer_lending();
+}
+
+bool SameHostMover::is_peer_lending() {
+  return Batch(*this, Duration::max(), nullptr).flush();
 }
 
 Bytes SameHostMover::take_message() {
@@ -239,7 +255,9 @@ Status SameHostMover::handle_message(Bytes message) {
 
 std::optional<Reference> SameHostMover::lend(const Place& source) {
   if (stage() != Stage::open) return std::nullopt;
-  return Reference{.address = std::bit_cast<std::uint64_t>(source.start), .stride = source.stride};
+  return Reference{.address = std::bit_cast<std::uint64_t>(source.start),
+                   .key = std::uint64_t{count_of_forks()} << kForksShift,
+                   .stride = source.stride};
 }
 
 // It copies on its caller's thread, which has others to serve.
@@ -285,10 +303,11 @@ bool SameHost::suits(const Place& place) const {
 }
 
 std::unique_ptr<Mover> SameHost::make(const Setting& setting) const {
-  if (!trusts_filters_ && ::prctl(PR_GET_SECCOMP) > 0) return nullptr;
+  if (!trusts_filters_ && is_filtered()) return nullptr;
   const bool dials = setting.role == Role::dialler;
   if (open_sockets >= (dials ? kMostSocketsForADialler : kMostSocketsForAListener)) return nullptr;
-  return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner);
+  return std::make_unique<SameHostMover>(setting.role, setting.binding, setting.owner,
+                                         trusts_filters_);
 }
 
 }  // namespace stile::movers

@@ -1,7 +1,7 @@
 // The mover between two processes of one user on one machine, by process_vm_readv.
 //
-// Such a read cannot be recalled. So it fills a private buffer, and takes the lender's *guard*
-// last: a random word that close() clears. Only if that is intact are the bytes copied into place.
+// Such a read cannot be recalled. So it fills a private buffer, and then takes the lender's
+// *guard*: a word that close() clears. Only if that is intact are the bytes copied into place.
 #pragma once
 
 #include <sys/types.h>
@@ -12,9 +12,13 @@
 #include <vector>
 
 #include "movers/kind.hpp"
+#include "movers/peer_process.hpp"
 #include "os/file.hpp"
 
 namespace stile::movers {
+
+/// The upper half of a reference's key is its lender's count_of_forks().
+inline constexpr unsigned kForksShift = 32;
 
 /// An abstract socket's, which only that connection's two ends can work out.
 [[nodiscard]] sockaddr_un socket_name(const Binding& binding, Role owner);
@@ -23,7 +27,7 @@ namespace stile::movers {
 class SameHostMover final : public Mover, private EarlyReader {
  public:
   /// The dialler's has its first message at once.
-  SameHostMover(Role role, const Binding& binding, Owner& owner);
+  SameHostMover(Role role, const Binding& binding, Owner& owner, bool trusts_filters);
   SameHostMover(const SameHostMover&) = delete;
   SameHostMover& operator=(const SameHostMover&) = delete;
   ~SameHostMover() override;
@@ -38,15 +42,12 @@ class SameHostMover final : public Mover, private EarlyReader {
   [[nodiscard]] std::size_t poll(std::span<EndedPull> ended) override;
   void close() noexcept override;
 
-  /// Once it is open.
-  [[nodiscard]] pid_t peer() const { return peer_; }
+  // Once it is open.
+  [[nodiscard]] pid_t peer() const { return peer_->pid(); }
+  /// Whether the peer is alive, and has not closed. It goes by Owner::wait_for_peer().
+  [[nodiscard]] bool is_peer_lending();
 
  private:
-  /// All zeros says that its sender has no more use for the receiver's socket.
-  struct Guard {
-    std::uint64_t address = 0;
-    std::uint64_t value = 0;
-  };
   struct Job {
     PullId id{};
     std::span<const Read> reads;
@@ -65,25 +66,25 @@ class SameHostMover final : public Mover, private EarlyReader {
   const Role role_;
   const Binding binding_;
   Owner& owner_;
+  const bool trusts_filters_;
   std::atomic<bool> has_met_{false};
   // It is closed when the guard is zero. A landing is announced before the guard is looked at, so
   // either it does not begin, or stage() sees it.
   std::atomic<std::uint64_t> guard_;
   std::atomic<bool> is_landing_{false};
-  os::File socket_;  // Until the peer has asked the kernel whose it is.
-  std::optional<Guard> unsent_;
+  os::File socket_;              // Until the peer has asked the kernel whose it is.
+  std::optional<Guard> unsent_;  // All zeros: we have no more use for the peer's socket.
   Guard sent_;
   unsigned messages_heard_ = 0;
-  pid_t peer_ = 0;
+  std::shared_ptr<PeerProcess> peer_;
   Guard peers_guard_;
   std::vector<Job> jobs_;
 };
 
 class SameHost final : public Kind {
  public:
-  /// A seccomp filter may kill the process for a read, and cannot be asked. So under one there is
-  /// no mover, unless the user has vouched for it.
-  explicit SameHost(bool trusts_filters) : trusts_filters_(trusts_filters) {}
+  /// Under a seccomp filter it reads nothing, unless the user has vouched for that.
+  explicit SameHost(bool trusts_filters) : trusts_filters_(trusts_filters) { note_own_fork(); }
 
   [[nodiscard]] Number number() const override { return Number::same_host; }
   [[nodiscard]] bool reaches(unsigned /*lane*/, bool may_share_host) const override {

@@ -82,6 +82,15 @@ int issue_copy(Machine& machine, Stream& stream, Address to, Address from, std::
   return kOk;
 }
 
+void await_every_stream(Call& call) {
+  call.wait_until([&] {
+    return call.device->health == Health::failed ||
+           std::ranges::all_of(call.machine.streams, [&](const Stream& each) {
+             return each.device != call.device || each.steps.empty();
+           });
+  });
+}
+
 template <typename T>
 void answer(void* place, T value) {
   *static_cast<T*>(place) = value;
@@ -119,8 +128,9 @@ int cuMemAlloc_v2(Address* address, std::size_t size) {
 
 // Its addresses stay reserved.
 int cuMemFree_v2(Address address) {
-  const Call call(Needs::no_capture);
+  Call call(Needs::no_capture);
   if (call.error) return call.error;
+  await_every_stream(call);
   if (Mapping* const mapping = call.machine.mapping_at(address)) stop_sharing(*mapping);
   return call.machine.mappings.erase(address) == 1 ? kOk : kInvalidValue;
 }
@@ -139,7 +149,7 @@ int cuMemHostRegister_v2(void* memory, std::size_t size, unsigned) {
 }
 
 int cuMemHostUnregister(void* memory) {
-  const Call call(Needs::no_capture);
+  Call call(Needs::no_capture);
   if (call.error) return call.error;
   const auto found = call.machine.mappings.find(reinterpret_cast<Address>(memory));
   if (found == call.machine.mappings.end() || !found->second.is_host()) return kInvalidValue;
@@ -151,6 +161,7 @@ int cuMemHostUnregister(void* memory) {
       call.machine.misuses.emplace_back("memory was unpinned under a copy");
     }
   }
+  await_every_stream(call);
   found->second.device->usage.pinned_bytes -= found->second.size;
   call.machine.mappings.erase(found);
   return kOk;

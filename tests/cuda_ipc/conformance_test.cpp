@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "cuda/stand_in.hpp"
+#include "movers/close_watch.hpp"
 #include "movers/cuda/ipc.hpp"
 #include "os/boot_time.hpp"
 #include "stile/device.hpp"
@@ -83,10 +84,15 @@ class Ends {
   Ends& operator=(const Ends&) = delete;
   /// No thread is left for the next fork.
   ~Ends() {  // NOLINT(bugprone-exception-escape): a thread that never ends does end the test.
-    kind_.reset();
-    test::await("the movers' threads end", [] { return !has_a_movers_thread(); });
+    end();
     EXPECT_EQ(stand_in::take_misuses(), std::vector<std::string>());
     stand_in::shut_down();
+  }
+
+  /// As their node does.
+  void end() {
+    kind_.reset();
+    test::await("the movers' threads end", [] { return !has_a_movers_thread(); });
   }
 
   [[nodiscard]] std::unique_ptr<Mover> dialler(MutableBytes memory) const {
@@ -145,10 +151,38 @@ TEST(CudaIpc, LetsGoOfThePeersMemoryWhetherThatIsDeadOrPaused) {
     std::array<EndedPull, 1> ended;
     std::ignore = pair.mover->poll(ended);
     pair.close();
-    test::await("it has let go", [] {
-      return stand_in::usage(0).shared_bytes == 0 && stand_in::usage(0).handles == 0;
-    });
+    test::await("it has let go", [] { return stand_in::usage(0).shared_bytes == 0; });
+    pair.mover.reset();
+    pair.lender.signal(SIGKILL);
+    pair.kind.end();
+    EXPECT_EQ(stand_in::usage(0).handles, 0);
   }
+}
+
+TEST(CudaIpc, FreesNothingWhenAConnectionEndsAndUsesItForTheNext) {
+  Buffer source(kPageBytes, std::byte{1});
+  Buffer destination(kPageBytes);
+  Ends<Path::with_no_import> ends;
+  for (int connection = 0; connection < 3; ++connection) {
+    {
+      const auto lender = ends.listener(source);
+      const auto mover = ends.dialler(destination);
+      for (auto [from, to] :
+           {std::pair(&*mover, &*lender), {&*lender, &*mover}, {&*mover, &*lender}})
+        ASSERT_TRUE(to->handle_message(from->take_message()));
+      const std::array reads{Read{lender->lend({source.data(), kPageBytes}).value_or(Reference()),
+                                  {destination.data(), kPageBytes}}};
+      mover->start(PullId{7}, reads, Duration::max());
+      std::array<EndedPull, 1> ended;
+      test::await("the pull ends", [&] { return mover->poll(ended) == 1; });
+      EXPECT_TRUE(ended[0].ok);
+    }
+    test::await("the movers' threads end", [] { return !has_a_movers_thread(); });
+    EXPECT_EQ(stand_in::usage(0).shared_bytes, cuda::kStepBytes);
+    EXPECT_EQ(stand_in::usage(0).pinned_bytes, 2 * cuda::kStepBytes);
+  }
+  ends.end();
+  EXPECT_EQ(stand_in::usage(0).shared_bytes + stand_in::usage(0).pinned_bytes, 0);
 }
 
 TEST(CudaIpc, ASourceThatIsNotOnTheLendersDeviceFailsOnlyItsPull) {
@@ -190,15 +224,41 @@ TEST(CudaIpc, ALenderSaysThatItIsStillCopyingForAPeerThatHasClosed) {
   EXPECT_FALSE(lender->is_reading_in_vain());
 }
 
-TEST(CudaIpc, IsStuckWhileAHungDeviceHasItsCopy) {
-  Pair pair;
-  const DeviceWatch watch(0);
-  const std::vector<Read> reads = pair.whole_block();
+/// Returns once the device has been given its copy, which it does not make yet.
+void stall_a_pull(Pair& pair, std::span<const Read> reads) {
   stand_in::set_health(0, Health::stalled);
   pair.mover->start(PullId{7}, reads, Duration::max());
   std::array<EndedPull, 1> ended;
   EXPECT_EQ(pair.mover->poll(ended), 0);
   stand_in::await(0, &stand_in::Usage::bytes_between_devices, 1);
+}
+
+TEST(CudaIpc, ACopyFromTheBufferOfALenderThatHasDiedMeanwhileFailsItsPull) {
+  Pair pair;
+  const std::vector<Read> reads = pair.whole_block();
+  stall_a_pull(pair, reads);
+  pair.lender.signal(SIGKILL);
+  stand_in::set_health(0, Health::sound);
+  EXPECT_FALSE(pair.finish());
+}
+
+// While its process is paused, nobody looks.
+TEST(CudaIpc, APauseIsNotTakenForAHungDevice) {
+  Pair pair;
+  const std::vector<Read> reads = pair.whole_block();
+  stall_a_pull(pair, reads);
+  pair.mover->close();
+  std::this_thread::sleep_for(CloseWatch::kStuckAfter);
+  EXPECT_EQ(pair.mover->stage(), Stage::closing);
+  stand_in::set_health(0, Health::sound);
+  pair.close();
+}
+
+TEST(CudaIpc, IsStuckWhileAHungDeviceHasItsCopy) {
+  Pair pair;
+  const DeviceWatch watch(0);
+  const std::vector<Read> reads = pair.whole_block();
+  stall_a_pull(pair, reads);
   pair.mover->close();
   EXPECT_NE(pair.mover->stage(), Stage::closed);
   test::await("it is stuck", [&] { return pair.mover->stage() == Stage::stuck; });

@@ -149,6 +149,23 @@ TYPED_TEST_P(AnyMover, FailsAPullFromAProcessThatHasDied) {
   EXPECT_FALSE(pair.pull(reads));
 }
 
+TYPED_TEST_P(AnyMover, EvenIfItsChildLivesOn) {
+  Joined<TypeParam> pair;
+  const std::vector<Read> reads = pair.whole_block();
+  pair.lender.start_a_helper();
+  EXPECT_TRUE(pair.pull(reads));
+  pair.lender.signal(SIGKILL);
+  EXPECT_FALSE(pair.pull(reads));
+}
+
+TYPED_TEST_P(AnyMover, AndFromOneThatHasCalledExec) {
+  Joined<TypeParam> pair;
+  const std::vector<Read> reads = pair.whole_block();
+  pair.lender.start_a_helper();
+  pair.lender.exec();
+  EXPECT_FALSE(pair.pull(reads));
+}
+
 TYPED_TEST_P(AnyMover, RefusesAMessageThatMakesNoSense) {
   std::byte byte{};
   EXPECT_FALSE(TypeParam().listener({&byte, 1})->handle_message(Buffer(3)));
@@ -159,6 +176,7 @@ REGISTER_TYPED_TEST_SUITE_P(AnyMover, LendsNothingUntilItIsOpen, BringsAListOfPa
                             ClosesWithoutItsPeerAndThenWritesNothing,
                             BringsNothingFromALenderThatHasClosed,
                             NorWhatALenderWritesAfterClosingInMidPull,
-                            FailsAPullFromAProcessThatHasDied, RefusesAMessageThatMakesNoSense);
+                            FailsAPullFromAProcessThatHasDied, EvenIfItsChildLivesOn,
+                            AndFromOneThatHasCalledExec, RefusesAMessageThatMakesNoSense);
 
 }  // namespace stile::movers

@@ -1,26 +1,14 @@
 // The same-host mover keeps the promises of every mover, and a few of its own.
-#include "conformance.hpp"
-
 #include <gtest/gtest.h>
-#include <sodium.h>
+#include <sys/syscall.h>
 
-#include "movers/same_host.hpp"
+#include <bit>
+
+#include "on_one_host.hpp"
 #include "os/boot_time.hpp"
 
 namespace stile::movers {
 namespace {
-
-struct OnOneHost {
-  OnOneHost() { randombytes_buf(binding.data(), binding.size()); }
-  [[nodiscard]] std::unique_ptr<Mover> dialler(MutableBytes /*memory*/ = {}) const {
-    return std::make_unique<SameHostMover>(Role::dialler, binding, scratch_owner);
-  }
-  [[nodiscard]] std::unique_ptr<Mover> listener(MutableBytes /*memory*/ = {}) const {
-    return std::make_unique<SameHostMover>(Role::listener, binding, scratch_owner);
-  }
-
-  Binding binding{};
-};
 
 INSTANTIATE_TYPED_TEST_SUITE_P(SameHost, AnyMover, OnOneHost, );
 
@@ -41,11 +29,36 @@ TEST(SameHostMover, IsNotOpenedByTheMessagesOfAnotherConnection) {
   EXPECT_EQ(dialler->stage(), Stage::joining);
 }
 
+// Any program may have such a word, and the pid may come to be that program's.
+TEST(SameHostMover, NorByAGuardThatItsPeerHasChosen) {
+  const OnOneHost ends;
+  const auto dialler = ends.dialler();
+  const auto listener = ends.listener();
+  const std::uint64_t word = 7;
+  const Guard chosen{std::bit_cast<std::uint64_t>(&word), word};
+  EXPECT_TRUE(listener->handle_message(std::as_bytes(std::span(&chosen, 1))));
+  EXPECT_EQ(listener->stage(), Stage::joining);
+}
+
 TEST(SameHostMover, NorByItsOwnMessageComingBack) {
   const auto dialler = OnOneHost().dialler();
   const Bytes said = dialler->take_message();
   EXPECT_TRUE(dialler->handle_message(Buffer(said.begin(), said.end())));
   EXPECT_EQ(dialler->stage(), Stage::joining);
+}
+
+// A child has a copy of its parent's guard, at the same address.
+TEST(PeerProcess, LendsNothingOnceItHasEndedWhoeverHasItsPid) {
+  static const std::uint64_t word = 7;
+  const PeerProcess::Fetch look{.guard = {std::bit_cast<std::uint64_t>(&word), word},
+                                .trusts_filters = true};
+  auto first =
+      std::make_optional<LendingProcess>([](MutableBytes) { return OnOneHost().listener(); });
+  PeerProcess confused(::getpid(),
+                       os::File(static_cast<int>(::syscall(SYS_pidfd_open, first->pid(), 0))));
+  EXPECT_TRUE(confused.fetch(look));
+  first.reset();
+  EXPECT_FALSE(confused.fetch(look));
 }
 
 }  // namespace

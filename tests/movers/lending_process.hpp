@@ -25,8 +25,16 @@ class LendingProcess {
 
   using Make = std::function<std::unique_ptr<Mover>(MutableBytes memory)>;
 
-  explicit LendingProcess(const Make& make)
-      : sockets_(make_sockets()), child_([&] { serve(make); }), pid_(ask({}).pid) {}
+  /// Its memory is its own, unless it is given kBytes that are shared.
+  explicit LendingProcess(const Make& make, MutableBytes shared = {})
+      : sockets_(make_sockets()), child_([&] { serve(make, shared); }), pid_(ask({}).pid) {}
+  LendingProcess(const LendingProcess&) = delete;
+  LendingProcess& operator=(const LendingProcess&) = delete;
+  ~LendingProcess() {
+    if (helper_ > 0) ::kill(helper_, SIGKILL);
+  }
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
 
   /// Carries messages until both are open, and neither has any.
   void join(Mover& mover) {
@@ -46,6 +54,13 @@ class LendingProcess {
   /// Its mover closes, and then it makes other use of its memory. It does not wait for that.
   void begin_to_close() { send(0, {.order = Order::close}); }
   void close() { ask({.order = Order::close}); }
+  /// It forks a child that does nothing, and outlives it.
+  void start_a_helper() { helper_ = ask({.order = Order::fork}).pid; }
+  /// Returns once it is another program, which has stopped itself.
+  void exec() {
+    send(0, {.order = Order::exec});
+    signal(0);
+  }
   /// Returns once it has stopped, or died.
   void signal(int number) const {
     ::kill(pid_, number);
@@ -54,7 +69,7 @@ class LendingProcess {
   }
 
  private:
-  enum class Order : std::uint8_t { none, hear, lend, close };
+  enum class Order : std::uint8_t { none, hear, lend, close, fork, exec };
   struct Packet {
     Order order{};
     pid_t pid = 0;
@@ -87,8 +102,20 @@ class LendingProcess {
     return receive(0);
   }
 
-  [[noreturn]] void serve(const Make& make) const {
-    std::vector<std::byte> memory(kBytes);
+  /// Returns once that has left fork().
+  static pid_t fork_a_helper() {
+    const pid_t helper = ::fork();
+    if (helper == 0) {
+      ::raise(SIGSTOP);
+      ::_exit(0);
+    }
+    ::waitpid(helper, nullptr, WUNTRACED);
+    return helper;
+  }
+
+  [[noreturn]] void serve(const Make& make, MutableBytes shared) const {
+    std::vector<std::byte> own(kBytes);
+    const MutableBytes memory = shared.empty() ? own : shared;
     for (std::size_t at = 0; at < kBytes; ++at) memory[at] = byte_at(at);
     const std::unique_ptr<Mover> made = make(memory);
     Mover& mover = *made;
@@ -99,12 +126,16 @@ class LendingProcess {
         const bool is_sound = packet.message().empty() || mover.handle_message(packet.message());
         packet.set_message(is_sound ? mover.take_message() : Bytes());
       } else if (packet.order == Order::lend) {
-        const Place source{&memory.at(packet.reference.address), packet.size_bytes,
+        const Place source{&memory[packet.reference.address], packet.size_bytes,
                            packet.reference.stride};
         packet.reference = mover.lend(source).value_or(Reference());
       } else if (packet.order == Order::close) {
         for (mover.close(); mover.stage() != Mover::Stage::closed;) std::ignore = mover.poll({});
         std::ranges::fill(memory, kScribble);
+      } else if (packet.order == Order::fork) {
+        packet.pid = fork_a_helper();
+      } else if (packet.order == Order::exec) {
+        ::execl("/bin/sh", "sh", "-c", "kill -STOP $$", nullptr);
       }
       send(1, packet);
     }
@@ -113,6 +144,7 @@ class LendingProcess {
   std::array<os::File, 2> sockets_;
   test::ForkedChild child_;
   pid_t pid_;
+  pid_t helper_ = 0;
 };
 
 }  // namespace stile::movers

@@ -114,7 +114,7 @@ void filter_reads(std::uint32_t action) {
   });
   const sock_fprog filter{static_cast<unsigned short>(steps.size()), steps.data()};
   ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-  ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+  ASSERT_EQ(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter), 0);
 }
 
 // As under Yama, or in a container that filters system calls.
@@ -127,6 +127,27 @@ TEST(Movers, AreNotTriedUnderAFilterThatNobodyHasVouchedFor) {
     ::unsetenv("STILE_MOVERS");  // NOLINT(concurrency-mt-unsafe): the child has one thread.
     filter_reads(SECCOMP_RET_KILL_PROCESS);
   });
+}
+
+TEST(Movers, AreGivenUpUnderOneThatComesLater) {
+  if (::prctl(PR_GET_SECCOMP) > 0) GTEST_SKIP() << "this process has a filter already";
+  const ClusterKey key = ClusterKey::generate();
+  PeerProcess target({.listen = private_lanes(1), .key = key});
+  ForkedChild child([&] {
+    ::unsetenv("STILE_MOVERS");  // NOLINT(concurrency-mt-unsafe): the child has one thread.
+    Node origin = must(Node::start({.key = key}));
+    Endpoint endpoint = origin.connect(target.address());
+    std::vector<std::byte> into(kPieceBytes);
+    const auto pulled_after_a_get = [&] {
+      must(endpoint.get(into, target.at(kSlot), Tag{1}));
+      EXPECT_EQ(next_completion(origin.completions()).code, Errc::ok);
+      return counters_of(origin).pulled_bytes;
+    };
+    await("gets are pulled", [&] { return pulled_after_a_get() > 4 * kPieceBytes; });
+    filter_reads(SECCOMP_RET_KILL_PROCESS);
+    for (int count = 0; count < 20; ++count) std::ignore = pulled_after_a_get();
+  });
+  EXPECT_TRUE(child.succeeds());
 }
 
 // Though the target, as root, could read it.

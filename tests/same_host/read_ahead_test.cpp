@@ -53,8 +53,8 @@ class ReadingAhead : public testing::Test, movers::Owner {
   const movers::Binding binding_ = std::bit_cast<movers::Binding>(std::array<std::uint64_t, 4>{
       static_cast<std::uint64_t>(::getpid()),
       static_cast<std::uint64_t>(Clock::now().time_since_epoch().count())});
-  movers::SameHostMover lender_{movers::Role::dialler, binding_, *this};
-  movers::SameHostMover reader_{movers::Role::listener, binding_, *this};
+  movers::SameHostMover lender_{movers::Role::dialler, binding_, *this, true};
+  movers::SameHostMover reader_{movers::Role::listener, binding_, *this, true};
   node::ReadAhead ahead_;
 
  private:

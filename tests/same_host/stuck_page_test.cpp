@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "movers/peer_process.hpp"
 #include "same_host/with_movers.hpp"
 
 namespace {
@@ -23,7 +24,7 @@ ssize_t read_or_stick(pid_t pid, const iovec* into, unsigned long into_count, co
 
 ssize_t read_or_stick(pid_t pid, const iovec* into, unsigned long into_count, const iovec* from,
                       unsigned long from_count, unsigned long flags) {
-  if (into->iov_len > 0 && next_read_sticks.exchange(false)) {
+  if (into->iov_len > sizeof(stile::movers::Guard::value) && next_read_sticks.exchange(false)) {
     stuck_thread = ::gettid();
     while (stuck_thread != 0) ::usleep(10'000);
   }

@@ -18,7 +18,7 @@ void CopyGate::hear_hang_up() noexcept {
   const std::lock_guard lock(mutex_);
   socket_ = -1;
   if (!is_open_.exchange(false)) return;
-  closed_at_ = Instant::clock::now();
+  watch_.begin();
   wake_();
 }
 
@@ -50,15 +50,14 @@ void CopyGate::leave(Side side) noexcept {
 
 void CopyGate::close() noexcept {
   const std::lock_guard lock(mutex_);
-  if (is_open_.exchange(false)) closed_at_ = Instant::clock::now();
+  if (is_open_.exchange(false)) watch_.begin();
 }
 
 Mover::Stage CopyGate::stage() noexcept {
-  constexpr std::chrono::seconds kStuckAfter{2};
   {
     const std::lock_guard lock(mutex_);
     if (!copies_[0] && !copies_[1]) return Mover::Stage::closed;
-    if (Instant::clock::now() - closed_at_ < kStuckAfter) return Mover::Stage::closing;
+    if (watch_.look() == Mover::Stage::closing) return Mover::Stage::closing;
   }
   give_up();
   return Mover::Stage::stuck;

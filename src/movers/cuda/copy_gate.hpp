@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "memory/doubt.hpp"
-#include "movers/mover.hpp"
+#include "movers/close_watch.hpp"
 
 namespace stile::movers::cuda {
 
@@ -48,7 +48,7 @@ class CopyGate {
   std::mutex mutex_;
   int socket_ = -1;
   std::atomic<bool> is_open_{true};
-  Instant closed_at_{};
+  CloseWatch watch_;
   std::array<std::optional<memory::Doubt>, 2> copies_;
 };
 

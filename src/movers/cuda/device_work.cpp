@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <new>
 #include <thread>
+#include <tuple>
 
 #include "memory/page_batch.hpp"
-#include "movers/cuda/messages.hpp"
 
 namespace stile::movers::cuda {
 
@@ -14,22 +15,37 @@ using memory::cuda::Attribute;
 using memory::cuda::Code;
 
 DeviceWork::~DeviceWork() {
-  if (has_failed_) host_.never_unmap();
+  if (has_failed_) {
+    host_.never_unmap();
+    return;
+  }
   for (auto& [ordinal, device] : devices_) {
     const memory::Driver& driver = device.driver;
-    if (device.context == nullptr) continue;
-    driver.set_context(device.context);
-    for (const Buffer& each : device.imported) driver.close_import(each.address);
-    if (has_failed_) continue;
+    std::ignore = enter(device);
     if (device.exported) driver.free(device.exported->address);
     if (&device == pinned_by_ && driver.unpin(host_.bytes().data()) != Code::ok)
       host_.never_unmap();
-    if (device.stream != nullptr) driver.destroy_stream(device.stream);
+    driver.destroy_stream(device.stream);
     driver.release_context(device.handle);
   }
 }
 
-bool DeviceWork::open(Device& device, int ordinal) {
+void DeviceWork::close_imports() noexcept {
+  for (auto& [ordinal, device] : devices_) {
+    device.driver.set_context(device.context);
+    for (const Buffer& each : device.imported) device.driver.close_import(each.address);
+    device.imported.clear();
+  }
+}
+
+// Both are settings of the calling thread's.
+bool DeviceWork::enter(const Device& device) {
+  int mode = memory::cuda::kRelaxedCapture;
+  return device.driver.exchange_capture_mode(&mode) == Code::ok &&
+         device.driver.set_context(device.context) == Code::ok;
+}
+
+bool DeviceWork::open(Device& device, int ordinal) noexcept try {
   const memory::Driver* const found = memory::Driver::of_process();
   if (found == nullptr) return false;
   memory::Driver& driver = device.driver = *found;
@@ -44,14 +60,19 @@ bool DeviceWork::open(Device& device, int ordinal) {
          driver.stream_priorities(&least, &greatest) == Code::ok &&
          driver.create_stream(&device.stream, memory::cuda::kNonBlockingStream, greatest) ==
              Code::ok;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 bool DeviceWork::use(int ordinal) {
   const auto [entry, is_new] = devices_.try_emplace(ordinal);
   ordinal_ = ordinal;
   device_ = &entry->second;
-  if (is_new) return open(*device_, ordinal);
-  return device_->stream != nullptr && device_->driver.set_context(device_->context) == Code::ok;
+  if (!is_new) return enter(*device_);
+  if (open(*device_, ordinal)) return true;
+  if (device_->context != nullptr) device_->driver.release_context(device_->handle);
+  devices_.erase(entry);
+  return false;
 }
 
 const DeviceWork::Buffer* DeviceWork::exported_buffer() {
@@ -115,19 +136,19 @@ bool DeviceWork::add_pages(MutableBytes slice) {
 }
 
 // Slices are a range each: within a device, the driver may refuse a strided copy for its stride.
-bool DeviceWork::copy(std::span<const Place> places, Address buffer, memory::Direction direction,
-                      Duration expires) {
+bool DeviceWork::copy(CopyGate& gate, std::span<const Place> places, Address buffer,
+                      memory::Direction direction, Duration expires) {
   pages_.clear();
   allocation_bytes_ = 0;
   bool ok = buffer != 0;
   for (const Place& place : places)
     place.for_each_slice(0, [&](MutableBytes slice, std::size_t) { ok = ok && add_pages(slice); });
-  if (!ok || !gate_.enter(side_, ordinal_)) return false;
+  if (!ok || !gate.enter(side_, ordinal_)) return false;
   memory::PageBatch batch(device_->driver, device_->stream);
   batch.add(pages_, buffer, direction, expires);
   ok = batch.finish() == Code::ok;
   await_stream();
-  if (!has_failed_) gate_.leave(side_);
+  if (!has_failed_) gate.leave(side_);
   return ok && !has_failed_;
 }
 

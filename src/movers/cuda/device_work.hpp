@@ -9,6 +9,7 @@
 #include "memory/copy.hpp"
 #include "memory/driver.hpp"
 #include "movers/cuda/copy_gate.hpp"
+#include "movers/cuda/messages.hpp"
 
 namespace stile::movers::cuda {
 
@@ -23,13 +24,19 @@ class DeviceWork {
     memory::cuda::IpcHandle handle{};
   };
 
-  DeviceWork(CopyGate& gate, CopyGate::Side side, memory::PinnedPool& host)
-      : gate_(gate), side_(side), host_(host) {}
+  explicit DeviceWork(CopyGate::Side side) : side_(side) {}
   DeviceWork(const DeviceWork&) = delete;
   DeviceWork& operator=(const DeviceWork&) = delete;
   ~DeviceWork();
 
-  /// Makes that device the one for the calls below, which fail if this has.
+  [[nodiscard]] CopyGate::Side side() const { return side_; }
+  [[nodiscard]] bool has_used_a_device() const { return !devices_.empty(); }
+  /// Of kStepBytes. Any thread may ask.
+  [[nodiscard]] MutableBytes host_bytes() const { return host_.bytes(); }
+  /// Before it is destroyed, or serves another peer.
+  void close_imports() noexcept;
+
+  /// Makes that device the one for the calls below, which may be made only if it gives true.
   [[nodiscard]] bool use(int ordinal);
   /// Null if it has no room for one, or cannot share it.
   [[nodiscard]] const Buffer* exported_buffer();
@@ -39,7 +46,7 @@ class DeviceWork {
 
   /// Between the application's memory and a buffer, where the bytes lie back to back. Once it has
   /// returned nothing more is copied, unless has_failed().
-  [[nodiscard]] bool copy(std::span<const Place> places, Address buffer,
+  [[nodiscard]] bool copy(CopyGate& gate, std::span<const Place> places, Address buffer,
                           memory::Direction direction, Duration expires);
   /// An error does not say that the device has stopped, so the gate then never closes.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -54,13 +61,13 @@ class DeviceWork {
     std::vector<Buffer> imported;
   };
 
-  [[nodiscard]] static bool open(Device& device, int ordinal);
+  [[nodiscard]] static bool open(Device& device, int ordinal) noexcept;
+  [[nodiscard]] static bool enter(const Device& device);
   [[nodiscard]] bool add_pages(MutableBytes slice);
   void await_stream();
 
-  CopyGate& gate_;
   const CopyGate::Side side_;
-  memory::PinnedPool& host_;
+  memory::PinnedPool host_{1, kStepBytes, {}};
   std::map<int, Device> devices_;
   int ordinal_ = 0;
   Device* device_ = nullptr;

@@ -1,5 +1,7 @@
 #include "movers/cuda/ipc.hpp"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -9,14 +11,16 @@
 
 #include "movers/cuda/packer.hpp"
 #include "movers/cuda/puller.hpp"
+#include "os/thread.hpp"
 
 namespace stile::movers::cuda {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A mover has three, and two descriptors. Eight ranks with four lanes make 56 movers in each.
-constexpr long kMostTokens = 3L * 128;
+/// Of the spares. A mover is three, and has two descriptors. Eight ranks with four lanes make 56
+/// movers in each.
+constexpr long kMostUsers = 3L * 128;
 
 os::File make_socket() {
   return os::File::closed_on_fork(
@@ -27,13 +31,13 @@ os::File make_socket() {
 class IpcMover final : public Mover {
  public:
   IpcMover(std::unique_ptr<SameHostMover> on_host, const Kind::Setting& setting,
-           const std::shared_ptr<void>& token)
+           const std::shared_ptr<Spares>& spares)
       : role_(setting.role),
         name_(name_for(setting.binding)),
-        token_(token),
+        spares_(spares),
         on_host_(std::move(on_host)),
         gate_(std::make_shared<CopyGate>(setting.wake)),
-        puller_(std::make_shared<Puller>(gate_, token)) {}
+        puller_(std::make_shared<Puller>(gate_, spares)) {}
   IpcMover(const IpcMover&) = delete;
   IpcMover& operator=(const IpcMover&) = delete;
   ~IpcMover() override {
@@ -72,7 +76,7 @@ class IpcMover final : public Mover {
 
   [[nodiscard]] std::optional<Reference> lend(const Place& source) override {
     std::optional<Reference> reference = has_met_ ? on_host_->lend(source) : std::nullopt;
-    if (reference) reference->key = source.device;
+    if (reference && source.device != 0) reference->key = source.device;
     return reference;
   }
 
@@ -97,9 +101,9 @@ class IpcMover final : public Mover {
   [[nodiscard]] bool is_reading_in_vain() const override { return gate_->is_reading_in_vain(); }
 
   void close() noexcept override {
+    on_host_->close();  // First, since the peer uses its buffer again once the puller has hung up.
     puller_->close();
     gate_->close();
-    on_host_->close();
   }
 
  private:
@@ -145,7 +149,7 @@ class IpcMover final : public Mover {
   [[nodiscard]] bool attach(os::File ours, os::File theirs) {
     if (!ours || !theirs) return false;
     puller_->attach(std::move(ours));
-    start_packer(std::move(theirs), gate_, token_);
+    start_packer(std::move(theirs), gate_, spares_);
     return true;
   }
 
@@ -157,11 +161,14 @@ class IpcMover final : public Mover {
       if (outcome == Puller::Outcome::failed) return false;
       Step& step = puller_->step();
       if (outcome == Puller::Outcome::landed) {
+        // The driver promises nothing of a buffer whose exporter has died.
+        if (std::exchange(has_asked_, false) && !on_host_->is_peer_lending()) return false;
         if (job.reads.empty()) return true;
         cut(job, step);
       }
       const bool is_for_a_device = step.reads.front().to.device != 0;
-      const bool is_from_a_device = step.reads.front().from.key != 0;
+      const bool is_from_a_device = step.is_from_a_device();
+      has_asked_ = is_from_a_device;
       if (!is_from_a_device && !read_from_host(step, is_for_a_device)) return false;
       if (is_from_a_device || is_for_a_device) puller_->begin();
     }
@@ -190,7 +197,7 @@ class IpcMover final : public Mover {
 
   [[nodiscard]] bool read_from_host(const Step& step, bool is_for_a_device) {
     host_reads_ = step.reads;
-    std::byte* next = puller_->host_buffer().data();
+    std::byte* next = is_for_a_device ? puller_->host_buffer().data() : nullptr;
     for (Read& read : host_reads_) {
       if (is_for_a_device) read.to = {std::exchange(next, next + read.to.size()), read.to.size()};
     }
@@ -201,11 +208,12 @@ class IpcMover final : public Mover {
 
   const Role role_;
   const sockaddr_un name_;
-  const std::shared_ptr<void> token_;
+  const std::shared_ptr<Spares> spares_;
   const std::unique_ptr<SameHostMover> on_host_;
   const std::shared_ptr<CopyGate> gate_;
   const std::shared_ptr<Puller> puller_;
   std::atomic<bool> has_met_{false};
+  bool has_asked_ = false;  // The packer, for the step that is under way.
   os::File listener_;
   std::deque<Job> jobs_;
   std::vector<Read> host_reads_;
@@ -214,14 +222,23 @@ class IpcMover final : public Mover {
 }  // namespace
 
 Ipc::~Ipc() {
-  for (int naps = 0; naps < 200 && token_.use_count() > 1; ++naps) std::this_thread::sleep_for(1ms);
+  try {
+    os::start_thread([spares = spares_] {
+      ::pthread_setname_np(::pthread_self(), "stile-packer");
+      spares->close();
+    }).detach();
+  } catch (const std::exception&) {
+    spares_->close();
+  }
+  for (int naps = 0; naps < 200 && spares_.use_count() > 1; ++naps)
+    std::this_thread::sleep_for(1ms);
 }
 
 std::unique_ptr<Mover> Ipc::make(const Setting& setting) const {
-  if (token_.use_count() > kMostTokens) return nullptr;
+  if (spares_.use_count() > kMostUsers) return nullptr;
   std::unique_ptr<SameHostMover> on_host(
       static_cast<SameHostMover*>(on_host_.make(setting).release()));
-  return on_host ? std::make_unique<IpcMover>(std::move(on_host), setting, token_) : nullptr;
+  return on_host ? std::make_unique<IpcMover>(std::move(on_host), setting, spares_) : nullptr;
 }
 
 }  // namespace stile::movers::cuda

@@ -8,6 +8,7 @@
 
 #include <memory>
 
+#include "movers/cuda/spares.hpp"
 #include "movers/same_host.hpp"
 
 namespace stile::movers::cuda {
@@ -18,7 +19,8 @@ class Ipc final : public Kind {
   explicit Ipc(bool trusts_filters) : on_host_(trusts_filters) {}
   Ipc(const Ipc&) = delete;
   Ipc& operator=(const Ipc&) = delete;
-  /// Waits a little for its movers' threads, which wait for their peers.
+  /// Waits a little for its buffers to be freed, and for its movers' threads, which wait for their
+  /// peers.
   ~Ipc() override;
 
   [[nodiscard]] Number number() const override { return Number::cuda_ipc; }
@@ -33,7 +35,8 @@ class Ipc final : public Kind {
 
  private:
   SameHost on_host_;
-  const std::shared_ptr<void> token_ = std::make_shared<int>();  // Each mover and thread has one.
+  const std::shared_ptr<Spares> spares_ =
+      std::make_shared<Spares>();  // Each mover and thread has it.
 };
 
 }  // namespace stile::movers::cuda

@@ -17,19 +17,20 @@ namespace {
 
 class Packer {
  public:
-  Packer(os::File socket, std::shared_ptr<CopyGate> gate)
-      : socket_(std::move(socket)), gate_(std::move(gate)) {
+  Packer(os::File socket, std::shared_ptr<CopyGate> gate, std::shared_ptr<Spares> spares)
+      : socket_(std::move(socket)),
+        gate_(std::move(gate)),
+        loan_(std::move(spares), CopyGate::Side::lending) {
     places_.reserve(kMostSources);
   }
 
   void serve() {
     ::pthread_setname_np(::pthread_self(), "stile-packer");
     ::prctl(PR_SET_TIMERSLACK, 1000UL);
-    DeviceWork work(*gate_, CopyGate::Side::lending, host_);
     gate_->watch(socket_.get());
     while (const std::size_t size = receive(socket_, request_)) {
       if (size == sizeof kClosing) gate_->hear_hang_up();
-      const Answer answer = parse(size) && gate_->is_open() ? pack(work) : Answer();
+      const Answer answer = parse(size) && gate_->is_open() ? pack() : Answer();
       std::ignore = send(socket_, &answer, sizeof answer);
     }
     gate_->hear_hang_up();
@@ -50,12 +51,13 @@ class Packer {
     return true;
   }
 
-  [[nodiscard]] Answer pack(DeviceWork& work) const try {
+  [[nodiscard]] Answer pack() try {
+    DeviceWork& work = loan_.work();
     if (work.has_failed() || !work.use(static_cast<int>(request_.device) - 1)) return {};
     const DeviceWork::Buffer* const shared =
         request_.can_import != 0 ? work.exported_buffer() : nullptr;
     const DeviceWork::Address buffer = shared != nullptr ? shared->address : work.host_buffer();
-    if (!work.copy(places_, buffer, memory::Direction::to_host, Duration::max())) return {};
+    if (!work.copy(*gate_, places_, buffer, memory::Direction::to_host, Duration::max())) return {};
     if (shared != nullptr) return {.where = Answer::Where::device, .handle = shared->handle};
     return {.where = Answer::Where::host, .host_address = buffer};
   } catch (const std::bad_alloc&) {
@@ -64,7 +66,7 @@ class Packer {
 
   const os::File socket_;
   const std::shared_ptr<CopyGate> gate_;
-  memory::PinnedPool host_{1, kStepBytes, {}};
+  Spares::Loan loan_;
   Request request_;
   std::vector<Place> places_;
 };
@@ -72,11 +74,9 @@ class Packer {
 }  // namespace
 
 void start_packer(os::File socket, std::shared_ptr<CopyGate> gate,
-                  std::shared_ptr<void> token) try {
-  auto packer = std::make_shared<Packer>(std::move(socket), std::move(gate));
-  os::start_thread([token = std::move(token), packer = std::move(packer)] {
-    packer->serve();
-  }).detach();
+                  std::shared_ptr<Spares> spares) try {
+  auto packer = std::make_shared<Packer>(std::move(socket), std::move(gate), std::move(spares));
+  os::start_thread([packer = std::move(packer)] { packer->serve(); }).detach();
 } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the peer's pulls will fail.
 }
 

@@ -31,7 +31,10 @@ void Puller::begin() {
   outcome_ = Outcome::failed;
   if (is_closed_) return;
   try {
-    if (!has_thread_) os::start_thread([self = shared_from_this()] { self->serve(); }).detach();
+    if (!has_thread_)
+      os::start_thread([self = shared_from_this(), &work = loan_.work()] {
+        self->serve(work);
+      }).detach();
   } catch (const std::system_error&) {
     return;
   }
@@ -45,11 +48,10 @@ Puller::Outcome Puller::take_outcome() {
   return outcome_ == Outcome::under_way ? outcome_ : std::exchange(outcome_, Outcome::landed);
 }
 
-void Puller::serve() {
+void Puller::serve(DeviceWork& work) {
   ::pthread_setname_np(::pthread_self(), "stile-puller");
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
   {
-    DeviceWork work(*gate_, CopyGate::Side::pulling, host_);
     std::unique_lock lock(mutex_);
     for (;;) {
       changed_.wait(lock, [&] { return is_closed_ || outcome_ == Outcome::under_way; });
@@ -62,6 +64,7 @@ void Puller::serve() {
       gate_->wake();
     }
   }
+  work.close_imports();
   if (socket_) ::shutdown(socket_.get(), SHUT_RDWR);
 }
 
@@ -69,7 +72,7 @@ Puller::Outcome Puller::carry_out(DeviceWork& work) try {
   const Read& first = step_.reads.front();
   const bool is_for_a_device = first.to.device != 0;
   if (is_for_a_device && !work.use(first.to.device - 1)) return Outcome::failed;
-  if (first.from.key == 0) return land(work, work.host_buffer());
+  if (!step_.is_from_a_device()) return land(work, work.host_buffer());
 
   Answer answer = ask(is_for_a_device && can_import_);
   if (answer.where == Answer::Where::device && is_for_a_device) {
@@ -103,8 +106,9 @@ Answer Puller::ask(bool can_import) {
 Puller::Outcome Puller::land(DeviceWork& work, DeviceWork::Address buffer) {
   places_.clear();
   for (const Read& read : step_.reads) places_.push_back(read.to);
-  return work.copy(places_, buffer, memory::Direction::to_device, step_.expires) ? Outcome::landed
-                                                                                 : Outcome::failed;
+  return work.copy(*gate_, places_, buffer, memory::Direction::to_device, step_.expires)
+             ? Outcome::landed
+             : Outcome::failed;
 }
 
 }  // namespace stile::movers::cuda

@@ -6,16 +6,20 @@
 #include <mutex>
 #include <vector>
 
-#include "movers/cuda/device_work.hpp"
 #include "movers/cuda/messages.hpp"
+#include "movers/cuda/spares.hpp"
 
 namespace stile::movers::cuda {
 
 /// Reads of up to kStepBytes in all, whose sources are on one device or the host, as are their
-/// destinations. A source's key is its Place::device.
+/// destinations. The key of a source on a device is its Place::device.
 struct Step {
   std::vector<Read> reads;
   Duration expires{};
+
+  [[nodiscard]] bool is_from_a_device() const {
+    return static_cast<std::uint32_t>(reads.front().from.key) != 0;
+  }
 };
 
 /// It must be held by a shared_ptr. Only close() may overlap with other calls.
@@ -28,9 +32,9 @@ class Puller : public std::enable_shared_from_this<Puller> {
     failed,
   };
 
-  /// Its thread starts with the first step, and holds `token`.
-  Puller(std::shared_ptr<CopyGate> gate, std::shared_ptr<void> token)
-      : token_(std::move(token)), gate_(std::move(gate)) {}
+  /// Its thread starts with the first step.
+  Puller(std::shared_ptr<CopyGate> gate, std::shared_ptr<Spares> spares)
+      : gate_(std::move(gate)), loan_(std::move(spares), CopyGate::Side::pulling) {}
 
   void attach(os::File socket);
   /// Before the gate closes. The thread gives up the peer's buffer, and only then hangs up.
@@ -38,7 +42,7 @@ class Puller : public std::enable_shared_from_this<Puller> {
 
   // Not while a step is under way.
   [[nodiscard]] Step& step() { return step_; }
-  [[nodiscard]] MutableBytes host_buffer() const { return host_.bytes(); }
+  [[nodiscard]] MutableBytes host_buffer() { return loan_.work().host_bytes(); }
   /// If the step's sources are the host's, their bytes must be in host_buffer(), back to back.
   void begin();
 
@@ -46,14 +50,13 @@ class Puller : public std::enable_shared_from_this<Puller> {
   [[nodiscard]] Outcome take_outcome();
 
  private:
-  void serve();
+  void serve(DeviceWork& work);
   [[nodiscard]] Outcome carry_out(DeviceWork& work);
   [[nodiscard]] Answer ask(bool can_import);
   [[nodiscard]] Outcome land(DeviceWork& work, DeviceWork::Address buffer);
 
-  const std::shared_ptr<void> token_;
   const std::shared_ptr<CopyGate> gate_;
-  memory::PinnedPool host_{1, kStepBytes, {}};
+  Spares::Loan loan_;
   Step step_;
 
   std::mutex mutex_;
