@@ -15,6 +15,7 @@ using protocol::raw;
 
 /// An answer that is held up lands within this time, or never. It is less than a lease's term.
 constexpr Duration kLongestFlight = 1900ms;
+constexpr std::byte kNextUsers{0xdd};
 
 std::deque<MutableBytes> slices_at(std::byte* start, std::size_t size_bytes, Stride stride) {
   std::deque<MutableBytes> slices;
@@ -171,7 +172,7 @@ void Mover::act() {
     } else if (event.kind == Event::Kind::land) {
       land(event);
     } else {
-      end(*event.job, event.kind == Event::Kind::succeed);
+      end(*event.job, event.kind == Event::Kind::succeed && !event.job->has_outlived_its_lender);
     }
   }
   if (!events_.empty()) world_.clock.schedule(*this, events_.begin()->first);
@@ -179,6 +180,12 @@ void Mover::act() {
 
 void Mover::serve(const Event& event) {
   Job& job = *event.job;
+  if (peer_->host_.process.dead() && world_.now() < peer_->closed_at_ && peer_->key_ % 2 == 0) {
+    STILE_RARE("mover: a dead lender's memory is read");
+    job.packets[event.packet].sample.assign(job.packets[event.packet].source.size(), kNextUsers);
+    job.has_outlived_its_lender = true;
+    return plan(world_.now() + draw_flight(), {Event::Kind::land, event.job, event.packet});
+  }
   // A lender that has gone refuses, or says nothing.
   if (peer_->is_gone() && world_.random.one_in(2))
     return plan(world_.now() + draw_flight(), {Event::Kind::fail, event.job});

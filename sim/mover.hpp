@@ -1,6 +1,9 @@
 // A connection's mover, as a card would be. It is no thread of its process: it goes on while that
 // is paused, and keeps no deadline. A read takes what the source holds when it is served, lands
 // later, in any order, and is known to have done so later still.
+//
+// A lender that dies has not closed. Its memory may go on being read, with its next user's bytes
+// in it, and the reader finds that out only afterwards.
 #pragma once
 
 #include <map>
@@ -64,6 +67,7 @@ class Mover final : public Actor, public protocol::Lender {
     std::size_t unlanded = 0;
     Instant gives_up_at = kNever;
     bool lurks = false;  // While its process is paused, it is served only as its lender closes.
+    bool has_outlived_its_lender = false;
     bool ended = false;
   };
   struct Event {
