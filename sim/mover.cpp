@@ -181,7 +181,6 @@ void Mover::act() {
 void Mover::serve(const Event& event) {
   Job& job = *event.job;
   if (peer_->host_.process.dead() && world_.now() < peer_->closed_at_ && peer_->key_ % 2 == 0) {
-    STILE_RARE("mover: a dead lender's memory is read");
     job.packets[event.packet].sample.assign(job.packets[event.packet].source.size(), kNextUsers);
     job.has_outlived_its_lender = true;
     return plan(world_.now() + draw_flight(), {Event::Kind::land, event.job, event.packet});
