@@ -50,18 +50,20 @@ bool PeerProcess::has_ended() const {
   return !pidfd_ || ::poll(&ended, 1, 0) != 0;
 }
 
+bool PeerProcess::fetch(const Fetch& fetch) noexcept {
+  return fetch.sources.empty() ||
+         (forked_pages_.has_any(pid_, fetch.forks, fetch.sources) && read_unpinned(fetch)) ||
+         read(fetch.sources, fetch.into, fetch.trusts_filters);
+}
+
 // A call keeps the address space that it began with, even after its process has died or called
 // exec(), which clears no guard. Shared pages may have their next user by then. So the guard is
-// read by a call of its own. And if the process is alive after both, the pid was its own in both.
-bool PeerProcess::fetch(const Fetch& fetch) noexcept {
-  const bool is_read =
-      fetch.sources.empty() ||
-      (forked_pages_.has_any(pid_, fetch.forks, fetch.sources) && read_unpinned(fetch)) ||
-      read(fetch.sources, fetch.into, fetch.trusts_filters);
-  std::uint64_t guard = 0;
-  const iovec place{std::bit_cast<void*>(fetch.guard.address), sizeof guard};
-  return is_read && read({&place, 1}, {&guard, sizeof guard}, fetch.trusts_filters) &&
-         guard == fetch.guard.value && !has_ended();
+// read by a call of its own. And if the process is alive after that, the pid was its own all along.
+bool PeerProcess::is_lending(const Guard& guard, bool trusts_filters) const {
+  std::uint64_t value = 0;
+  const iovec place{std::bit_cast<void*>(guard.address), sizeof value};
+  return read({&place, 1}, {&value, sizeof value}, trusts_filters) && value == guard.value &&
+         !has_ended();
 }
 
 bool PeerProcess::read(std::span<const iovec> sources, iovec into, bool trusts_filters) const {

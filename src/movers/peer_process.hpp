@@ -36,9 +36,11 @@ class PeerProcess {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
 
-  /// True only if the process was alive, and its guard intact, after the last byte had been read.
-  /// The peer can block it for ever.
+  // The peer can block either for ever.
+  /// What it brings may be anybody's, unless is_lending() holds afterwards.
   [[nodiscard]] bool fetch(const Fetch& fetch) noexcept;
+  /// Whether the process is alive, and its guard intact.
+  [[nodiscard]] bool is_lending(const Guard& guard, bool trusts_filters) const;
 
  private:
   [[nodiscard]] bool has_ended() const;

@@ -86,7 +86,8 @@ sockaddr_un socket_name(const Binding& binding, Role owner) {
 /// What one system call reads.
 class SameHostMover::Batch {
  public:
-  /// With only one step, the buffer has room for all that is added, and not for one batch.
+  /// With only one step, the buffer has room for all that is added, and not for one batch. A fetch
+  /// alone does not look at the guard.
   enum class Steps : std::uint8_t { both, fetch, land };
 
   Batch(SameHostMover& mover, Duration expires, std::byte* scratch, Steps steps = Steps::both)
@@ -148,7 +149,10 @@ class SameHostMover::Batch {
                                   .forks = forks_,
                                   .trusts_filters = mover_.trusts_filters_};
     bool ok = false;
-    const auto read = [&, peer = mover_.peer_] { ok = peer->fetch(what); };
+    const auto read = [&, peer = mover_.peer_] {
+      ok = peer->fetch(what) &&
+           (steps_ == Steps::fetch || peer->is_lending(what.guard, what.trusts_filters));
+    };
     return mover_.owner_.wait_for_peer(std::ref(read)) && ok;
   }
 
@@ -270,7 +274,8 @@ void SameHostMover::start(PullId id, std::span<const Read> reads, Duration expir
 }
 
 bool SameHostMover::read_early(std::span<const Read> reads, std::byte* buffer) {
-  return stage() == Stage::open && Batch(*this, {}, buffer, Batch::Steps::fetch).run(reads);
+  return stage() == Stage::open && Batch(*this, {}, buffer, Batch::Steps::fetch).run(reads) &&
+         is_peer_lending();
 }
 
 void SameHostMover::start_with(Bytes bytes, PullId id, std::span<const Read> reads,

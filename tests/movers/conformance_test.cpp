@@ -50,15 +50,14 @@ TEST(SameHostMover, NorByItsOwnMessageComingBack) {
 // A child has a copy of its parent's guard, at the same address.
 TEST(PeerProcess, LendsNothingOnceItHasEndedWhoeverHasItsPid) {
   static const std::uint64_t word = 7;
-  const PeerProcess::Fetch look{.guard = {std::bit_cast<std::uint64_t>(&word), word},
-                                .trusts_filters = true};
+  const Guard guard{std::bit_cast<std::uint64_t>(&word), word};
   auto first =
       std::make_optional<LendingProcess>([](MutableBytes) { return OnOneHost().listener(); });
-  PeerProcess confused(::getpid(),
-                       os::File(static_cast<int>(::syscall(SYS_pidfd_open, first->pid(), 0))));
-  EXPECT_TRUE(confused.fetch(look));
+  const PeerProcess confused(
+      ::getpid(), os::File(static_cast<int>(::syscall(SYS_pidfd_open, first->pid(), 0))));
+  EXPECT_TRUE(confused.is_lending(guard, true));
   first.reset();
-  EXPECT_FALSE(confused.fetch(look));
+  EXPECT_FALSE(confused.is_lending(guard, true));
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class HeldScratch final : public Owner {
 };
 
 template <typename Go>
-void expect_nothing_of_the_next_users(const Go& go) {
+void expect_nothing_of_the_next_users(const Go& go, bool is_early = false) {
   const test::Mapping shared(LendingProcess::kBytes / test::Mapping::page_bytes(),
                              PROT_READ | PROT_WRITE, MAP_SHARED);
   const OnOneHost ends;
@@ -58,6 +58,11 @@ void expect_nothing_of_the_next_users(const Go& go) {
     std::ranges::fill(shared.all(), LendingProcess::kScribble);
     owner.release();
   });
+  if (is_early) {
+    const std::array ahead{Read{reads.front().from, {owner.scratch().data(), kPageBytes}}};
+    EXPECT_FALSE(mover.early_reader()->read_early(ahead, owner.scratch().data()));
+    return;
+  }
   mover.start(PullId{7}, reads, Duration::max());
   std::array<EndedPull, 1> ended;
   ASSERT_EQ(mover.poll(ended), 1U);
@@ -67,6 +72,11 @@ void expect_nothing_of_the_next_users(const Go& go) {
 
 TEST(InMidRead, ALenderThatIsKilledLendsNothing) {
   expect_nothing_of_the_next_users([](LendingProcess& lender) { lender.signal(SIGKILL); });
+}
+
+TEST(InMidRead, NorToAReadAhead) {
+  expect_nothing_of_the_next_users([](LendingProcess& lender) { lender.signal(SIGKILL); },
+                                   /*is_early=*/true);
 }
 
 TEST(InMidRead, NorDoesOneThatCallsExec) {
