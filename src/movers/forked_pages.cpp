@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <pthread.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -23,23 +24,31 @@ std::atomic<std::uint32_t> fork_count{0};
   STILE_CHECK(::pthread_atfork(nullptr, count, count) == 0);
 }
 
-}  // namespace
-
-std::uint32_t count_of_forks() {
-  return fork_count.load(std::memory_order_relaxed);
-}
-
 // The flags are the seventh field after the name (proc_pid_stat(5)).
-void note_own_fork() {
+bool was_forked() {
   constexpr unsigned long kForkedWithNoExec = 0x40;
-  if (fork_count != 0) return;
   const std::string stat = os::read_small_file("/proc/self/stat", 4096).value_or("");
   std::istringstream fields(stat.substr(stat.rfind(')') + 1));
   fields.imbue(std::locale::classic());
   std::string skipped;
   for (int field = 0; field < 6; ++field) fields >> skipped;
   unsigned long flags = 0;
-  if (fields >> flags && (flags & kForkedWithNoExec) != 0) ++fork_count;
+  return fields >> flags && (flags & kForkedWithNoExec) != 0;
+}
+
+bool has_children() {
+  siginfo_t any{};
+  return ::waitid(P_ALL, 0, &any, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+}  // namespace
+
+std::uint32_t count_of_forks() {
+  return fork_count.load(std::memory_order_relaxed);
+}
+
+void note_earlier_forks() {
+  if (fork_count == 0 && (has_children() || was_forked())) ++fork_count;
 }
 
 os::File open_in_proc(pid_t pid, const char* name) {

@@ -18,8 +18,8 @@ namespace stile::movers {
 /// Zero in a process that shares no such pages. It changes whenever more may have become shared.
 /// It makes no system call.
 [[nodiscard]] std::uint32_t count_of_forks();
-/// Counts the fork that made this process, if that came before the library was loaded.
-void note_own_fork();
+/// Counts one if this process may have been forked, or have forked, before the library was loaded.
+void note_earlier_forks();
 
 /// To read. It owns nothing if it cannot.
 [[nodiscard]] os::File open_in_proc(pid_t pid, const char* name);

@@ -1,4 +1,6 @@
 // A read leaves shared the pages that its lender shares by a fork.
+#include <sys/syscall.h>
+
 #include <bit>
 
 #include "on_one_host.hpp"
@@ -62,6 +64,18 @@ TEST_F(ForkedPagesTest, AreReadAmongOthersThatHaveBeenWrittenSince) {
   pull(736 * page_bytes + 1, 64 * page_bytes);
   pull(0, source.all().size());
   EXPECT_EQ(own_pages(), 700);
+}
+
+// The bare system call runs no handler, as before the library was loaded. CTest runs each test in a
+// process that has not forked yet.
+TEST(AnEarlierFork, IsCountedAtBothEndsAsANodeStarts) {
+  const auto child = static_cast<pid_t>(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+  const SameHost kind(/*trusts_filters=*/true);
+  if (child == 0) ::syscall(SYS_exit_group, count_of_forks() > 0 ? 0 : 1);
+  EXPECT_GT(count_of_forks(), 0U);
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace

@@ -47,9 +47,13 @@ TEST_P(UnderAMover, SoItIsWithCudaIpc) {
   });
 }
 
+// The origin's spell outlasts the report of its connection's end. Each of the target's costs a
+// dial.
 INSTANTIATE_TEST_SUITE_P(ShortMemory, UnderAMover,
-                         testing::Combine(testing::Values(Moving::End::origin, Moving::End::target),
-                                          testing::Values(1, 3)));
+                         testing::Values(std::tuple(Moving::End::origin, 1),
+                                         std::tuple(Moving::End::origin, 12),
+                                         std::tuple(Moving::End::target, 1),
+                                         std::tuple(Moving::End::target, 3)));
 
 }  // namespace
 }  // namespace stile::test
