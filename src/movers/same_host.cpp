@@ -302,6 +302,10 @@ void SameHostMover::close() noexcept {
   guard_.exchange(0);  // A full barrier: no later write to a source is seen before it.
 }
 
+SameHost::SameHost(bool trusts_filters) : trusts_filters_(trusts_filters) {
+  if (trusts_filters || !is_filtered()) note_earlier_forks();
+}
+
 bool SameHost::suits(const Place& place) const {
   return place.device == 0 &&
          (place.stride ? place.stride.slice_bytes : place.size()) >= kLeastSliceBytes;

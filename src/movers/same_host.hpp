@@ -84,7 +84,7 @@ class SameHostMover final : public Mover, private EarlyReader {
 class SameHost final : public Kind {
  public:
   /// Under a seccomp filter it reads nothing, unless the user has vouched for that.
-  explicit SameHost(bool trusts_filters) : trusts_filters_(trusts_filters) { note_earlier_forks(); }
+  explicit SameHost(bool trusts_filters);
 
   [[nodiscard]] Number number() const override { return Number::same_host; }
   [[nodiscard]] bool reaches(unsigned /*lane*/, bool may_share_host) const override {
