@@ -15,5 +15,7 @@
 
 - **An import is still closed when its connection ends,** and that call may wait as a free does. To keep it, its exporter could never free the buffer while that peer lives. That takes a leak for each node, or a pool that outlasts nodes and would be stale after `cudaDeviceReset`.
 - **A node that starts before CUDA** sets the flag at a registration, as before, and a buffer that is not registered gets none. Stile never initializes the driver, and by the first put the plain copy has been issued.
+- **Exposed memory that is unmapped or discarded** leaves the card with the old pages. To learn of that takes on-demand paging, which few cards have, or hooks in the allocator. Neither was tried.
+- **That a lost card has stopped** is still inferred from sysfs, which only hardware can confirm.
 - **A fork copies all private memory that is exposed.** `MADV_DONTFORK` would spare that, and [crash the child](bugs/direct-lane-crashes-forked-children.md). The manual gives the ways round it.
 - **A private mapping of a file is copied** when it is pinned, even to be read. Asking for the right to write only for writable regions would not change that, and a region that peers only read may be a get's destination.

@@ -1,4 +1,6 @@
 // Stile's copies, beside the application's plain copies and its graphs.
+#include <future>
+
 #include "scene.hpp"
 
 namespace stile::test {
@@ -37,6 +39,19 @@ TEST_F(AnyDriverOrdering, SoHasOneIntoABufferThatIsNotRegistered) {
   gpu.write_plainly(address_of(source), pattern(kPieceBytes, 3));
   EXPECT_EQ(finish(peer.put(source, at, Tag{})), Errc::ok);
   EXPECT_TRUE(holds(there, 3));
+}
+
+// The copy returns though the device has yet to make it, so a put could overtake it.
+TEST_F(Ordering, KnownIssueANodeThatStartedBeforeCudaDoesNotMakeSuchACopyWait) {
+  gpu.driver().set_context_flags(gpu.device(), 0);
+  const Bytes source = allocate(kPieceBytes);
+  EXPECT_EQ(finish(peer.put(source, start_of(allocate(kPieceBytes, Where::host)), Tag{})),
+            Errc::ok);
+  stand_in::set_health(gpu.device(), stand_in::Health::stalled);
+  auto written = std::async(
+      std::launch::async, [&] { gpu.write_plainly(address_of(source), pattern(kPieceBytes, 3)); });
+  EXPECT_EQ(written.wait_for(kPatience), std::future_status::ready);
+  stand_in::set_health(gpu.device(), stand_in::Health::sound);
 }
 
 TEST_F(AnyDriverOrdering, APushInsideACaptureIsRefusedAndSpoilsNothing) {

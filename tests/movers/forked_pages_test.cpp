@@ -1,8 +1,6 @@
 // A read leaves shared the pages that its lender shares by a fork.
 #include <sys/syscall.h>
 
-#include <bit>
-
 #include "on_one_host.hpp"
 #include "support/blocks.hpp"
 #include "support/mapping.hpp"
@@ -33,7 +31,7 @@ struct ForkedPagesTest : testing::Test {
   [[nodiscard]] std::ptrdiff_t own_pages() const {
     constexpr std::uint64_t kExclusive = 1ULL << 56U;
     std::vector<std::uint64_t> entries(kPages);
-    const auto first = std::bit_cast<std::uintptr_t>(source.all().data()) / page_bytes;
+    const auto first = reinterpret_cast<std::uintptr_t>(source.all().data()) / page_bytes;
     EXPECT_GT(::pread(open_in_proc(::getpid(), "pagemap").get(), entries.data(), kPages * 8,
                       static_cast<off_t>(first * 8)),
               0);
