@@ -30,14 +30,14 @@ Message any_message(Input& input, const Member& member, std::uint64_t serial) {
                  .is_passed = flag(),
                  .is_heartbeat = flag(),
                  .serial = input.near(serial),
-                 .layout = {input.one_in(64) ? 1U : 0U},
-                 .offer = {input.near(1)},
+                 .offer = {input.near(1), input.one_in(64) ? 1U : 0U},
                  .have_bytes = input.one_in(2)
                                    ? input.near(kTotalBytes)
                                    : kChunkBytes * input.near(chunks_in(member.stock().have_bytes)),
-                 .catalogue = {RegionKey{input.near(1)}},
+                 .catalogue = RegionKey{input.near(1)},
                  .upstream = {input.below(8), input.below(8)},
-                 .bottleneck = {input.below(8), input.near(1)}}};
+                 .above_host = input.below(8),
+                 .bottleneck = {input.below(8), input.near(1), input.below(8)}}};
   for (std::size_t count = input.below(3); count > 0; --count)
     message.members.push_back(address_of(1 + input.below(8)));
   return message;
@@ -47,8 +47,9 @@ void check_parsers(Bytes bytes) {
   if (const auto message = decode(bytes)) STILE_CHECK(decode(encode(*message)));
   std::array<std::byte, 2> memory{};
   const std::array<FetchedTensor, 2> tensors{{{"a", memory}, {"c", {}}}};
-  const Layout layout = Layout::make(tensors, true).value();
+  const Layout layout = Layout::make(tensors, {}, true).value();
   STILE_CHECK(layout.difference_from(bytes).size() < bytes.size() + 100);
+  STILE_CHECK(find_type(bytes, 1).size() <= bytes.size());
 }
 
 }  // namespace
@@ -56,11 +57,14 @@ void check_parsers(Bytes bytes) {
 void run(Input input) {
   check_parsers(input.rest());
   Instant now{1h};
-  Member member(
-      {.self = kSelf, .name = std::string(Weights::kMaxNameBytes, 'n'), .total_bytes = kTotalBytes},
-      {.seeds = {address_of(2)}, .timeout = 30s}, now);
+  Member member({.self = kSelf,
+                 .lanes = address_of(kSelf).lanes,
+                 .name = std::string(Weights::kMaxNameBytes, 'n'),
+                 .total_bytes = kTotalBytes,
+                 .offer = {1}},
+                {.timeout = 30s, .progressed_at = now}, now);
+  member.add_seed(address_of(2));
   std::uint64_t serial = 0;
-  std::uint64_t offer = 0;
   std::optional<std::uint64_t> era;
   std::deque<ByteRange> reads;
   while (!input.empty()) {
@@ -80,13 +84,12 @@ void run(Input input) {
     if (const auto chunk = member.take_dispute())
       STILE_CHECK(*chunk * kChunkBytes < member.stock().have_bytes);
     member.advance(now);
-    STILE_CHECK(offer == 0 || offer == member.stock().offer.number);
-    offer = member.stock().offer.number;
+    STILE_CHECK(member.stock().offer == OfferId{1});
     const std::optional<Source> source = member.source();
     const std::optional<std::uint64_t> present = source ? std::optional(source->era) : std::nullopt;
     if (std::exchange(era, present) != present) reads.clear();
     while (const auto range = member.next_read(now)) {
-      STILE_CHECK(offer != 0 && range->size_bytes > 0 && range->offset % kChunkBytes == 0);
+      STILE_CHECK(range->size_bytes > 0 && range->offset % kChunkBytes == 0);
       STILE_CHECK(range->offset + range->size_bytes <= kTotalBytes);
       reads.push_back(*range);
     }

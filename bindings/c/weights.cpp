@@ -36,6 +36,16 @@ Result<std::vector<Tensor>> tensors_of(const stile_tensor* tensors, size_t count
   return result;
 }
 
+Result<std::vector<TensorType>> types_of(const stile_tensor_type* types, size_t count) {
+  std::vector<TensorType> result;
+  for (const stile_tensor_type& type : std::span(types, types == nullptr ? 0 : count)) {
+    if (type.shape == nullptr && type.rank > 0)
+      return fail(Errc::invalid_argument, "a tensor's shape is NULL");
+    result.push_back({type.element == nullptr ? "" : type.element, {type.shape, type.rank}});
+  }
+  return result;
+}
+
 Result<std::vector<Address>> seeds_of(const char* const* seeds, size_t count) {
   if (count > Weights::kMaxSeeds) {
     return fail(Errc::invalid_argument,
@@ -75,10 +85,19 @@ void stile_weights_free(stile_weights* weights) {
 stile_status stile_weights_offer(stile_weights* weights, const char* name,
                                  const stile_tensor* tensors, size_t count, uint64_t version,
                                  stile_offer** offer) {
-  return guard({weights, name, cleared(offer)}, [&] {
-    return tensors_of<OfferedTensor>(tensors, count).and_then([&](const auto& offered) {
-      return start(offer, [&] { return weights->weights.offer(name, offered, version); });
-    });
+  return stile_weights_offer_typed(weights, name, tensors, nullptr, count, version, offer);
+}
+
+stile_status stile_weights_offer_typed(stile_weights* weights, const char* name,
+                                       const stile_tensor* tensors, const stile_tensor_type* types,
+                                       size_t count, uint64_t version, stile_offer** offer) {
+  return guard({weights, name, cleared(offer)}, [&]() -> Status {
+    const auto offered = tensors_of<OfferedTensor>(tensors, count);
+    if (!offered) return tl::unexpected(offered.error());
+    const auto typed = types_of(types, count);
+    if (!typed) return tl::unexpected(typed.error());
+    return start(offer,
+                 [&] { return weights->weights.offer_typed(name, *offered, *typed, version); });
   });
 }
 
@@ -93,15 +112,26 @@ void stile_offer_free(stile_offer* offer) {
 stile_status stile_weights_fetch(stile_weights* weights, const char* name, const char* const* seeds,
                                  size_t seed_count, const stile_tensor* into, size_t count,
                                  uint64_t version, int64_t timeout_ns, stile_fetch** fetch) {
+  return stile_weights_fetch_typed(weights, name, seeds, seed_count, into, nullptr, count, version,
+                                   timeout_ns, fetch);
+}
+
+stile_status stile_weights_fetch_typed(stile_weights* weights, const char* name,
+                                       const char* const* seeds, size_t seed_count,
+                                       const stile_tensor* into, const stile_tensor_type* types,
+                                       size_t count, uint64_t version, int64_t timeout_ns,
+                                       stile_fetch** fetch) {
   return guard({weights, name, seeds, cleared(fetch)}, [&]() -> Status {
     const auto addresses = seeds_of(seeds, seed_count);
     if (!addresses) return tl::unexpected(addresses.error());
     const auto tensors = tensors_of<FetchedTensor>(into, count);
     if (!tensors) return tl::unexpected(tensors.error());
+    const auto typed = types_of(types, count);
+    if (!typed) return tl::unexpected(typed.error());
     FetchOptions options;
     if (timeout_ns != 0) options.timeout = std::chrono::nanoseconds(timeout_ns);
     return start(fetch, [&] {
-      return weights->weights.fetch(name, *addresses, *tensors, version, options);
+      return weights->weights.fetch_typed(name, *addresses, *tensors, *typed, version, options);
     });
   });
 }

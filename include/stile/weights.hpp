@@ -32,6 +32,14 @@ struct FetchedTensor {
   std::span<std::byte> memory;
 };
 
+/// What a tensor's bytes mean. It is copied. If both an offer and a fetch give a tensor one, they
+/// must be the same. With no `element`, or as a flat array of "uint8", it is plain bytes, which
+/// match any tensor of their size.
+struct TensorType {
+  std::string_view element;  ///< As NumPy and torch name it, such as "bfloat16".
+  std::span<const std::uint64_t> shape;
+};
+
 struct FetchOptions {
   /// It fails after so long with no progress, which includes the wait for a seed to offer.
   std::chrono::nanoseconds timeout = std::chrono::seconds(30);
@@ -55,19 +63,22 @@ class Offer {
 
 /// Copies stand for the same fetch, and any thread may use them. Dropping them does not end it.
 ///
-/// **After success it goes on serving,** so the tensors may be read, but must not change or be
-/// freed until it is closed. After a failure it is closed already, and they may hold any mix of old
-/// and new bytes. Either way nothing more lands, unless a GPU has hung: see device.hpp.
+/// **After success it goes on serving,** so the tensors must not be freed until it is closed. They
+/// may change: no peer takes a changed byte, and it closes once one has met any. After a failure it
+/// is closed already, and they may hold any mix of old and new bytes. Either way nothing more
+/// lands, unless a GPU has hung: see device.hpp.
 class Fetch {
  public:
   explicit Fetch(std::shared_ptr<weights::Record> record);
 
   [[nodiscard]] bool done() const;
-  /// Sleeps until it is done. With ok, the tensors hold every byte of one offer of that version.
+  /// Sleeps until it is done. With ok, the tensors hold every byte of an offer of that version
+  /// that one of its own seeds had, and no seed that answered had another.
   ///
   ///     try_again          The time ran out first, and the fetch goes on.
-  ///     invalid_argument   The offer has other names or sizes. Nothing was written.
-  ///                        Or else the caller changed the tensors while they were being filled.
+  ///     invalid_argument   The offer has other names, sizes or types. Nothing was written.
+  ///                        Or two seeds have different offers of that version, or all run 0.4.0,
+  ///                        or the caller changed the tensors while they were being filled.
   ///     not_found          No seed had that version within the timeout. Nothing was written.
   ///     peer_failed        No node that answered had the rest within the timeout.
   ///     cancelled          By cancel(), close(), or a later offer or fetch.
@@ -117,15 +128,25 @@ class Weights {
   /// It reads them once before it returns, for digests, so no peer takes a byte that has changed.
   [[nodiscard]] Result<Offer> offer(std::string_view name, std::span<const OfferedTensor> tensors,
                                     std::uint64_t version);
+  /// The same, with a type for each tensor.
+  [[nodiscard]] Result<Offer> offer_typed(std::string_view name,
+                                          std::span<const OfferedTensor> tensors,
+                                          std::span<const TensorType> types, std::uint64_t version);
 
   /// Fills `into`, whose names and sizes must be the offer's, in any order. Two of them may be the
   /// same memory if they are in the offer too, but none may overlap otherwise.
   ///
   /// A seed is any node that offers or fetches that version, or soon will. One that answers is
-  /// enough. Only its lanes count, so it may have restarted since its address was given out.
+  /// enough, but each is asked, so one that is dead holds up success for two seconds from the
+  /// start. A seed may have restarted since its address was given out, if it has fixed ports.
   [[nodiscard]] Result<Fetch> fetch(std::string_view name, std::span<const Address> seeds,
                                     std::span<const FetchedTensor> into, std::uint64_t version,
                                     const FetchOptions& options = {});
+  /// The same, with a type for each tensor.
+  [[nodiscard]] Result<Fetch> fetch_typed(std::string_view name, std::span<const Address> seeds,
+                                          std::span<const FetchedTensor> into,
+                                          std::span<const TensorType> types, std::uint64_t version,
+                                          const FetchOptions& options = {});
 
   /// Closes every offer and fetch. The destructor does the same.
   void close();

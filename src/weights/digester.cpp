@@ -17,7 +17,7 @@ static_assert(kBufferBytes >= kChunkBytes);
 }  // namespace
 
 Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t first,
-                        std::span<ChunkDigest> digests) {
+                        std::span<Digest> digests) {
   first_ = first;
   digests_ = digests;
   error_.reset();

@@ -22,7 +22,7 @@ class Digester {
   /// Fills in the digests of the chunks from `first` on, as the tensors are now. It waits for the
   /// devices, and fails only for them.
   [[nodiscard]] Status digest(const Layout& layout, const Shelf& shelf, std::size_t first,
-                              std::span<ChunkDigest> digests);
+                              std::span<Digest> digests);
   /// Lets go of its threads and its pinned memory.
   void close() { copiers_.clear(); }
 
@@ -55,7 +55,7 @@ class Digester {
 
   // Of the call that is under way.
   std::size_t first_ = 0;
-  std::span<ChunkDigest> digests_;
+  std::span<Digest> digests_;
   std::optional<Batch> batch_;
   std::map<memory::CopyId, std::vector<Piece>> submitted_;
   std::optional<Error> error_;

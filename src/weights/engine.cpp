@@ -49,43 +49,53 @@ Result<std::shared_ptr<Record>> Engine::add(Holding::Request request) {
   const Error reason(Errc::cancelled,
                      fmt::format("the fetch gave way to version {} of weights '{}'",
                                  request.version, request.name));
+  // All that it needs is allocated before anything is closed.
+  Holdings made;
+  Entry& entry = made[request.name];
+  entry.holding =
+      std::make_unique<Holding>(Holding::Shared{node_, doorbell_, callers_doorbell_, mail_,
+                                                inquirer_, digester_, *commitments_},
+                                std::move(request), std::move(*shelf), clock_now());
+  Holding& holding = *entry.holding;
   std::unique_lock lock(mutex_);
-  const Instant now = clock_now();
-  auto holding = std::make_unique<Holding>(
-      Holding::Shared{node_, doorbell_, callers_doorbell_, mail_, digester_, *commitments_},
-      std::move(request), std::move(*shelf), now);
-  const Holding::Request& ours = holding->request();
+  if (!writes) {
+    // No fetch may write the tensors while they are hashed, which holds up no other set.
+    const Status quiet = make_way(holding.request(), reason, false);
+    lock.unlock();
+    const Status offered = quiet.and_then([&] { return holding.offer(offers_digester_); });
+    if (!offered) return tl::unexpected(offered.error());
+    lock.lock();
+  }
+  if (const Status quiet = make_way(holding.request(), reason, true); !quiet)
+    return tl::unexpected(quiet.error());
+  holding.record()->engine = weak_from_this();
+  entry.report = holding.report();
+  const std::lock_guard arrivals_lock(arrivals_mutex_);
+  holdings_.merge(made);
+  return holding.record();
+}
+
+// Closes those that clash with it in memory, and fails if a hung device may yet use that.
+Status Engine::make_way(const Holding::Request& ours, const Error& reason, bool by_name) {
   Status quiet;
-  for (auto& [name, other] : holdings_) {
+  for (auto& [name, entry] : holdings_) {
+    Holding& other = *entry.holding;
     const bool clashes =
-        (writes || other->is_writing()) && ours.layout.overlaps(other->request().layout);
-    if (name != ours.name && !clashes) continue;
-    other->close(reason, now);
-    if (clashes && quiet) quiet = other->record()->closing;
+        (!ours.seeds.empty() || other.is_writing()) && ours.layout.overlaps(other.request().layout);
+    if (clashes || (by_name && name == ours.name)) other.close(reason, clock_now());
+    if (clashes && quiet) quiet = other.record()->closing;
   }
   forget_closed();
   doorbell_.ring();
-  if (!quiet) return tl::unexpected(quiet.error());
-  if (!writes) {
-    // Only now has every fetch into these tensors stopped.
-    lock.unlock();
-    if (const Status taken = holding->take_digests(offers_digester_); !taken)
-      return tl::unexpected(taken.error());
-    lock.lock();
-  }
-  std::shared_ptr<Record> record = holding->record();
-  record->engine = weak_from_this();
-  holdings_.emplace(ours.name, std::move(holding));
-  doorbell_.ring();
-  return record;
+  return quiet;
 }
 
 void Engine::cancel(const Record& record) {
   const os::Uncancellable uncancellable;
   const std::lock_guard lock(mutex_);
-  for (auto& [name, holding] : holdings_) {
-    if (holding->record().get() == &record)
-      holding->cancel({Errc::cancelled, "the fetch was cancelled"}, clock_now());
+  for (auto& [name, entry] : holdings_) {
+    if (entry.holding->record().get() == &record)
+      entry.holding->cancel({Errc::cancelled, "the fetch was cancelled"}, clock_now());
   }
   forget_closed();
   doorbell_.ring();
@@ -94,8 +104,10 @@ void Engine::cancel(const Record& record) {
 void Engine::close(const Record& record) {
   const os::Uncancellable uncancellable;
   const std::lock_guard lock(mutex_);
-  for (auto& [name, holding] : holdings_)
-    if (holding->record().get() == &record) holding->close(Error(Errc::cancelled), clock_now());
+  for (auto& [name, entry] : holdings_) {
+    if (entry.holding->record().get() == &record)
+      entry.holding->close(Error(Errc::cancelled), clock_now());
+  }
   forget_closed();
   doorbell_.ring();
 }
@@ -107,9 +119,10 @@ void Engine::close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
-    for (auto& [name, holding] : holdings_) holding->close(Error(Errc::cancelled), clock_now());
+    for (auto& [name, entry] : holdings_) entry.holding->close(Error(Errc::cancelled), clock_now());
     holdings_.clear();
     mail_.close();
+    inquirer_.close();
   }
   doorbell_.ring();
   if (thread_.joinable()) thread_.join();
@@ -117,12 +130,25 @@ void Engine::close() {
   offers_digester_.close();
 }
 
+// A holding's end waits for I/O threads, so it comes outside the mutex that they take.
 void Engine::forget_closed() {
-  std::erase_if(holdings_,
-                [](const auto& entry) { return entry.second->record()->is_closed.load(); });
+  for (auto next = holdings_.begin(); next != holdings_.end();) {
+    const auto entry = next++;
+    if (!entry->second.holding->record()->is_closed) continue;
+    std::unique_lock lock(arrivals_mutex_);
+    const Holdings::node_type closed = holdings_.extract(entry);
+    lock.unlock();
+  }
 }
 
 CallResult Engine::handle(const Caller& caller, Bytes request) noexcept {
+  if (!request.empty() && request.front() == kQuestion) {
+    const std::string_view name(reinterpret_cast<const char*>(request.data()) + 1,
+                                request.size() - 1);
+    const std::lock_guard lock(arrivals_mutex_);
+    const auto found = holdings_.find(name);
+    return CallResult::of(found == holdings_.end() ? Report() : found->second.report);
+  }
   try {
     Arrival arrival{caller.address, {request.begin(), request.end()}};
     const std::lock_guard lock(arrivals_mutex_);
@@ -145,7 +171,8 @@ void Engine::run() {
       wake_at = advance(wake_at);
     } catch (const std::bad_alloc&) {
       // A fetch may have lost count of its reads. What is whole can go on being served.
-      for (auto& [name, holding] : holdings_) holding->cancel(Error(Errc::origin_failed), wake_at);
+      for (auto& [name, entry] : holdings_)
+        entry.holding->cancel(Error(Errc::origin_failed), wake_at);
       forget_closed();
       wake_at += kHeartbeat;
     }
@@ -161,24 +188,26 @@ Instant Engine::advance(Instant now) {
     arrivals.swap(arrivals_);
   }
   for (const Arrival& arrival : arrivals) deliver(arrival, now);
-  for (auto& [name, holding] : holdings_) holding->advance(now);
+  inquirer_.advance(now);
+  for (auto& [name, entry] : holdings_) entry.holding->advance(now);
   forget_closed();
   mail_.advance(now);
-  Instant wake_at = mail_.deadline();
-  for (const auto& [name, holding] : holdings_) wake_at = std::min(wake_at, holding->deadline());
+  Instant wake_at = std::min(mail_.deadline(), inquirer_.deadline());
+  const std::lock_guard lock(arrivals_mutex_);
+  for (auto& [name, entry] : holdings_) {
+    entry.report = entry.holding->report();
+    wake_at = std::min(wake_at, entry.holding->deadline());
+  }
   return wake_at;
 }
 
 void Engine::deliver(const Arrival& arrival, Instant now) {
   const std::optional<Message> message = decode(arrival.bytes);
   if (!message || arrival.from.incarnation == 0 || !arrival.from.validate()) return;
-  std::optional<std::uint64_t> version;
-  if (const auto found = holdings_.find(message->name); found != holdings_.end()) {
-    version = found->second->request().version;
-    if (version == message->header.version)
-      return found->second->handle(arrival.from, *message, now);
-  }
-  if (message->header.kind == Kind::ask) mail_.send(decline(arrival.from, *message, version), now);
+  const auto found = holdings_.find(message->name);
+  if (found != holdings_.end() && found->second.holding->is_member_of(message->header.version))
+    return found->second.holding->handle(arrival.from, *message, now);
+  if (message->header.kind == Kind::ask) mail_.send(decline(arrival.from, *message), now);
 }
 
 }  // namespace stile::weights

@@ -1,5 +1,5 @@
 // A node's holdings, and the thread that runs them. One mutex guards them all. The node's I/O
-// threads take only another, to queue a message.
+// threads take only another, to queue a message or to answer a question.
 #pragma once
 
 #include <map>
@@ -12,7 +12,8 @@ namespace stile::weights {
 
 class Engine final : public std::enable_shared_from_this<Engine>, private CallHandler {
  public:
-  Engine(Node& node, Doorbell* doorbell) : node_(node), callers_doorbell_(doorbell), mail_(node) {}
+  Engine(Node& node, Doorbell* doorbell)
+      : node_(node), callers_doorbell_(doorbell), mail_(node), inquirer_(node, doorbell_) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   ~Engine() { close(); }
@@ -28,6 +29,11 @@ class Engine final : public std::enable_shared_from_this<Engine>, private CallHa
     Address from;
     std::vector<std::byte> bytes;
   };
+  struct Entry {
+    std::unique_ptr<Holding> holding;
+    Report report{};
+  };
+  using Holdings = std::map<std::string, Entry, std::less<>>;
 
   CallResult handle(const Caller& caller, Bytes request) noexcept override;
   Doorbell* doorbell_to_ring() noexcept override { return &doorbell_; }
@@ -35,6 +41,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private CallHa
   void run();
   [[nodiscard]] Instant advance(Instant now);
   void deliver(const Arrival& arrival, Instant now);
+  [[nodiscard]] Status make_way(const Holding::Request& ours, const Error& reason, bool by_name);
   void forget_closed();
 
   Node& node_;
@@ -55,8 +62,10 @@ class Engine final : public std::enable_shared_from_this<Engine>, private CallHa
   std::mutex mutex_;
   bool closed_ = false;
   Mail mail_;
+  Inquirer inquirer_;
   Digester digester_{memory::CopierOptions().timeout};
-  std::map<std::string, std::unique_ptr<Holding>> holdings_;
+  /// Its keys and reports change only under `arrivals_mutex_` too.
+  Holdings holdings_;
 };
 
 }  // namespace stile::weights

@@ -8,15 +8,25 @@ namespace {
 constexpr std::size_t kMostOpenAsks = 1024;
 constexpr int kMostWaitFactor = 16;
 
+// Every host has the same loopback addresses, which count only if they are a node's first.
+bool share_a_host(std::span<const LaneAddress> ours, std::span<const LaneAddress> theirs) {
+  if (ours.empty() || ours[0].socket.ip == theirs[0].socket.ip) return true;
+  return std::ranges::any_of(ours, [&](const LaneAddress& lane) {
+    return !lane.socket.is_loopback() && std::ranges::any_of(theirs, [&](const LaneAddress& other) {
+      return other.socket.ip == lane.socket.ip;
+    });
+  });
+}
+
 }  // namespace
 
-Follower::Follower(std::vector<Address> seeds, std::uint64_t random, Duration timeout, Instant now)
-    : search_(std::move(seeds), random),
-      starvation_(std::min(kStarvation, timeout / 3)),
+Follower::Follower(std::uint64_t random, Duration timeout, Instant progressed_at, Instant now)
+    : search_(random),
+      timeout_(timeout),
       first_serial_(random >> 1U),
       next_serial_(first_serial_),
       moved_at_(now),
-      progressed_at_(now),
+      progressed_at_(progressed_at),
       advanced_at_(now) {}
 
 void Follower::handle_serve(Stock& stock, const Address& from, const Header& serve, Instant now) {
@@ -43,7 +53,7 @@ void Follower::handle_serve(Stock& stock, const Address& from, const Header& ser
 void Follower::update(const Stock& stock, Link& link, const Header& serve, Instant now) {
   const Header before = std::exchange(link.latest, serve);
   link.heard_at = now;
-  if (serve.catalogue.key != before.catalogue.key) {
+  if (serve.catalogue != before.catalogue) {
     pace_.restart();
     if (&link == read_link()) restart_reads(stock);
     return;
@@ -107,7 +117,7 @@ const Follower::Link* Follower::read_link() const {
 std::optional<Source> Follower::source() const {
   const Link* const link = read_link();
   if (link == nullptr) return std::nullopt;
-  return Source{link->address, link->latest.catalogue, era_};
+  return Source{link->address, link->latest.catalogue, link->latest.have_bytes, era_};
 }
 
 void Follower::restart_reads(const Stock& stock) {
@@ -130,6 +140,7 @@ void Follower::handle_landed(Stock& stock, Instant now) {
 
 void Follower::handle_failed_read(Stock& stock) {
   const bool was_of_trial = trial_ && read_link() == &*trial_;
+  if (read_link() != nullptr) search_.handle_failed_read(read_link()->address.incarnation);
   leave(stock, was_of_trial ? trial_ : parent_);
   if (!was_of_trial) search_.hold_until(advanced_at_ + kHeartbeat / 4);
 }
@@ -142,7 +153,8 @@ bool Follower::is_cut_off(Instant now) const {
 bool Follower::is_searching(const Stock& stock, Instant now) const {
   if (is_cut_off(now)) return true;
   const bool is_starved = parent_->latest.have_bytes <= stock.have_bytes;
-  return now - moved_at_ >= (is_starved ? starvation_ : wait_factor_ * kReadStall);
+  return now - moved_at_ >=
+         (is_starved ? std::min(kStarvation, timeout_ / 3) : wait_factor_ * kReadStall);
 }
 
 Message& Follower::ask(Stock& stock, const Address& to, Claim claim, bool is_referred) {
@@ -161,12 +173,10 @@ void Follower::ask(Stock& stock, const Search::Candidate& candidate) {
 }
 
 void Follower::advance(Stock& stock, Instant now) {
-  // Time for which this process did not run is nobody's silence.
   if (const Duration gap = now - std::exchange(advanced_at_, now); gap > 2 * kHeartbeat) {
-    const auto excuse = [&](Instant& since) { since = std::min(since + gap - kHeartbeat, now); };
-    excuse(moved_at_);
-    excuse(progressed_at_);
-    if (parent_) excuse(parent_->heard_at);
+    moved_at_ = excused(moved_at_, gap, now);
+    progressed_at_ = excused(progressed_at_, gap, now);
+    if (parent_) parent_->heard_at = excused(parent_->heard_at, gap, now);
     pace_.restart();
     leave(stock, trial_);
   }
@@ -192,21 +202,28 @@ void Follower::advance(Stock& stock, Instant now) {
     deadline_ = std::min(deadline_, parent_->heard_at + wait_factor_ * kSourceSilence);
     return;
   }
+  // Its place in a line is worth nothing once that has stood still for half the time it has.
+  const bool goes_round = now - progressed_at_ >= timeout_ / 2;
   for (const Search::Candidate& candidate : search_.poll(stock, is_cut_off(now), now))
-    ask(stock, candidate);
+    ask(stock, goes_round ? Search::Candidate{candidate.address, false, true} : candidate);
   deadline_ = std::min(deadline_, search_.deadline());
 }
 
 void Follower::watch_pace(Stock& stock, Instant now) {
   pace_.measure(stock, parent_->latest.have_bytes, now);
+  const std::uint64_t parent = parent_->address.incarnation;
+  const bool is_local = share_a_host(stock.lanes, parent_->address.lanes);
+  const std::uint64_t above_parents_host = parent_->latest.above_host;
+  stock.above_host = is_local ? above_parents_host : parent;
   Bottleneck above = parent_->latest.bottleneck;
-  stock.bottleneck = {above.source, above.distance + 1};
+  if (!is_local && above.hosts_source != 0) above = {above.hosts_source, 1};
+  stock.bottleneck = {above.source, above.distance + 1, above.hosts_source};
   if (pace_.is_lagging()) {
-    stock.bottleneck = {parent_->address.incarnation, 1};
-    above = {stock.upstream[1], 0};
+    stock.bottleneck = {parent, 1, above.hosts_source != 0 ? above.hosts_source : parent};
+    above = {is_local || above_parents_host == 0 ? stock.upstream[1] : above_parents_host, 0};
   }
   const bool wants_trial = pace_.wants_trial(above, now);
-  if (pace_.is_acquitted() && !pace_.is_lagging()) stock.bottleneck = {};
+  if (pace_.is_acquitted() && !pace_.is_lagging()) stock.bottleneck.source = 0;
   if (!wants_trial || is_searching(stock, now)) return;
   const Address* const member = stock.roster.find(above.source);
   if (member == nullptr || above.source == stock.self || above.source == stock.upstream[0]) return;

@@ -12,7 +12,8 @@ namespace stile::weights {
 
 struct Source {
   Address address;
-  Catalogue catalogue;
+  RegionKey catalogue{};
+  std::uint64_t have_bytes = 0;
   /// Changes whenever the reads that are under way must be given up. They must have ended before
   /// the next is issued: a read that fails may leave anything in its buffer.
   std::uint64_t era = 0;
@@ -20,7 +21,9 @@ struct Source {
 
 class Follower {
  public:
-  Follower(std::vector<Address> seeds, std::uint64_t random, Duration timeout, Instant now);
+  Follower(std::uint64_t random, Duration timeout, Instant progressed_at, Instant now);
+
+  void add_seed(const Address& seed) { search_.add_seed(seed); }
 
   /// Whether it answers an ask of this follower's, and not one of an earlier fetch's.
   [[nodiscard]] bool has_asked(std::uint64_t serial) const {
@@ -42,6 +45,8 @@ class Follower {
   /// Leaves its sources.
   void stop(Stock& stock);
 
+  /// It has no source that answers.
+  [[nodiscard]] bool is_cut_off(Instant now) const;
   /// When bytes last landed, or came nearer to landing.
   [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
 
@@ -55,7 +60,6 @@ class Follower {
   };
 
   [[nodiscard]] const Link* read_link() const;
-  [[nodiscard]] bool is_cut_off(Instant now) const;
   [[nodiscard]] bool is_searching(const Stock& stock, Instant now) const;
   void update(const Stock& stock, Link& link, const Header& serve, Instant now);
   void follow(Stock& stock, Link link, Instant now);
@@ -73,7 +77,7 @@ class Follower {
   std::optional<Link> parent_;
   std::optional<Link> trial_;  // It is read from once it has served.
   std::uint64_t era_ = 0;
-  Duration starvation_;
+  Duration timeout_;
   bool is_passed_ = false;
 
   std::uint64_t first_serial_;

@@ -1,6 +1,5 @@
 #include "weights/holding.hpp"
 
-#include <fmt/core.h>
 #include <sodium.h>
 
 #include <algorithm>
@@ -17,199 +16,200 @@ std::uint64_t random_word() {
 }  // namespace
 
 Holding::Holding(Shared shared, Request request, Shelf shelf, Instant now)
-    : shared_(shared), request_(std::move(request)), shelf_(std::move(shelf)) {
+    : shared_(shared),
+      request_(std::move(request)),
+      shelf_(std::move(shelf)),
+      advanced_at_(now),
+      progressed_at_(now) {
   record_->total_bytes = request_.layout.total_bytes();
   record_->is_done = request_.seeds.empty();
   for (const int device : shelf_.devices()) watches_.emplace_back(device);
-  join(request_.seeds.empty() ? OfferId{random_word() | 1U, request_.layout.ties()} : OfferId{},
-       now);
+  if (!request_.seeds.empty()) poll_.emplace(request_.seeds, request_.version, random_word());
 }
 
-void Holding::join(OfferId offer, Instant now) {
+Status Holding::offer(Digester& digester) {
   const Layout& layout = request_.layout;
-  Stock stock{.self = shared_.node.incarnation(),
-              .name = request_.name,
-              .version = request_.version,
-              .layout = layout.digest(),
-              .total_bytes = layout.total_bytes(),
-              .catalogue = shelf_.catalogue(),
-              .offer = offer,
-              .have_bytes = request_.seeds.empty() ? layout.total_bytes() : 0};
-  if (request_.seeds.empty()) {
+  return digester.digest(layout, shelf_, 0, shelf_.digests()).map([&] {
+    std::ranges::copy(layout.types(), shelf_.types().begin());
+    Stock stock = stock_of(
+        {layout.content(shelf_.digests()), digest_of_types(layout.types()), layout.ties()});
+    stock.have_bytes = stock.total_bytes;
     member_ = Member(std::move(stock));
-  } else {
-    member_ = Member(
-        std::move(stock),
-        Member::Fetching{request_.seeds, request_.timeout, layout.ties(), random_word()}, now);
-  }
+  });
+}
+
+Stock Holding::stock_of(const OfferId& offer) const {
+  return {.self = shared_.node.incarnation(),
+          .lanes = shared_.node.address().lanes,
+          .name = request_.name,
+          .version = request_.version,
+          .total_bytes = request_.layout.total_bytes(),
+          .catalogue = shelf_.catalogue(),
+          .offer = offer};
+}
+
+Report Holding::report() const {
+  return {.has_name = 1,
+          .is_whole = member_ && member_->stock().is_whole() ? std::uint8_t{1} : std::uint8_t{0},
+          .version = request_.version,
+          .layout = request_.layout.digest(),
+          .offer = member_ ? member_->stock().offer : OfferId(),
+          .manifest = shelf_.manifest(),
+          .manifest_bytes = shelf_.manifest_bytes()};
 }
 
 // A node's drain waits only for the fetches that had begun. To later ones it is as if dead.
-bool Holding::may_follow(const Address& member) const {
-  return !request_.commitment ||
-         shared_.commitments.cover(member.incarnation, *request_.commitment);
+bool Holding::may_follow(std::uint64_t process) const {
+  return !request_.commitment || shared_.commitments.cover(process, *request_.commitment);
 }
 
 void Holding::handle(const Address& from, const Message& message, Instant now) {
-  if (message.is_answer() && !may_follow(from)) return;
+  if (message.is_answer() && !may_follow(from.incarnation)) return;
   member_->handle(from, message, now);
 }
 
+// A step that closes it, or refuses its offer, leaves the later ones no member.
 void Holding::advance(Instant now) {
   const node::AcceptedStep step;
-  settle_dispute(now);
-  if (record_->is_closed) return;
-  take_reads(now);
-  member_->advance(now);
-  record_->landed_bytes = member_->stock().have_bytes;
-  issue_reads(now);
-  if (record_->is_closed) return;
-  send_letters(now);
+  progressed_at_ = excused(progressed_at_, now - std::exchange(advanced_at_, now), now);
+  if (!record_->is_done && !misfit_) poll_seeds(now);
+  if (member_) settle_dispute(now);
+  if (member_) take_reads(now);
+  if (member_) {
+    const bool was_fetching = member_->state() == Member::State::fetching;
+    member_->advance(now);
+    if (was_fetching) progressed_at_ = member_->progressed_at();
+    record_->landed_bytes = member_->stock().have_bytes;
+    issue_reads(now);
+  }
+  if (member_) send_letters(now);
   if (!record_->is_done) conclude(now);
 }
 
-Result<std::optional<std::size_t>> Holding::find_changed_chunk(ByteRange range) {
-  const std::size_t first = range.offset / kChunkBytes;
-  std::vector<ChunkDigest> found(chunks_in(range.size_bytes));
-  if (const Status read = shared_.digester.digest(request_.layout, shelf_, first, found); !read)
-    return tl::unexpected(read.error());
-  const auto changed = std::ranges::mismatch(found, shelf_.digests().subspan(first)).in1;
-  if (changed == found.end()) return std::nullopt;
-  return first + static_cast<std::size_t>(changed - found.begin());
+Instant Holding::deadline() const {
+  const Instant members = member_ ? member_->deadline() : kNever;
+  return record_->is_done ? members : std::min(members, advanced_at_ + kHeartbeat);
 }
 
-std::string Holding::name_tensors_of(std::size_t chunk) const {
+void Holding::poll_seeds(Instant now) {
+  const bool had_choice = poll_->choice().has_value();
+  std::erase_if(inquiries_, [&](const auto& entry) {
+    if (entry.second->outcome) take_answer(entry.first, *entry.second, now);
+    return entry.second->outcome.has_value();
+  });
+  if (poll_->dissenter()) return close(disagreement(), now);
+  if (!poll_->choice() && poll_->are_all_of_other_releases()) return close(release_error(), now);
+  if (poll_->choice() && !had_choice) progressed_at_ = now;
+  if (is_offer_lost(now) && poll_->choose_again(now)) begin_again(now);
+  if (!record_->is_closed && !member_ && poll_->may_read(now)) join(now);
+  if (record_->is_closed || misfit_) return;
+  if (member_)
+    for (const Address& seed : poll_->take_holders()) member_->add_seed(seed);
+  // One that has just joined has no source yet, and has only now heard from its seeds.
+  const bool is_cut_off = member_ && member_->state() == Member::State::fetching &&
+                          member_->is_cut_off(now) && now - progressed_at_ >= kSourceSilence;
+  for (const std::size_t seed : poll_->take_questions(is_cut_off || is_offer_lost(now), now))
+    inquiries_[seed] = shared_.inquirer.ask(request_.seeds[seed], request_.name, now);
+}
+
+void Holding::take_answer(std::size_t seed, const Inquiry& inquiry, Instant now) {
+  if (!*inquiry.outcome) return poll_->handle_failure(seed, inquiry.outcome->error());
+  if (!may_follow(inquiry.process))
+    return poll_->handle_failure(seed, Error(Errc::closed, "it is being drained"));
+  // A node has the service only from its first offer or fetch on.
+  const std::optional<Report> report =
+      inquiry.result.status == Errc::ok ? inquiry.result.as<Report>() : Report();
+  if (!report || report->format != kFormat) return poll_->handle_other_release(seed);
+  poll_->handle_report(seed, inquiry.process, *report, now);
+}
+
+void Holding::join(Instant now) {
   const Layout& layout = request_.layout;
-  const std::uint64_t end = std::min((chunk + 1) * kChunkBytes, layout.total_bytes());
-  const std::string& first = layout.tensors()[layout.index_at(chunk * kChunkBytes)].name;
-  const std::string& last = layout.tensors()[layout.index_at(end - 1)].name;
-  if (first == last) return fmt::format("tensor '{}'", first);
-  return fmt::format("a tensor from '{}' to '{}'", first, last);
+  const Report& chosen = poll_->choice()->report;
+  if (chosen.layout != layout.digest()) return refuse({}, now);
+  // Tensors that are tied here are written once, so the offer's must be the same bytes.
+  if (layout.ties() != 0 && layout.ties() != chosen.offer.ties)
+    return close(refusal("tensors share memory here, and not as they do there"), now);
+  if (chosen.offer.types == digest_of_types(layout.types()))
+    std::ranges::copy(layout.types(), shelf_.types().begin());
+  has_types_ = chosen.offer.types == digest_of_types(shelf_.types());
+  member_ = Member(stock_of(chosen.offer), {request_.timeout, progressed_at_, random_word()}, now);
 }
 
-// The follower's own program may have done it, so its word is not enough.
-void Holding::settle_dispute(Instant now) {
-  const std::optional<std::size_t> chunk = member_->take_dispute();
-  if (!chunk || !find_changed_chunk({*chunk * kChunkBytes, 1}).value_or(std::nullopt)) return;
-  const Error error(Errc::invalid_argument,
-                    fmt::format("{} of weights '{}' was changed while version {} was being served "
-                                "from it; no peer took the changed bytes; close an offer or a "
-                                "fetch before its tensors change",
-                                name_tensors_of(*chunk), request_.name, request_.version));
-  close(error, tl::unexpected(error), now);
+void Holding::refuse(Misfit misfit, Instant now) {
+  if (const Status quiet = stop_reading(); !quiet) return close(quiet.error(), now);
+  leave(now);
+  misfit.until = now + std::min(kReadStall, request_.timeout);
+  misfit_ = misfit;
+  manifest_reader_.emplace(shared_.node, shared_.doorbell, *poll_->choice());
 }
 
-// Only what has been checked joins the prefix, and so is passed on.
-void Holding::take_reads(Instant now) {
-  const std::optional<Source> source = member_->source();
-  if (!reader_ || !source || source->era != reader_->source().era) return;
-  while (const std::optional<ByteRange> landed = reader_->poll()) {
-    const Result<std::optional<std::size_t>> changed = find_changed_chunk(*landed);
-    if (!changed) {
-      last_failure_ = changed.error();
-      return member_->handle_failed_read();
-    }
-    if (const std::optional<std::size_t> chunk = *changed) {
-      last_failure_ = Error(Errc::peer_failed,
-                            fmt::format("{} at {} has changed since it was offered",
-                                        name_tensors_of(*chunk), source->address.to_string()));
-      return member_->handle_mismatch(*chunk);
-    }
-    member_->handle_landed(now);
-    last_failure_.reset();
-  }
-  if (!reader_->error()) return;
-  last_failure_ = reader_->error();
-  member_->handle_failed_read();
+bool Holding::is_offer_lost(Instant now) const {
+  return member_ && !member_->stock().is_whole() &&
+         now - member_->progressed_at() >= std::min(kOfferLost, request_.timeout / 2);
 }
 
-void Holding::issue_reads(Instant now) {
-  const std::optional<Source> source = member_->source();
-  if (reader_ && (!source || source->era != reader_->source().era)) {
-    if (const Status quiet = stop_reading(); !quiet) return close(quiet.error(), now);
-  }
-  if (!source) return;
-  if (!reader_) {
-    reader_.emplace(shared_.node, shared_.doorbell, request_.layout, shelf_.digests(), *source);
-    const std::lock_guard lock(record_->mutex);
-    record_->source = source->address;
-  }
-  while (reader_->is_ready()) {
-    const std::optional<ByteRange> range = member_->next_read(now);
-    if (!range) break;
-    reader_->read(*range);
+// The bytes of the first offer are about to be overwritten, so their keys end here. The timeout
+// runs on.
+void Holding::begin_again(Instant now) {
+  leave(now);
+  record_->landed_bytes = 0;
+  Result<Shelf> shelf = stop_reading().and_then([&] { return shelf_.revoke(); }).and_then([&] {
+    return Shelf::open(shared_.node, request_.layout, true);
+  });
+  if (!shelf) return close(shelf.error(), now);
+  shelf_ = std::move(*shelf);
+}
+
+void Holding::leave(Instant now) {
+  if (!member_) return;
+  try {
+    member_->stop();
+    send_letters(now);
+    member_.reset();
+  } catch (const std::bad_alloc&) {
+    member_.reset();  // Its neighbours notice the silence instead.
   }
 }
 
-// A copy that a hung device finishes later could land over the next source's bytes.
-Status Holding::stop_reading() {
-  if (!reader_) return {};
-  reader_.reset();
-  if (std::ranges::none_of(watches_, &DeviceWatch::may_still_be_copying)) return {};
-  return fail(Errc::device_failed,
-              fmt::format("a GPU that holds weights '{}' has hung, and may yet write to them",
-                          request_.name));
+bool Holding::has_succeeded() const {
+  return member_ && member_->stock().is_whole() && poll_->is_settled();
 }
 
 void Holding::conclude(Instant now) {
-  switch (member_->state()) {
-    case Member::State::fetching:
-    case Member::State::handing_over:
-      return;
-    case Member::State::whole:
-      return finish({});
-    case Member::State::timed_out:
-      return close(timeout_error(), now);
-    case Member::State::outlived:
-      return begin_again(now);
-    case Member::State::unlike_ties:
-      return close(refusal("tensors share memory here, and not as they do there"), now);
-    case Member::State::unlike:
-      if (!manifest_reader_) {
-        const Member::Stranger& stranger = member_->stranger();
-        manifest_reader_.emplace(shared_.node, shared_.doorbell, stranger.address,
-                                 stranger.catalogue);
-      }
-      if (const std::optional<Bytes> manifest = manifest_reader_->poll())
-        close(refusal(request_.layout.difference_from(*manifest)), now);
+  if (misfit_) {
+    const std::optional<Bytes> manifest = manifest_reader_->poll();
+    if (manifest || now >= misfit_->until)
+      close(refusal(name_difference(manifest.value_or(Bytes()))), now);
+    return;
   }
-}
-
-// Two offers of one version need not have the same bytes, so the first's keys end here.
-void Holding::begin_again(Instant now) {
-  member_->stop();
-  send_letters(now);
-  Result<Shelf> shelf =
-      shelf_.revoke().and_then([&] { return Shelf::open(shared_.node, request_.layout, true); });
-  if (!shelf) return close(shelf.error(), now);
-  shelf_ = std::move(*shelf);
-  const Member::Stranger stranger = member_->stranger();
-  join(stranger.offer, now);
-  member_->hear_of(stranger.address);
+  const bool is_overdue = now - progressed_at_ >= request_.timeout;
+  if (!member_) {
+    if (is_overdue) close(timeout_error(), now);
+  } else if (member_->state() == Member::State::timed_out) {
+    close(timeout_error(), now);
+  } else if (member_->state() == Member::State::whole && (has_succeeded() || is_overdue)) {
+    finish({});  // A seed that has been silent for the whole timeout is as if dead.
+  }
 }
 
 void Holding::cancel(const Error& reason, Instant now) {
   if (record_->is_done) return;
-  if (member_->stock().is_whole()) return finish({});
+  if (has_succeeded()) return finish({});
   close(reason, now);
 }
 
 // Memory is made safe before anything that could run out of it.
 void Holding::close(const Error& reason, const Status& verdict, Instant now) {
   if (record_->is_closed) return;
-  const bool is_whole = member_->stock().is_whole() && verdict;
   manifest_reader_.reset();
   const Status stopped = stop_reading();
   const Status revoked = shelf_.revoke();
   record_->closing = !stopped ? stopped : !revoked ? revoked : verdict;
   record_->is_closed = true;
-  if (!record_->is_done) finish(is_whole || !stopped ? stopped : Status(tl::unexpected(reason)));
-  try {
-    member_->stop();
-    send_letters(now);
-  } catch (const std::bad_alloc&) {
-    return;  // Its neighbours notice the silence instead.
-  }
+  if (!record_->is_done)
+    finish((has_succeeded() && verdict) || !stopped ? stopped : Status(tl::unexpected(reason)));
+  leave(now);
 }
 
 void Holding::finish(Status outcome) {
@@ -222,37 +222,9 @@ void Holding::finish(Status outcome) {
 
 void Holding::send_letters(Instant now) {
   for (const Letter& letter : member_->take_letters()) {
-    if (letter.message.header.kind != Kind::ask || may_follow(letter.to))
+    if (letter.message.header.kind != Kind::ask || may_follow(letter.to.incarnation))
       shared_.mail.send(letter, now);
   }
-}
-
-Error Holding::refusal(std::string_view difference) const {
-  return {Errc::invalid_argument,
-          fmt::format("version {} of weights '{}' at {} does not fit these tensors: {}; nothing "
-                      "was written",
-                      request_.version, request_.name, member_->stranger().address.to_string(),
-                      difference.empty() ? "the names or sizes differ" : difference)};
-}
-
-Error Holding::timeout_error() const {
-  const Stock& stock = member_->stock();
-  const double seconds = std::chrono::duration<double>(request_.timeout).count();
-  const std::optional<std::uint64_t> other = member_->other_version();
-  const std::string instead = other ? fmt::format("; a peer has version {}", *other) : "";
-  if (stock.offer.number == 0) {
-    return {
-        Errc::not_found,
-        fmt::format("no seed offered version {} of weights '{}' within {} s (the first is {}){}",
-                    stock.version, stock.name, seconds, request_.seeds[0].to_string(), instead)};
-  }
-  const bool is_of_device = last_failure_ && last_failure_->code() == Errc::device_failed;
-  return {is_of_device ? Errc::device_failed : Errc::peer_failed,
-          fmt::format("version {} of weights '{}' stopped at {} of {} bytes: for {} s no node gave "
-                      "the rest{}{}{}",
-                      stock.version, stock.name, stock.have_bytes, stock.total_bytes, seconds,
-                      instead, last_failure_ ? "; the last read failed: " : "",
-                      last_failure_ ? last_failure_->message() : "")};
 }
 
 }  // namespace stile::weights

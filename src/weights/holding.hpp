@@ -1,16 +1,20 @@
-// An offer or a fetch at work: it joins a Member to the node's regions and endpoints.
+// An offer or a fetch at work: it joins a Member to the node's regions and endpoints. A fetch has a
+// member only once its seeds have told it which offer to take.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "node/drain/commitments.hpp"
 #include "stile/device.hpp"
 #include "weights/digester.hpp"
+#include "weights/inquirer.hpp"
 #include "weights/mail.hpp"
 #include "weights/member.hpp"
 #include "weights/reader.hpp"
 #include "weights/record.hpp"
+#include "weights/seed_poll.hpp"
 #include "weights/shelf.hpp"
 
 namespace stile::weights {
@@ -23,6 +27,7 @@ class Holding {
     Doorbell& doorbell;
     Doorbell* callers_doorbell;
     Mail& mail;
+    Inquirer& inquirer;
     Digester& digester;
     const node::Commitments& commitments;
   };
@@ -43,35 +48,64 @@ class Holding {
   [[nodiscard]] const std::shared_ptr<Record>& record() const { return record_; }
   [[nodiscard]] const Request& request() const { return request_; }
   [[nodiscard]] bool is_writing() const { return !record_->is_done; }
+  [[nodiscard]] Report report() const;
 
-  /// Of an offer, before its first advance(): these bytes are the version.
-  [[nodiscard]] Status take_digests(Digester& digester) {
-    return digester.digest(request_.layout, shelf_, 0, shelf_.digests());
+  /// Of an offer, before its first advance(): the tensors, as they are now, are the version.
+  [[nodiscard]] Status offer(Digester& digester);
+
+  [[nodiscard]] bool is_member_of(std::uint64_t version) const {
+    return member_ && version == request_.version;
   }
-
+  /// Only if it is a member of the message's version.
   void handle(const Address& from, const Message& message, Instant now);
   void advance(Instant now);
-  [[nodiscard]] Instant deadline() const { return member_->deadline(); }
+  [[nodiscard]] Instant deadline() const;
 
-  /// A fetch that lacks any byte fails with `reason`, and is closed.
+  /// A fetch that has yet to succeed fails with `reason`, and is closed.
   void cancel(const Error& reason, Instant now);
   void close(const Error& reason, Instant now) { close(reason, {}, now); }
 
  private:
-  [[nodiscard]] bool may_follow(const Address& member) const;
-  void join(OfferId offer, Instant now);
-  void close(const Error& reason, const Status& verdict, Instant now);
-  [[nodiscard]] Result<std::optional<std::size_t>> find_changed_chunk(ByteRange range);
-  [[nodiscard]] std::string name_tensors_of(std::size_t chunk) const;
-  void take_reads(Instant now);
-  void settle_dispute(Instant now);
-  void issue_reads(Instant now);
-  [[nodiscard]] Status stop_reading();
-  void conclude(Instant now);
+  /// The chosen offer does not fit the tensors, and its seed's manifest may say how.
+  struct Misfit {
+    std::optional<std::size_t> tensor;  ///< That has another type, if the names and sizes fit.
+    Digest type = 0;                    ///< The offer's, of that one.
+    Instant until{};
+  };
+
+  // holding.cpp: from the seeds' reports to the outcome.
+  [[nodiscard]] bool may_follow(std::uint64_t process) const;
+  [[nodiscard]] Stock stock_of(const OfferId& offer) const;
+  void poll_seeds(Instant now);
+  void take_answer(std::size_t seed, const Inquiry& inquiry, Instant now);
+  void join(Instant now);
+  void refuse(Misfit misfit, Instant now);
   void begin_again(Instant now);
+  void leave(Instant now);
+  [[nodiscard]] bool is_offer_lost(Instant now) const;
+  [[nodiscard]] bool has_succeeded() const;
+  void conclude(Instant now);
+  void close(const Error& reason, const Status& verdict, Instant now);
   void finish(Status outcome);
   void send_letters(Instant now);
+
+  // holding_reads.cpp: reads, and their checks.
+  [[nodiscard]] Result<std::optional<std::size_t>> find_changed_chunk(ByteRange range);
+  void settle_dispute(Instant now);
+  void take_reads(Instant now);
+  void fail_read(const Error& error);
+  void take_types(Instant now);
+  void issue_reads(Instant now);
+  [[nodiscard]] Status stop_reading();
+
+  // holding_errors.cpp
+  [[nodiscard]] std::string name_version() const;
+  [[nodiscard]] std::string name_tensors_of(std::size_t chunk) const;
+  [[nodiscard]] std::string name_difference(Bytes manifest) const;
+  [[nodiscard]] std::string_view name_damage() const;
   [[nodiscard]] Error refusal(std::string_view difference) const;
+  [[nodiscard]] Error disagreement() const;
+  [[nodiscard]] Error release_error() const;
   [[nodiscard]] Error timeout_error() const;
 
   Shared shared_;
@@ -80,7 +114,16 @@ class Holding {
   Shelf shelf_;
   std::vector<DeviceWatch> watches_;
   std::optional<Member> member_;
+
+  // Of a fetch.
+  std::optional<SeedPoll> poll_;
+  std::map<std::size_t, std::shared_ptr<const Inquiry>> inquiries_;  // By seed.
+  Instant advanced_at_;
+  Instant progressed_at_;   // Its member's, while that lacks bytes.
+  bool has_types_ = false;  // The shelf has the offer's, and they fit.
+  bool has_written_ = false;
   std::optional<Reader> reader_;
+  std::optional<Misfit> misfit_;
   std::optional<ManifestReader> manifest_reader_;
   std::optional<Error> last_failure_;  // Of a read, since bytes last landed.
 };

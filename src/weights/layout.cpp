@@ -1,9 +1,12 @@
 #include "weights/layout.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 #include <tuple>
 
 #include "weights/packing.hpp"
@@ -17,6 +20,18 @@ std::uintptr_t begin_of(const Layout::Tensor& tensor) {
 
 std::uintptr_t end_of(const Layout::Tensor& tensor) {
   return begin_of(tensor) + tensor.memory.size();
+}
+
+template <typename Values>
+Digest digest_of(const Values& values, Digest seed = 0) {
+  const Bytes bytes = std::as_bytes(std::span(values));
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) | 1U;
+}
+
+// A flat array of uint8 is how most libraries hold plain bytes.
+std::string text_of(const TensorType& type) {
+  if (type.element.empty() || (type.element == "uint8" && type.shape.size() == 1)) return {};
+  return fmt::format("{}[{}]", type.element, fmt::join(type.shape, ", "));
 }
 
 Status check(const FetchedTensor& tensor, std::uint64_t position) {
@@ -37,28 +52,36 @@ Status check(const FetchedTensor& tensor, std::uint64_t position) {
 
 }  // namespace
 
-Result<Layout> Layout::make(std::span<const FetchedTensor> tensors, bool is_written) {
+Result<Layout> Layout::make(std::span<const FetchedTensor> tensors,
+                            std::span<const TensorType> types, bool is_written) {
+  if (!types.empty() && types.size() != tensors.size()) {
+    return fail(Errc::invalid_argument,
+                fmt::format("there are {} types for {} tensors", types.size(), tensors.size()));
+  }
   if (tensors.size() > Weights::kMaxTensors) {
     return fail(Errc::invalid_argument, fmt::format("a set of weights has up to {} tensors, not {}",
                                                     Weights::kMaxTensors, tensors.size()));
   }
-  std::vector<FetchedTensor> sorted(tensors.begin(), tensors.end());
-  std::ranges::sort(sorted, {}, &FetchedTensor::name);
+  std::vector<std::size_t> sorted(tensors.size());
+  std::iota(sorted.begin(), sorted.end(), 0);
+  std::ranges::sort(sorted, {}, [&](std::size_t index) { return tensors[index].name; });
   Layout layout;
   layout.tensors_.reserve(sorted.size());
-  for (const FetchedTensor& tensor : sorted) {
+  for (const std::size_t index : sorted) {
+    const FetchedTensor& tensor = tensors[index];
     if (const Status valid = check(tensor, layout.total_bytes_); !valid)
       return tl::unexpected(valid.error());
     if (!layout.tensors_.empty() && layout.tensors_.back().name == tensor.name)
       return fail(Errc::invalid_argument, fmt::format("two tensors are named '{}'", tensor.name));
-    layout.tensors_.push_back({std::string(tensor.name), tensor.memory, layout.total_bytes_});
+    std::string type = types.empty() ? std::string() : text_of(types[index]);
+    layout.types_.push_back(type.empty() ? 0 : digest_of(type));
+    layout.tensors_.push_back(
+        {std::string(tensor.name), tensor.memory, layout.total_bytes_, std::move(type)});
     layout.total_bytes_ += tensor.memory.size();
   }
   if (const Status apart = layout.find_ties(is_written); !apart)
     return tl::unexpected(apart.error());
-  const std::vector<std::byte> manifest = layout.manifest();
-  const XXH128_hash_t hash = XXH3_128bits(manifest.data(), manifest.size());
-  layout.digest_ = {hash.low64, hash.high64};
+  layout.digest_ = digest_of(layout.names_and_sizes());
   return layout;
 }
 
@@ -81,7 +104,7 @@ Status Layout::find_ties(bool is_written) {
     }
   }
   std::ranges::sort(ties);
-  if (!ties.empty()) ties_ = XXH3_64bits(ties.data(), ties.size() * sizeof ties[0]) | 1U;
+  if (!ties.empty()) ties_ = digest_of(ties);
   return {};
 }
 
@@ -105,7 +128,25 @@ bool Layout::overlaps(const Layout& other) const {
   return false;
 }
 
+Digest Layout::content(std::span<const Digest> chunks) const {
+  return digest_of(chunks, digest_);
+}
+
+std::optional<std::size_t> Layout::find_other_type(std::span<const Digest> theirs) const {
+  for (std::size_t index = 0; index < types_.size(); ++index)
+    if (types_[index] != 0 && theirs[index] != 0 && types_[index] != theirs[index]) return index;
+  return std::nullopt;
+}
+
 std::vector<std::byte> Layout::manifest() const {
+  constexpr std::size_t kMostTypeBytes = 256;  // A longer one is compared, but not shown.
+  std::vector<std::byte> out = names_and_sizes();
+  for (const Tensor& tensor : tensors_)
+    if (tensor.type.size() <= kMostTypeBytes) pack_text(out, tensor.type);
+  return out;
+}
+
+std::vector<std::byte> Layout::names_and_sizes() const {
   std::vector<std::byte> out;
   pack<std::uint64_t>(out, tensors_.size());
   for (const Tensor& tensor : tensors_) {
@@ -129,6 +170,22 @@ std::string Layout::difference_from(Bytes manifest) const {
     if (size != ours.memory.size())
       return fmt::format("its tensor '{}' has {} bytes, not {}", name, size, ours.memory.size());
   }
+  return {};
+}
+
+Digest digest_of_types(std::span<const Digest> types) {
+  return std::ranges::all_of(types, [](Digest type) { return type == 0; }) ? 0 : digest_of(types);
+}
+
+std::string_view find_type(Bytes manifest, Digest type) {
+  std::uint64_t count = 0;
+  std::uint64_t size = 0;
+  std::string_view text;
+  if (!unpack(manifest, count)) return {};
+  for (; count > 0; --count)
+    if (!unpack_text(manifest, text) || !unpack(manifest, size)) return {};
+  while (unpack_text(manifest, text))
+    if (digest_of(text) == type) return text;
   return {};
 }
 

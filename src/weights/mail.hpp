@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "stile/node.hpp"
 #include "values/time.hpp"
@@ -29,8 +28,7 @@ class Mail {
   };
 
   Node& node_;
-  /// By incarnation, or else by lanes and name.
-  std::map<std::pair<std::uint64_t, std::string>, Route> routes_;
+  std::map<std::uint64_t, Route> routes_;  // By incarnation.
   Instant sweep_at_{};
 };
 

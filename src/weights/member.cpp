@@ -5,18 +5,15 @@ namespace stile::weights {
 Member::Member(Stock stock, Fetching fetching, Instant now)
     : stock_(std::move(stock)),
       state_(State::fetching),
-      follower_(std::in_place, std::move(fetching.seeds), fetching.random, fetching.timeout, now),
-      timeout_(fetching.timeout),
-      ties_(fetching.ties) {}
+      follower_(std::in_place, fetching.random, fetching.timeout, fetching.progressed_at, now),
+      timeout_(fetching.timeout) {}
 
-// Tensors that are tied here are written once, so the offer's must be the same bytes.
-bool Member::suits(const Header& header) const {
-  return header.layout == stock_.layout && (ties_ == 0 || ties_ == header.offer.ties);
+void Member::add_seed(const Address& seed) {
+  if (seed.incarnation != stock_.self) follower_->add_seed(seed);
 }
 
 bool Member::is_fellow(const Header& header) const {
-  return header.offer.number != 0 && header.offer.number == stock_.offer.number &&
-         header.layout == stock_.layout && header.have_bytes <= stock_.total_bytes &&
+  return header.offer == stock_.offer && header.have_bytes <= stock_.total_bytes &&
          (header.have_bytes % kChunkBytes == 0 || header.have_bytes == stock_.total_bytes);
 }
 
@@ -30,12 +27,7 @@ void Member::handle(const Address& from, const Message& message, Instant now) {
     return;
   }
   if (message.is_answer()) return handle_answer(from, message, now);
-  // The seed's referral of the next newcomer can overtake its answer to this one.
-  if (stock_.offer.number == 0 && header.is_referred != 0 && suits(header))
-    stock_.offer = header.offer;
-  const bool wants_any =
-      header.offer.number == 0 && header.layout == stock_.layout && header.have_bytes == 0;
-  if (!wants_any && !is_fellow(header)) {
+  if (!is_fellow(header)) {
     stock_.post(from, Kind::decline, header.serial);
     return;
   }
@@ -46,8 +38,7 @@ void Member::handle(const Address& from, const Message& message, Instant now) {
 void Member::handle_answer(const Address& from, const Message& message, Instant now) {
   const Header& header = message.header;
   const bool is_awaited = state_ == State::fetching && follower_->has_asked(header.serial);
-  if (is_awaited && header.has_other_version != 0) other_version_ = header.other_version;
-  if (is_awaited && header.offer.number != 0 && !is_fellow(header)) meet(from, header, now);
+  has_been_answered_ |= is_awaited;
   if (!is_awaited || !is_fellow(header) || stock_.is_whole()) {
     // An earlier fetch's serve may cross the present one's ask, which its next ask repairs.
     if (header.kind == Kind::serve) stock_.post(from, Kind::leave, 0);
@@ -59,22 +50,6 @@ void Member::handle_answer(const Address& from, const Message& message, Instant 
   if (header.kind == Kind::serve) return follower_->handle_serve(stock_, from, header, now);
   if (header.kind == Kind::refer) return follower_->handle_referral(stock_, from, message, now);
   follower_->handle_decline(stock_, from);
-}
-
-void Member::meet(const Address& from, const Header& header, Instant now) {
-  if (stock_.offer.number == 0) {
-    if (suits(header)) {
-      stock_.offer = header.offer;
-      return;
-    }
-    state_ = header.layout == stock_.layout ? State::unlike_ties : State::unlike;
-  } else if (suits(header) && header.have_bytes == stock_.total_bytes && !stock_.is_whole() &&
-             now - follower_->progressed_at() >= std::min(kOfferLost, timeout_ / 2)) {
-    state_ = State::outlived;
-  } else {
-    return;
-  }
-  stranger_ = {from, header.offer, header.catalogue};
 }
 
 std::optional<Source> Member::source() const {
@@ -117,13 +92,9 @@ void Member::stop() {
   relay_.dismiss(stock_);
 }
 
-Letter decline(const Address& from, const Message& ask,
-               std::optional<std::uint64_t> other_version) {
-  const Header header{.kind = Kind::decline,
-                      .has_other_version = other_version ? std::uint8_t{1} : std::uint8_t{0},
-                      .serial = ask.header.serial,
-                      .version = ask.header.version,
-                      .other_version = other_version.value_or(0)};
+Letter decline(const Address& from, const Message& ask) {
+  const Header header{
+      .kind = Kind::decline, .serial = ask.header.serial, .version = ask.header.version};
   return {from, {header, ask.name, {}}};
 }
 

@@ -12,36 +12,27 @@ namespace stile::weights {
 class Member {
  public:
   struct Fetching {
-    std::vector<Address> seeds;
     Duration timeout{};
-    std::uint64_t ties = 0;  ///< Of its own layout.
+    Instant progressed_at{};  ///< The timeout counts from then.
     std::uint64_t random = 0;
-  };
-  /// A member of some other offer under this name and version.
-  struct Stranger {
-    Address address;
-    OfferId offer;
-    Catalogue catalogue;
   };
   enum class State : std::uint8_t {
     fetching,
     handing_over,  ///< It has every byte, and its heir soon will.
     whole,
-    // In these it does nothing more.
-    unlike,       ///< The names or sizes of stranger() are not these.
-    unlike_ties,  ///< These tensors share memory, and not as those of stranger() do.
-    outlived,     ///< Its offer seems lost, and stranger() has another whole.
-    timed_out,
+    timed_out,  ///< It does nothing more.
   };
 
   /// The offer itself.
   explicit Member(Stock stock) : stock_(std::move(stock)), state_(State::whole) {}
+  /// A fetch of the stock's offer. It deals with members of that one alone.
   Member(Stock stock, Fetching fetching, Instant now);
 
   /// It is for this name and version.
   void handle(const Address& from, const Message& message, Instant now);
 
-  void hear_of(const Address& member) { stock_.roster.add(member); }
+  /// Of a fetch: a seed that has the offer, with its incarnation.
+  void add_seed(const Address& seed);
 
   [[nodiscard]] std::optional<Source> source() const;
   [[nodiscard]] std::optional<ByteRange> next_read(Instant now);
@@ -62,14 +53,14 @@ class Member {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] const Stock& stock() const { return stock_; }
-  [[nodiscard]] const Stranger& stranger() const { return stranger_; }
-  /// The last that a peer has said it holds instead.
-  [[nodiscard]] std::optional<std::uint64_t> other_version() const { return other_version_; }
+  // Of a fetch.
+  [[nodiscard]] Instant progressed_at() const { return follower_->progressed_at(); }
+  [[nodiscard]] bool is_cut_off(Instant now) const { return follower_->is_cut_off(now); }
+  /// Any of its asks has been, so peers can dial this node.
+  [[nodiscard]] bool has_been_answered() const { return has_been_answered_; }
 
  private:
   void handle_answer(const Address& from, const Message& message, Instant now);
-  void meet(const Address& from, const Header& header, Instant now);
-  [[nodiscard]] bool suits(const Header& header) const;
   [[nodiscard]] bool is_fellow(const Header& header) const;
 
   Stock stock_;
@@ -77,16 +68,13 @@ class Member {
   Relay relay_;
   std::optional<Follower> follower_;
   Duration timeout_{};
-  std::uint64_t ties_ = 0;
   std::uint64_t announced_bytes_ = 0;
   Instant handover_ends_at_{};
-  Stranger stranger_;
-  std::optional<std::uint64_t> other_version_;
+  bool has_been_answered_ = false;
   std::optional<std::size_t> disputed_;
 };
 
 /// The answer of a node that has no member for that ask.
-[[nodiscard]] Letter decline(const Address& from, const Message& ask,
-                             std::optional<std::uint64_t> other_version);
+[[nodiscard]] Letter decline(const Address& from, const Message& ask);
 
 }  // namespace stile::weights

@@ -16,8 +16,8 @@ std::optional<Message> decode(Bytes bytes) {
   Message message;
   const Header& header = message.header;
   std::string_view text;
-  if (!unpack(bytes, message.header) || header.format != Header().format ||
-      header.kind > Kind::decline || header.claim > Claim::pass || !unpack_text(bytes, text) ||
+  if (!unpack(bytes, message.header) || header.format != kFormat || header.kind > Kind::decline ||
+      header.claim > Claim::pass || !unpack_text(bytes, text) ||
       text.size() > Weights::kMaxNameBytes) {
     return std::nullopt;
   }

@@ -18,23 +18,23 @@ namespace stile::weights {
 
 inline constexpr Service kService{65};
 
-/// One call of Weights::offer(). Only its members' bytes are known to be alike.
+/// Of messages and reports. 0.4.0 has 1, and no digests.
+inline constexpr std::uint8_t kFormat = 2;
+
+/// An offer is known by what it holds, so equal offers are one, whoever made them and when.
 struct OfferId {
-  std::uint64_t number = 0;  ///< Random. Zero while a fetch has met no offer.
-  std::uint64_t ties = 0;    ///< Its Layout::ties().
+  Digest content = 0;  ///< Layout::content(), which is never zero.
+  Digest types = 0;    ///< Layout::types().
+  Digest ties = 0;     ///< Layout::ties().
+
+  friend bool operator==(const OfferId&, const OfferId&) = default;
 };
 
-/// A member's region with the key of each tensor's, the offer's digest of each chunk, and then its
-/// manifest. All are revoked before Stile puts the memory to another use.
-struct Catalogue {
-  RegionKey key{};
-  std::uint64_t manifest_offset = 0;
-  std::uint64_t manifest_bytes = 0;
-};
-
-/// In a catalogue.
+/// A member's *catalogue* is a region with the key of each tensor's, the offer's digest of each
+/// tensor's type, and its digest of each chunk. All are revoked before Stile puts the memory to
+/// another use.
 [[nodiscard]] inline std::uint64_t digest_offset(const Layout& layout, std::size_t chunk) {
-  return layout.tensors().size() * sizeof(RegionKey) + chunk * sizeof(ChunkDigest);
+  return layout.tensors().size() * (sizeof(RegionKey) + sizeof(Digest)) + chunk * sizeof(Digest);
 }
 
 enum class Kind : std::uint8_t {
@@ -56,33 +56,34 @@ enum class Claim : std::uint8_t {
 struct Bottleneck {
   std::uint64_t source = 0;    ///< The incarnation of its sending end, or zero if there is none.
   std::uint64_t distance = 0;  ///< How many members are between it and the message's receiver.
+  /// The sending end of such a link into the sender's host. Its other ranks share the card, so
+  /// their trials show nothing, and the first member of another host makes its own.
+  std::uint64_t hosts_source = 0;
 };
 
 /// Incarnations, from the nearest on. Zero is nobody.
 using Upstream = std::array<std::uint64_t, 4>;
 
 struct Header {
-  std::uint8_t format = 2;
+  std::uint8_t format = kFormat;
   Kind kind = Kind::ask;
   Claim claim = Claim::turn;
   /// Of an ask: the receiver is thought to be fed by others, so it will do though it has no more.
   std::uint8_t is_referred = 0;
   /// The asker has been passed, or in a referral it now is. It then belongs at the end of the line.
   std::uint8_t is_passed = 0;
-  std::uint8_t has_other_version = 0;  ///< Of a decline, with `other_version`.
-  std::uint8_t is_heartbeat = 0;       ///< Of an ask: the sender is being served already.
-  std::uint8_t reserved = 0;
+  std::uint8_t is_heartbeat = 0;  ///< Of an ask: the sender is being served already.
+  std::uint16_t reserved = 0;
   std::uint64_t serial = 0;  ///< Of the ask, or of the latest that this answers.
   std::uint64_t version = 0;
-  std::uint64_t other_version = 0;
-  Digest layout{};
   OfferId offer{};
   std::uint64_t have_bytes = 0;
-  Catalogue catalogue{};
+  RegionKey catalogue{};
   Upstream upstream{};
+  std::uint64_t above_host = 0;  ///< The nearest upstream that is not on the sender's host.
   Bottleneck bottleneck{};
 };
-static_assert(sizeof(Header) == 144);
+static_assert(sizeof(Header) == 128);
 
 struct Message {
   Header header;
@@ -93,7 +94,7 @@ struct Message {
 };
 
 struct Letter {
-  Address to;  ///< With no incarnation, it is for whoever has those lanes.
+  Address to;  ///< With its incarnation.
   Message message;
 };
 

@@ -5,17 +5,17 @@
 
 namespace stile::weights {
 
-Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<ChunkDigest> digests,
-               Source source)
+Reader::Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<Digest> digests,
+               Source source, bool wants_types)
     : layout_(layout),
       digests_(digests),
       source_(std::move(source)),
-      keys_(layout.tensors().size()),
+      words_(layout.tensors().size() * (wants_types ? 2 : 1)),
       completions_(&doorbell),
       endpoint_(node.connect(source_.address, completions_)) {
-  const RemoteAddress keys{source_.catalogue.key, 0, source_.address.incarnation};
+  const RemoteAddress keys{source_.catalogue, 0, source_.address.incarnation};
   const Status issued = endpoint_.set_priority(Priority::bulk).and_then([&] {
-    return endpoint_.get(std::as_writable_bytes(std::span(keys_)), keys, Tag{});
+    return endpoint_.get(std::as_writable_bytes(std::span(words_)), keys, Tag{});
   });
   if (!issued) error_ = issued.error();
 }
@@ -25,7 +25,7 @@ void Reader::read(ByteRange range) {
   gets_.clear();
   gets_.push_back(
       {std::as_writable_bytes(digests_.subspan(chunk, chunks_in(range.size_bytes))),
-       {source_.catalogue.key, digest_offset(layout_, chunk), source_.address.incarnation}});
+       {source_.catalogue, digest_offset(layout_, chunk), source_.address.incarnation}});
   const std::uint64_t end = range.offset + range.size_bytes;
   const std::vector<Layout::Tensor>& tensors = layout_.tensors();
   for (std::size_t index = layout_.index_at(range.offset);
@@ -36,7 +36,7 @@ void Reader::read(ByteRange range) {
     const std::uint64_t from = std::max(range.offset, tensor.position) - tensor.position;
     const std::uint64_t to = std::min<std::uint64_t>(end - tensor.position, tensor.memory.size());
     gets_.push_back({tensor.memory.subspan(from, to - from),
-                     {keys_[index], from, source_.address.incarnation}});
+                     {RegionKey{words_[index]}, from, source_.address.incarnation}});
   }
   const Status issued = endpoint_.get(gets_, Tag{});
   if (issued) return issued_.push_back(range);
@@ -62,12 +62,11 @@ std::optional<ByteRange> Reader::poll() {
   return std::nullopt;
 }
 
-ManifestReader::ManifestReader(Node& node, Doorbell& doorbell, const Address& member,
-                               const Catalogue& catalogue)
-    : completions_(&doorbell), endpoint_(node.connect(member, completions_)) {
+ManifestReader::ManifestReader(Node& node, Doorbell& doorbell, const Holder& holder)
+    : completions_(&doorbell), endpoint_(node.connect(holder.address, completions_)) {
   constexpr std::uint64_t kMostBytes = 16 << 20;  // The peer gives the size.
-  manifest_.resize(std::min(catalogue.manifest_bytes, kMostBytes));
-  const RemoteAddress from{catalogue.key, catalogue.manifest_offset, member.incarnation};
+  manifest_.resize(std::min(holder.report.manifest_bytes, kMostBytes));
+  const RemoteAddress from{holder.report.manifest, 0, holder.address.incarnation};
   is_issued_ = endpoint_.get(manifest_, from, Tag{}).has_value();
 }
 

@@ -6,18 +6,23 @@
 
 #include "stile/node.hpp"
 #include "weights/follower.hpp"
+#include "weights/report.hpp"
 
 namespace stile::weights {
 
 class Reader {
  public:
   /// `layout`, `doorbell` and `digests` must outlive it. Each read brings those of its chunks.
-  Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<ChunkDigest> digests,
-         Source source);
+  Reader(Node& node, Doorbell& doorbell, const Layout& layout, std::span<Digest> digests,
+         Source source, bool wants_types);
 
   [[nodiscard]] const Source& source() const { return source_; }
   /// It has the source's keys, and the endpoint has taken every read.
   [[nodiscard]] bool is_ready() const { return has_keys_ && !refused_ && !error_; }
+  /// Once it is ready, if it wants them: the source's digest of each tensor's type.
+  [[nodiscard]] std::span<const Digest> types() const {
+    return std::span(words_).subspan(layout_.tensors().size());
+  }
   void read(ByteRange range);
   /// The next read that has landed. They do so in order.
   [[nodiscard]] std::optional<ByteRange> poll();
@@ -26,9 +31,9 @@ class Reader {
 
  private:
   const Layout& layout_;
-  std::span<ChunkDigest> digests_;
+  std::span<Digest> digests_;
   Source source_;
-  std::vector<RegionKey> keys_;
+  std::vector<std::uint64_t> words_;  // From the start of the source's catalogue.
   bool has_keys_ = false;
   std::vector<Get> gets_;
   std::deque<ByteRange> issued_;
@@ -41,7 +46,7 @@ class Reader {
 /// Reads a member's manifest, to say how it differs.
 class ManifestReader {
  public:
-  ManifestReader(Node& node, Doorbell& doorbell, const Address& member, const Catalogue& catalogue);
+  ManifestReader(Node& node, Doorbell& doorbell, const Holder& holder);
 
   /// Once the read has ended. Empty if it has failed.
   [[nodiscard]] std::optional<Bytes> poll();

@@ -33,7 +33,7 @@ void Relay::handle_ask(Stock& stock, const Address& from, const Header& ask, Ins
 // A member that has no more than the asker may be behind it in the line.
 bool Relay::is_of_use(const Stock& stock, std::uint64_t asker, const Header& ask) const {
   if (stock.is_whole() || stock.have_bytes > ask.have_bytes) return true;
-  if (ask.is_referred == 0 || stock.offer.number == 0) return false;
+  if (ask.is_referred == 0) return false;
   return followers_.contains(asker) || ask.is_passed != 0 ||
          stock.have_bytes + kSlackBytes >= ask.have_bytes;
 }
@@ -49,8 +49,10 @@ bool Relay::take_place(Stock& stock, const Address& from, const Header& ask, Ins
     Message& referral = stock.post(heir.address, Kind::refer, heir.serial);
     referral.members = {from};
     referral.header.is_passed = passes ? 1 : 0;
-    followers_.erase(heir_);
+    handle_leave(heir_);
   }
+  // In this order, a shortage of memory leaves no heir that is not a follower.
+  followers_.try_emplace(from.incarnation, Client{from, ask.serial, ask.have_bytes, now});
   heir_ = from.incarnation;
   return true;
 }

@@ -11,7 +11,7 @@ namespace stile::weights {
 
 class Relay {
  public:
-  /// The ask is for the stock's offer, or for any.
+  /// The ask is for the stock's offer.
   void handle_ask(Stock& stock, const Address& from, const Header& ask, Instant now);
   void handle_leave(std::uint64_t incarnation);
   /// Tells its followers of a longer prefix.

@@ -13,9 +13,11 @@ constexpr std::size_t kMostWidth = 256;
 }  // namespace
 
 // Each member begins at another seed, so that a fleet forms a line behind each.
-Search::Search(std::vector<Address> seeds, std::uint64_t random)
-    : seeds_(std::move(seeds)), next_seed_(random % (1U << 20U)), next_member_(random >> 40U) {
-  for (Address& seed : seeds_) seed.incarnation = 0;
+Search::Search(std::uint64_t random)
+    : next_seed_(random % (1U << 20U)), next_member_(random >> 40U) {}
+
+void Search::add_seed(const Address& seed) {
+  if (seed_processes_.insert(seed.incarnation).second) seeds_.push_back(seed);
 }
 
 std::vector<Search::Candidate> Search::poll(const Stock& stock, bool is_cut_off, Instant now) {
@@ -48,18 +50,20 @@ void Search::begin_round(const Stock& stock, bool is_cut_off) {
     const Address& member = members[next_member_++ % members.size()];
     if (member.incarnation != stock.self) round_.push_back({member});
   }
+  std::ranges::stable_sort(round_, {}, [&](const Candidate& candidate) {
+    const auto found = failed_.find(candidate.address.incarnation);
+    return found == failed_.end() ? 0 : found->second;
+  });
 }
 
 bool Search::has_misled(const Address& member, Instant now) const {
-  return std::ranges::any_of(referred_at_, [&](const auto& entry) {
-    const auto& [address, at] = entry.second;
-    return now - at >= kReferralWait && address == member;
-  });
+  const auto found = referred_at_.find(member.incarnation);
+  return found != referred_at_.end() && now - found->second >= kReferralWait;
 }
 
 std::optional<Search::Candidate> Search::handle_referral(const Address& from, const Address& to,
                                                          Instant now) {
-  if (referred_at_.size() < Roster::kMost) referred_at_.try_emplace(from.incarnation, from, now);
+  if (referred_at_.size() < Roster::kMost) referred_at_.try_emplace(from.incarnation, now);
   std::erase_if(followed_at_, [&](const auto& entry) { return now - entry.second >= kHeartbeat; });
   if (!followed_at_.try_emplace(to.incarnation, now).second) return std::nullopt;
   // A walk along the line holds back the round, unless it has led nowhere for long.

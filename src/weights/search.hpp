@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "values/time.hpp"
@@ -23,7 +24,12 @@ class Search {
     bool as_guest = false;
   };
 
-  Search(std::vector<Address> seeds, std::uint64_t random);
+  explicit Search(std::uint64_t random);
+
+  /// A seed that has the offer, with its incarnation.
+  void add_seed(const Address& seed);
+  /// A member that answers may still be unable to serve, so it goes to the end of each round.
+  void handle_failed_read(std::uint64_t member) { failed_[member] = ++failures_; }
 
   /// Those to ask now. One that `is_cut_off` has no source that answers, and tries harder.
   [[nodiscard]] std::vector<Candidate> poll(const Stock& stock, bool is_cut_off, Instant now);
@@ -42,6 +48,7 @@ class Search {
   [[nodiscard]] bool has_misled(const Address& member, Instant now) const;
 
   std::vector<Address> seeds_;
+  std::set<std::uint64_t> seed_processes_;
   std::size_t next_seed_ = 0;
   std::size_t next_member_;
   std::deque<Candidate> round_;
@@ -49,7 +56,10 @@ class Search {
   Instant next_at_{};
   std::map<std::uint64_t, Instant> followed_at_;
   /// Who has referred it since it last made progress, and when first.
-  std::map<std::uint64_t, std::pair<Address, Instant>> referred_at_;
+  std::map<std::uint64_t, Instant> referred_at_;
+  /// The number of the latest failed read from each.
+  std::map<std::uint64_t, std::uint64_t> failed_;
+  std::uint64_t failures_ = 0;
 };
 
 }  // namespace stile::weights

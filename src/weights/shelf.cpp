@@ -31,16 +31,17 @@ Result<Shelf> Shelf::open(Node& node, const Layout& layout, bool is_written) {
     shelf.places_.push_back(device);
     shelf.regions_.push_back(std::move(*region));
   }
-  const std::vector<std::byte> manifest = layout.manifest();
   shelf.chunks_ = chunks_in(layout.total_bytes());
-  const std::size_t manifest_offset = digest_offset(layout, shelf.chunks_);
-  shelf.words_.resize((manifest_offset + manifest.size()) / sizeof(std::uint64_t) + 1);
-  const MutableBytes bytes = std::as_writable_bytes(std::span(shelf.words_));
-  std::ranges::copy(manifest, bytes.subspan(manifest_offset).begin());
-  Result<Region> region = node.register_region(bytes, Rights::read);
-  if (!region) return tl::unexpected(region.error());
-  shelf.catalogue_ = {region->handle().key, manifest_offset, manifest.size()};
-  shelf.regions_.push_back(std::move(*region));
+  shelf.words_.resize(digest_offset(layout, shelf.chunks_) / sizeof(std::uint64_t) + 1);
+  shelf.manifest_ = layout.manifest();
+  for (const auto& [bytes, key] :
+       {std::pair(std::as_writable_bytes(std::span(shelf.words_)), &shelf.catalogue_),
+        std::pair(MutableBytes(shelf.manifest_), &shelf.manifest_key_)}) {
+    Result<Region> region = node.register_region(bytes, Rights::read);
+    if (!region) return tl::unexpected(region.error());
+    *key = region->handle().key;
+    shelf.regions_.push_back(std::move(*region));
+  }
   return shelf;
 }
 

@@ -13,6 +13,7 @@ using weights::Record;
 Result<std::shared_ptr<Record>> add(const detail::ProcessLocal<Engine>& engine,
                                     std::string_view name, std::uint64_t version,
                                     std::span<const FetchedTensor> tensors,
+                                    std::span<const TensorType> types,
                                     std::span<const Address> seeds, Duration timeout) {
   if (engine.inherited()) return Birth::refusal();
   if (!engine.usable()) return fail(Errc::closed);
@@ -20,10 +21,11 @@ Result<std::shared_ptr<Record>> add(const detail::ProcessLocal<Engine>& engine,
     return fail(Errc::invalid_argument, fmt::format("a name of weights has 1 to {} bytes, not {}",
                                                     Weights::kMaxNameBytes, name.size()));
   }
-  return weights::Layout::make(tensors, !seeds.empty()).and_then([&](weights::Layout layout) {
-    return engine->add(
-        {std::string(name), version, std::move(layout), {seeds.begin(), seeds.end()}, timeout});
-  });
+  return weights::Layout::make(tensors, types, !seeds.empty())
+      .and_then([&](weights::Layout layout) {
+        return engine->add(
+            {std::string(name), version, std::move(layout), {seeds.begin(), seeds.end()}, timeout});
+      });
 }
 
 Status close_record(const detail::ProcessLocal<Record>& record) {
@@ -106,18 +108,29 @@ Weights::~Weights() {
 
 Result<Offer> Weights::offer(std::string_view name, std::span<const OfferedTensor> tensors,
                              std::uint64_t version) {
+  return offer_typed(name, tensors, {}, version);
+}
+
+Result<Offer> Weights::offer_typed(std::string_view name, std::span<const OfferedTensor> tensors,
+                                   std::span<const TensorType> types, std::uint64_t version) {
   std::vector<FetchedTensor> unwritten;
   unwritten.reserve(tensors.size());
   for (const auto& [tensor, memory] : tensors)
     unwritten.push_back({tensor, {const_cast<std::byte*>(memory.data()), memory.size()}});
-  return add(engine_, name, version, unwritten, {}, {}).map([](std::shared_ptr<Record> record) {
-    return Offer(std::move(record));
-  });
+  return add(engine_, name, version, unwritten, types, {}, {})
+      .map([](std::shared_ptr<Record> record) { return Offer(std::move(record)); });
 }
 
 Result<Fetch> Weights::fetch(std::string_view name, std::span<const Address> seeds,
                              std::span<const FetchedTensor> into, std::uint64_t version,
                              const FetchOptions& options) {
+  return fetch_typed(name, seeds, into, {}, version, options);
+}
+
+Result<Fetch> Weights::fetch_typed(std::string_view name, std::span<const Address> seeds,
+                                   std::span<const FetchedTensor> into,
+                                   std::span<const TensorType> types, std::uint64_t version,
+                                   const FetchOptions& options) {
   if (seeds.empty() || seeds.size() > kMaxSeeds) {
     return fail(Errc::invalid_argument,
                 fmt::format("a fetch takes 1 to {} seeds, not {}", kMaxSeeds, seeds.size()));
@@ -126,7 +139,7 @@ Result<Fetch> Weights::fetch(std::string_view name, std::span<const Address> see
     if (const Status valid = seed.validate(); !valid) return tl::unexpected(valid.error());
   if (options.timeout.count() <= 0)
     return fail(Errc::invalid_argument, "a fetch's timeout must be above zero");
-  return add(engine_, name, version, into, seeds, options.timeout)
+  return add(engine_, name, version, into, types, seeds, options.timeout)
       .map([](std::shared_ptr<Record> record) { return Fetch(std::move(record)); });
 }
 

@@ -43,3 +43,29 @@ TEST(weights_are_offered_and_fetched_by_name) {
   stile_offer_free(offer);
   stile_fetch_free(fetch);
 }
+
+TEST(weights_of_another_type_are_refused) {
+  const char* const seed = stile_node_address(p->target);
+  const uint64_t shape[] = {2, 3};
+  const stile_tensor offered = {"w", block, 12};
+  const stile_tensor into = {"w", back, 12};
+  const stile_tensor_type half = {"float16", shape, 2};
+  const stile_tensor_type others[] = {{"bfloat16", shape, 2}, {NULL, NULL, 0}, {"int8", NULL, 1}};
+  stile_weights* seeds;
+  stile_weights* workers;
+  stile_offer* offer;
+  stile_fetch* fetch;
+  OK(stile_weights_new(p->target, NULL, &seeds));
+  OK(stile_weights_new(p->origin, NULL, &workers));
+  REFUSED(stile_weights_offer_typed(seeds, "policy", &offered, &others[2], 1, 7, &offer), "shape");
+  OK(stile_weights_offer_typed(seeds, "policy", &offered, &half, 1, 7, &offer));
+  OK(stile_weights_fetch_typed(workers, "policy", &seed, 1, &into, &others[0], 1, 7, 0, &fetch));
+  FAILS(stile_fetch_wait(fetch, PATIENCE_NS), STILE_INVALID_ARGUMENT, "not bfloat16[2, 3]");
+  stile_fetch_free(fetch);
+  OK(stile_weights_fetch_typed(workers, "policy", &seed, 1, &into, &others[1], 1, 7, 0, &fetch));
+  OK(stile_fetch_wait(fetch, PATIENCE_NS));
+  stile_weights_free(workers);
+  stile_weights_free(seeds);
+  stile_offer_free(offer);
+  stile_fetch_free(fetch);
+}

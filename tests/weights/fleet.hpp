@@ -24,8 +24,15 @@ class Fleet {
     ByteRange range;
     std::uint64_t left_bytes = 0;
   };
+  struct Card {
+    std::uint64_t in_rate = kRate;
+    std::uint64_t out_rate = kRate;
+  };
   struct Host {
     std::optional<Member> member;  ///< None once it is dead.
+    std::size_t machine = 0;  ///< Each has its own, but for the ranks of fetch_on_one_machine().
+    OfferId offer;
+    bool fails_reads = false;  ///< Of its memory, though it answers.
     std::uint64_t in_rate = kRate;
     std::uint64_t out_rate = kRate;
     Instant paused_until{};
@@ -39,22 +46,32 @@ class Fleet {
   explicit Fleet(std::uint64_t seed = 1) : random(seed) {}
 
   std::size_t offer(std::uint64_t number = 1) {
-    Stock stock = stock_of(hosts.size());
-    stock.offer = {number};
+    Stock stock = add_host(hosts.size(), {number});
     stock.have_bytes = kBytes;
-    hosts.emplace_back().member.emplace(std::move(stock));
+    hosts.back().member.emplace(std::move(stock));
     return hosts.size() - 1;
   }
 
-  /// Gives the last of them.
-  std::size_t fetch(std::size_t count, const std::vector<std::size_t>& seeds = {0}) {
+  /// Gives the last of them. Each takes the offer of one of its seeds.
+  std::size_t fetch(std::size_t count, const std::vector<std::size_t>& seeds = {0},
+                    std::optional<std::size_t> machine = {}) {
     for (std::size_t n = 0; n < count; ++n) {
-      Member::Fetching fetching{.timeout = 30s, .random = random()};
-      for (const std::size_t seed : seeds) fetching.seeds.push_back(address_of(seed));
-      Stock stock = stock_of(hosts.size());
-      hosts.emplace_back().member.emplace(std::move(stock), std::move(fetching), now);
+      const OfferId offer = hosts[seeds[n % seeds.size()]].offer;
+      Stock stock = add_host(machine.value_or(hosts.size()), offer);
+      Member& member =
+          hosts.back().member.emplace(std::move(stock), Member::Fetching{30s, now, random()}, now);
+      for (const std::size_t seed : seeds)
+        if (hosts[seed].offer == offer) member.add_seed(address_of(seed));
     }
     return hosts.size() - 1;
+  }
+
+  /// Gives the machine, whose card they share.
+  std::size_t fetch_on_one_machine(std::size_t ranks) {
+    const std::size_t machine = hosts.size();
+    fetch(ranks, {0}, machine);
+    cards[machine] = {};
+    return machine;
   }
 
   void run_for(Duration time) {
@@ -85,16 +102,26 @@ class Fleet {
   Instant now = kStart;
   std::mt19937_64 random;
   std::deque<Host> hosts;
+  std::map<std::size_t, Card> cards;                   ///< Of machines with several ranks.
   std::set<std::pair<std::size_t, std::size_t>> cuts;  ///< Nothing passes between these.
   std::uint64_t lost_percent = 0;                      ///< Of messages.
 
  private:
-  static Address address_of(std::size_t index) {
-    return {{{{.port = static_cast<std::uint16_t>(index + 1)}}}, index + 1};
+  [[nodiscard]] Address address_of(std::size_t index) const {
+    const SocketAddress socket{{static_cast<std::uint8_t>(hosts[index].machine)},
+                               static_cast<std::uint16_t>(index + 1)};
+    return {{{socket}}, index + 1};
   }
   static std::size_t index_of(const Address& address) { return address.lanes[0].socket.port - 1U; }
-  static Stock stock_of(std::size_t index) {
-    return {.self = index + 1, .total_bytes = kBytes, .catalogue = {RegionKey{index + 1}}};
+  Stock add_host(std::size_t machine, const OfferId& offer) {
+    const std::size_t index = hosts.size();
+    hosts.emplace_back().machine = machine;
+    hosts.back().offer = offer;
+    return {.self = index + 1,
+            .lanes = address_of(index).lanes,
+            .total_bytes = kBytes,
+            .catalogue = RegionKey{index + 1},
+            .offer = offer};
   }
 
   [[nodiscard]] bool runs(const Host& host) const {
@@ -124,17 +151,32 @@ class Fleet {
 
   void move_bytes() {
     std::map<std::size_t, std::vector<Host*>> readers;
+    std::map<std::size_t, std::uint64_t> flows_in;
+    std::map<std::size_t, std::uint64_t> flows_out;
     for (std::size_t index = 0; index < hosts.size(); ++index) {
       Host& host = hosts[index];
       if (!runs(host) || host.reads.empty()) continue;
       const std::size_t from = index_of(host.source->address);
-      if (runs(hosts[from]) && !is_cut(from, index)) readers[from].push_back(&host);
+      if (!runs(hosts[from]) || is_cut(from, index) || hosts[from].fails_reads) continue;
+      readers[from].push_back(&host);
+      if (hosts[from].machine == host.machine) continue;
+      ++flows_in[host.machine];
+      ++flows_out[hosts[from].machine];
     }
+    const auto share_of_cards = [&](std::size_t from, std::size_t to) {
+      std::uint64_t rate = kRate;
+      if (from == to) return rate;
+      if (cards.contains(from)) rate = cards[from].out_rate / flows_out[from];
+      return cards.contains(to) ? std::min(rate, cards[to].in_rate / flows_in[to]) : rate;
+    };
     for (auto& [from, each] : readers) {
       std::ranges::stable_sort(each, {}, &Host::in_rate);
       std::uint64_t spare = hosts[from].out_rate;
-      for (std::size_t sharing = each.size(); Host* const host : each)
-        spare -= carry(hosts[from], *host, std::min(host->in_rate, spare / sharing--));
+      for (std::size_t sharing = each.size(); Host* const host : each) {
+        const std::uint64_t rate =
+            std::min(host->in_rate, share_of_cards(hosts[from].machine, host->machine));
+        spare -= carry(hosts[from], *host, std::min(rate, spare / sharing--));
+      }
     }
   }
 
@@ -142,7 +184,7 @@ class Fleet {
     std::uint64_t carried = 0;
     for (Read& read : to.reads) {
       const Stock& theirs = from.member->stock();
-      EXPECT_EQ(theirs.offer.number, to.member->stock().offer.number);
+      EXPECT_EQ(theirs.offer, to.member->stock().offer);
       EXPECT_LE(read.range.offset + read.range.size_bytes, theirs.have_bytes);
       const std::uint64_t bytes = std::min(read.left_bytes, most_bytes - carried);
       read.left_bytes -= bytes;
@@ -157,7 +199,10 @@ class Fleet {
   void step(Host& host) const {
     Member& member = *host.member;
     const auto has_landed = [&] { return !host.reads.empty() && host.reads[0].left_bytes == 0; };
-    if (host.inbox.empty() && !has_landed() && now < member.deadline()) return;
+    const auto has_failed = [&] {
+      return !host.reads.empty() && hosts[index_of(host.source->address)].fails_reads;
+    };
+    if (host.inbox.empty() && !has_landed() && !has_failed() && now < member.deadline()) return;
     for (const auto& [from, message] : std::exchange(host.inbox, {}))
       member.handle(address_of(from), message, now);
     const auto follow_source = [&] {
@@ -169,6 +214,7 @@ class Fleet {
       EXPECT_EQ(host.reads[0].range.offset, member.stock().have_bytes);
       member.handle_landed(now);
     }
+    if (has_failed()) member.handle_failed_read();
     member.advance(now);
     follow_source();
     while (const auto range = member.next_read(now))

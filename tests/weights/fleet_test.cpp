@@ -76,6 +76,52 @@ TEST_P(AFleet, PassesTwoSlowRelaysInARow) {
   EXPECT_LT(finish({10, 11}), 1.6);
 }
 
+TEST_P(AFleet, PassesAMachineWhoseRanksShareAPoorCard) {
+  constexpr std::uint64_t kPoor = kRate / 25;
+  for (const Card card : {Card{kPoor, kPoor}, Card{kPoor, kRate}, Card{kRate, kPoor}}) {
+    for (const std::size_t ahead : {0, 8}) {
+      SCOPED_TRACE(testing::Message()
+                   << card.in_rate << " in, " << card.out_rate << " out, behind " << ahead);
+      Fleet fleet(GetParam());
+      fleet.offer();
+      if (ahead > 0) fleet.fetch_on_one_machine(ahead);
+      const std::size_t poor = fleet.fetch_on_one_machine(8);
+      const std::size_t last = fleet.fetch(2);
+      fleet.run_for(kAlone / 8);
+      fleet.cards[poor] = card;
+      fleet.run_for(kAlone + kAlone / 4);
+      EXPECT_EQ(fleet.have(last - 1), kBytes);
+      EXPECT_EQ(fleet.have(last), kBytes);
+    }
+  }
+}
+
+TEST_P(AFleet, OfMachinesWithEightRanksEachStillSparesItsSeed) {
+  for (int machine = 0; machine < 8; ++machine) fetch_on_one_machine(8);
+  EXPECT_LT(finish(), 1.15);
+  EXPECT_LT(hosts[0].sent_bytes, kBytes + kBytes / 20);
+}
+
+TEST_P(AFleet, PassesASeedThatAnswersAndCannotBeRead) {
+  const std::size_t holder = fetch(1);
+  ASSERT_LT(finish(), 1.15);
+  hosts[0].fails_reads = true;
+  fetch(1, {0});
+  EXPECT_LT(finish(), 2.3);
+  fetch(8, {0, holder});
+  EXPECT_LT(finish(), 3.5);
+}
+
+TEST_P(AFleet, GoesRoundALineThatStandsStillBeforeItsTimeIsUp) {
+  fetch(8);
+  run_for(kAlone / 8);
+  // Nothing lands at the head, and the few behind it that would try the seed cannot reach it.
+  hosts[1].in_rate = 0;
+  for (std::size_t other = 2; other < 8; ++other) cuts.emplace(0, other);
+  run_for(29s);
+  EXPECT_EQ(have(8), kBytes);
+}
+
 TEST_P(AFleet, IsNotHeldBackByLatecomers) {
   fetch(16);
   run_for(kAlone / 2);

@@ -1,79 +1,10 @@
 // Offers and fetches between real nodes.
-#include "stile/weights.hpp"
-
-#include <gmock/gmock.h>
-
-#include <algorithm>
 #include <deque>
-#include <map>
 
-#include "stile/node.hpp"
-#include "support/blocks.hpp"
-#include "support/checks.hpp"
-#include "support/result_matchers.hpp"
+#include "rank.hpp"
 
 namespace stile::test {
 namespace {
-
-using Sizes = std::map<std::string, std::size_t>;
-using Model = std::map<std::string, std::vector<std::byte>>;
-
-const Sizes kSizes{{"bias", 3}, {"embedding", 8 * kMiB + 1}, {"empty", 0}, {"head", 70'000}};
-
-/// Seed 0 gives zeros.
-Model model(std::uint64_t seed, const Sizes& sizes = kSizes) {
-  Model tensors;
-  for (const auto& [name, size] : sizes)
-    tensors[name] =
-        seed == 0 ? std::vector<std::byte>(size) : pattern(size, seed + 64 * tensors.size());
-  return tensors;
-}
-
-template <typename Tensor>
-std::vector<Tensor> views(Model& tensors) {
-  std::vector<Tensor> result;
-  for (auto& [name, bytes] : tensors) result.push_back({name, bytes});
-  return result;
-}
-
-struct Rank {
-  explicit Rank(std::uint64_t seed = 0, const Sizes& sizes = kSizes, const Config& config = {})
-      : tensors(model(seed, sizes)), node(must(Node::start(config))) {}
-
-  Offer offer(std::uint64_t version = 1) {
-    return must(weights.offer("policy", views<OfferedTensor>(tensors), version));
-  }
-  Fetch fetch(const std::vector<Address>& seeds, std::uint64_t version = 1,
-              std::chrono::nanoseconds timeout = kPatience) {
-    return must(weights.fetch("policy", seeds, views<FetchedTensor>(tensors), version, {timeout}));
-  }
-  Fetch fetch(const Rank& seed, std::uint64_t version = 1) {
-    return fetch({seed.node.address()}, version);
-  }
-
-  /// Starts a fetch that stops part of the way, until the seed's faults are cleared. Each new
-  /// connection passes a little more, so if this thread is late to stop them it must begin again.
-  Fetch fetch_a_part(Rank& seed) {
-    for (;;) {
-      const std::uint64_t before = asked_bytes();
-      must(seed.node.inject({.action = FaultAction::stall,
-                             .direction = FaultDirection::sent,
-                             .after_bytes = 1 * kMiB}));
-      Fetch part = fetch(seed);
-      await("some has landed", [&] { return part.landed_bytes() > 0; });
-      must(seed.node.inject({.action = FaultAction::stall}));
-      if (asked_bytes() - before < part.total_bytes() / 2) return part;
-      must(part.close());
-      seed.node.clear_faults();
-      for (auto& [name, bytes] : tensors) std::ranges::fill(bytes, std::byte{});
-    }
-  }
-  [[nodiscard]] std::uint64_t asked_bytes() const { return node.snapshot().counters.payload_bytes; }
-
-  Model tensors;
-  Node node;
-  Weights weights = must(Weights::open(node));
-};
 
 class AFetch : public testing::Test {
  protected:
@@ -129,6 +60,43 @@ TEST_F(AFetch, OfUnlikeTensorsNamesTheDifferenceAndWritesNothing) {
               FailsWith(Errc::invalid_argument, "'head' has 70000 bytes, not 9"));
   EXPECT_THAT(refusal("head", {}), FailsWith(Errc::invalid_argument, "'head', which is missing"));
   EXPECT_THAT(refusal("extra", 0), FailsWith(Errc::invalid_argument, "no tensor 'extra'"));
+}
+
+TEST_F(AFetch, RefusesAnotherTypeOrShapeEvenFromARelayOfPlainBytes) {
+  const std::array<std::uint64_t, 2> wide{100, 350};
+  const std::array<std::uint64_t, 2> tall{350, 100};
+  const std::array<std::uint64_t, 1> flat{70'000};
+  const auto types = [](const TensorType& head) {
+    return std::vector<TensorType>{{}, {}, {}, head};
+  };
+  const auto outcome = [&](const Rank& from, const TensorType& head) {
+    Rank to;
+    Status status =
+        must(to.weights.fetch_typed("policy", {&from.node.address(), 1},
+                                    views<FetchedTensor>(to.tensors), types(head), 1, {kPatience}))
+            .wait();
+    EXPECT_TRUE(to.tensors == (status ? seed.tensors : model(0)));
+    return status;
+  };
+  const auto offered = views<OfferedTensor>(seed.tensors);
+  must(seed.weights.offer_typed("policy", offered, types({"float16", wide}), 1));
+  EXPECT_THAT(
+      outcome(seed, {"bfloat16", wide}),
+      FailsWith(Errc::invalid_argument, "'head' is float16[100, 350], not bfloat16[100, 350]"));
+  EXPECT_THAT(outcome(seed, {"float16", tall}),
+              FailsWith(Errc::invalid_argument, "not float16[350, 100]"));
+  EXPECT_THAT(outcome(seed, {"float16", wide}), Succeeds());
+  EXPECT_THAT(outcome(seed, {"uint8", flat}), Succeeds());
+
+  ASSERT_THAT(worker.fetch(seed).wait(), Succeeds());
+  seed.weights.close();
+  EXPECT_THAT(outcome(worker, {"bfloat16", wide}),
+              FailsWith(Errc::invalid_argument, "not bfloat16"));
+  EXPECT_THAT(outcome(worker, {"float16", wide}), Succeeds());
+  worker.offer();
+  EXPECT_THAT(outcome(worker, {"bfloat16", wide}), Succeeds());
+  EXPECT_THAT(worker.weights.offer_typed("policy", offered, std::vector<TensorType>(1), 1),
+              FailsWith(Errc::invalid_argument, "1 types for 4 tensors"));
 }
 
 TEST_F(AFetch, TakesTiedTensorsOnlyIfTheOffersAreTiedToo) {
@@ -216,7 +184,7 @@ TEST_F(AFetch, GoesAroundARelayWhoseTensorsHaveChanged) {
   EXPECT_TRUE(follower.tensors == seed.tensors);
   await("the relay has stopped serving", [&] { return relayed.is_closed(); });
   EXPECT_THAT(relayed.wait(), Succeeds());
-  EXPECT_THAT(relayed.close(), FailsWith(Errc::invalid_argument, "tensor 'embedding'"));
+  EXPECT_THAT(relayed.close(), Succeeds());
 }
 
 TEST_F(AFetch, HoldsUpItsSeedsDrainOnlyIfItBeganBeforeThat) {

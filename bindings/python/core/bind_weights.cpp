@@ -1,6 +1,7 @@
 #include "bind_weights.hpp"
 
 #include <list>
+#include <tuple>
 #include <variant>
 
 #include "memory.hpp"
@@ -9,13 +10,22 @@
 namespace stile::python {
 namespace {
 
-using NamedMemory = std::vector<std::pair<std::string, Memory>>;
+/// Each has its name, its memory, the name of its elements' type and its shape.
+using NamedMemory =
+    std::vector<std::tuple<std::string, Memory, std::string, std::vector<std::uint64_t>>>;
+
+std::vector<TensorType> types_of(const NamedMemory& tensors) {
+  std::vector<TensorType> types;
+  types.reserve(tensors.size());
+  for (const auto& [name, memory, element, shape] : tensors) types.push_back({element, shape});
+  return types;
+}
 
 template <typename Tensor>
 std::vector<Tensor> views_of(const NamedMemory& tensors) {
   std::vector<Tensor> views;
   views.reserve(tensors.size());
-  for (const auto& [name, memory] : tensors) views.push_back({name, memory.bytes});
+  for (const auto& [name, memory, element, shape] : tensors) views.push_back({name, memory.bytes});
   return views;
 }
 
@@ -29,7 +39,7 @@ class NodeWeights {
 
   Offer offer(const std::string& name, NamedMemory tensors, std::uint64_t version) {
     return hold(std::move(tensors), [&](const NamedMemory& held) {
-      return weights_.offer(name, views_of<OfferedTensor>(held), version);
+      return weights_.offer_typed(name, views_of<OfferedTensor>(held), types_of(held), version);
     });
   }
 
@@ -41,7 +51,8 @@ class NodeWeights {
     addresses.reserve(seeds.size());
     for (const std::string& seed : seeds) addresses.push_back(must(Address::parse(seed)));
     return hold(std::move(tensors), [&](const NamedMemory& held) {
-      return weights_.fetch(name, addresses, views_of<FetchedTensor>(held), version, options);
+      return weights_.fetch_typed(name, addresses, views_of<FetchedTensor>(held), types_of(held),
+                                  version, options);
     });
   }
 

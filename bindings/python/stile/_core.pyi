@@ -307,12 +307,14 @@ class Fetch(metaclass=_Bound):
 
 class Weights(metaclass=_Bound):
     def __init__(self, node: Node, /) -> None: ...
-    def offer(self, name: str, tensors: list[tuple[str, Memory]], version: int, /) -> Offer: ...
+    def offer(
+        self, name: str, tensors: list[tuple[str, Memory, str, list[int]]], version: int, /
+    ) -> Offer: ...
     def fetch(
         self,
         name: str,
         seeds: list[str],
-        tensors: list[tuple[str, Memory]],
+        tensors: list[tuple[str, Memory, str, list[int]]],
         version: int,
         timeout_s: float,
         /,

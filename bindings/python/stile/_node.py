@@ -175,8 +175,8 @@ class Node(Parent):
     def offer(self, name: str, tensors: Mapping[str, Buffer], *, version: int) -> Offer:
         """Lets peers fetch `tensors`, which must not change until the offer is closed.
 
-        Nothing is copied. A node holds one version of a name, so this closes its last offer or
-        fetch of that name.
+        It hashes them before it returns. A node holds one version of a name, so this closes its
+        last offer or fetch of that name.
         """
         return _weights.offer(self, self._open_weights(), name, tensors, version)
 
@@ -189,11 +189,11 @@ class Node(Parent):
         version: int,
         timeout: float = 30,
     ) -> Fetch:
-        """Starts to fill `into`, whose names and sizes must be the offer's. Returns at once.
+        """Starts to fill `into`, whose names, sizes and types must be the offer's.
 
         A seed is any node that offers or fetches that version, or soon will. It fails after
-        `timeout` seconds with no progress. It serves other receivers meanwhile and afterwards, so
-        the tensors must not change until it is closed, as the next offer or fetch of `name` does.
+        `timeout` seconds with no progress. It returns at once, and serves other receivers until it
+        is closed, as the next offer or fetch of `name` does.
         """
         return _weights.fetch(self, self._open_weights(), name, seeds, into, version, timeout)
 

@@ -11,7 +11,11 @@ from ._closing import Closing
 from ._errors import InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._parent import Parent
+from ._tensor_types import type_of
 from ._values import Address, encodable, expect, to_address
+
+# A tensor's name and memory, the name of its elements' type, and its shape.
+_Lent = tuple[str, _core.Memory, str, list[int]]
 
 
 class FetchProgress(NamedTuple):
@@ -48,7 +52,7 @@ class _Held(Closing):
         """On return the node neither reads nor writes the tensors, and they may change.
 
         It raises DeviceFailed if a GPU has hung in a copy, and InvalidArgument if a peer has found
-        that they changed too early. The set is closed all the same.
+        that an offer's had changed. The set is closed all the same.
         """
         try:
             self._core.close()
@@ -66,7 +70,7 @@ class Offer(_Held):
 class Fetch(_Held):
     """What `Node.fetch()` returns. It goes on when it is dropped, and serves peers after success.
 
-    Until it is closed its tensors must not change, and until it is done they must not be used.
+    Its tensors must not be used until it is done. If they change then, no peer takes the change.
     """
 
     _core: _core.Fetch
@@ -84,8 +88,8 @@ class Fetch(_Held):
     def wait(self, timeout: float | None = None) -> None:
         """Sleeps until the tensors hold every byte of that version.
 
-        InvalidArgument means that the offer has other names or sizes, and NotFound that no seed had
-        it. Nothing was written then. After any other error they may hold old and new bytes.
+        InvalidArgument means that the offer has other names, sizes or types, or that the seeds
+        disagree, and NotFound that no seed had it. The message says if nothing was written.
         Neither a Timeout after `timeout` seconds, nor Ctrl-C, nor cancelling a task, stops it.
         """
         if not _waiting.block(self._core.wait, timeout):
@@ -110,14 +114,14 @@ def _checked(version: int) -> int:
     return version
 
 
-def _borrow_into(
-    held: list[tuple[str, _core.Memory]], tensors: Mapping[str, Buffer], *, writable: bool
-) -> None:
+def _borrow_into(held: list[_Lent], tensors: Mapping[str, Buffer], *, writable: bool) -> None:
     if not isinstance(tensors, Mapping):
         raise TypeError(f"expected a mapping of names to buffers, not {type(tensors).__name__}")
     for name, tensor in tensors.items():
         try:
-            held.append((encodable(expect(str, name)), borrow(tensor, writable=writable)))
+            held.append(
+                (encodable(expect(str, name)), borrow(tensor, writable=writable), *type_of(tensor))
+            )
         except Exception as error:
             error.add_note(f"That is tensor {name!r}.")
             raise
@@ -127,7 +131,7 @@ def offer(
     node: Parent, weights: NodeWeights, name: str, tensors: Mapping[str, Buffer], version: int
 ) -> Offer:
     result = Offer(node, weights, encodable(expect(str, name)), _checked(version))
-    held: list[tuple[str, _core.Memory]] = []
+    held: list[_Lent] = []
     try:
         _borrow_into(held, tensors, writable=False)
         result._core = weights.core.offer(name, held, result._version)
@@ -148,7 +152,7 @@ def fetch(
     result = Fetch(node, weights, encodable(expect(str, name)), _checked(version))
     each = [seeds] if isinstance(seeds, Address | str) else seeds
     texts = [to_address(seed).text for seed in each]
-    held: list[tuple[str, _core.Memory]] = []
+    held: list[_Lent] = []
     try:
         _borrow_into(held, into, writable=True)
         result._core = weights.core.fetch(name, texts, held, result._version, float(timeout))

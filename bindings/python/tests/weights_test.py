@@ -1,6 +1,8 @@
 """Node.offer() and Node.fetch(). tests/weights has the fleet's behaviour."""
 
+import array
 import asyncio
+import ctypes
 import gc
 import os
 import subprocess
@@ -97,6 +99,35 @@ def test_unlike_tensors_and_absent_versions_are_named(seed: stile.Node, worker: 
     with pytest.raises(stile.NotFound, match="version 2 of weights 'policy'"):
         worker.fetch("policy", [seed.address], into=into, version=2, timeout=0.1).wait(PATIENCE_S)
     assert same(into, model(1) | {"bias": noise(4)})
+
+
+@pytest.mark.parametrize(
+    "into, refusal",
+    [
+        (np.zeros((2, 3), np.int32), r"is float32\[2, 3\], not int32\[2, 3\]"),
+        (np.zeros((3, 2), np.float32), r"not float32\[3, 2\]"),
+        (np.zeros((2, 3), ">f4"), r"not >f4\[2, 3\]"),
+        (np.zeros((2, 12), np.uint8), r"not uint8\[2, 12\]"),
+        (array.array("f", bytes(24)), r"not float32\[6\]"),
+        (np.zeros((2, 3), np.float32), None),
+        (memoryview(np.zeros((2, 3), np.float32)), None),
+        ((ctypes.c_float * 3 * 2)(), None),
+        (np.zeros(24, np.uint8), None),
+        (bytearray(24), None),
+    ],
+)
+def test_types_and_shapes_must_match_but_for_plain_bytes(
+    seed: stile.Node, worker: stile.Node, into: Any, refusal: str | None
+) -> None:
+    offered = np.arange(6, dtype=np.float32).reshape(2, 3)
+    seed.offer("policy", {"w": offered}, version=1)
+    fetch = worker.fetch("policy", seed.address, into={"w": into}, version=1)
+    if refusal is None:
+        fetch.wait(PATIENCE_S)
+    else:
+        with pytest.raises(stile.InvalidArgument, match=refusal):
+            fetch.wait(PATIENCE_S)
+    assert memoryview(into).tobytes() == (bytes(24) if refusal else offered.tobytes())
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,13 @@ typedef struct stile_tensor {
   size_t size_bytes;
 } stile_tensor;
 
+/// What a tensor's bytes mean, as stile::TensorType has it.
+typedef struct stile_tensor_type {
+  const char* element;  ///< Such as "bfloat16". NULL for plain bytes.
+  const uint64_t* shape;
+  size_t rank;  ///< The length of `shape`.
+} stile_tensor_type;
+
 /// Each may outlive its stile_weights. Freeing one does not close it.
 typedef struct stile_offer stile_offer;
 typedef struct stile_fetch stile_fetch;
@@ -32,18 +39,30 @@ typedef struct stile_fetch stile_fetch;
 STILE_NODISCARD stile_status stile_weights_offer(stile_weights* weights, const char* name,
                                                  const stile_tensor* tensors, size_t count,
                                                  uint64_t version, stile_offer** offer);
+/// The same, with a type for each tensor, unless `types` is NULL.
+STILE_NODISCARD stile_status stile_weights_offer_typed(stile_weights* weights, const char* name,
+                                                       const stile_tensor* tensors,
+                                                       const stile_tensor_type* types, size_t count,
+                                                       uint64_t version, stile_offer** offer);
 /// On return no peer reads the tensors again.
 stile_status stile_offer_close(stile_offer* offer);
 void stile_offer_free(stile_offer* offer);
 
 /// Starts to fill `into`, whose names and sizes must be the offer's. Each seed is the address of a
 /// node that offers or fetches that version. It fails after `timeout_ns` with no progress, where 0
-/// is 30 s. After success it serves peers, so the tensors must not change until it is closed.
+/// is 30 s. After success it serves peers, so the tensors must not be freed until it is closed.
 STILE_NODISCARD stile_status stile_weights_fetch(stile_weights* weights, const char* name,
                                                  const char* const* seeds, size_t seed_count,
                                                  const stile_tensor* into, size_t count,
                                                  uint64_t version, int64_t timeout_ns,
                                                  stile_fetch** fetch);
+/// The same, with a type for each tensor, unless `types` is NULL.
+STILE_NODISCARD stile_status stile_weights_fetch_typed(stile_weights* weights, const char* name,
+                                                       const char* const* seeds, size_t seed_count,
+                                                       const stile_tensor* into,
+                                                       const stile_tensor_type* types, size_t count,
+                                                       uint64_t version, int64_t timeout_ns,
+                                                       stile_fetch** fetch);
 /// Sleeps until it is done, and gives its outcome. After STILE_TIMED_OUT it goes on.
 stile_status stile_fetch_wait(const stile_fetch* fetch, int64_t timeout_ns);
 uint64_t stile_fetch_landed_bytes(const stile_fetch* fetch);
