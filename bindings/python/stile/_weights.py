@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import dataclasses
+import logging
 import operator
 from collections.abc import Generator, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from . import _core, _waiting
+from . import _core, _waiting, _work
 from ._closing import Closing
-from ._errors import InvalidArgument, Timeout
+from ._errors import Cancelled, Closed, Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._parent import Parent
 from ._tensor_types import type_of
@@ -26,14 +28,50 @@ class FetchProgress(NamedTuple):
     source: Address | None
 
 
+@dataclasses.dataclass(eq=False)
+class _Unseen:
+    """A fetch whose outcome no caller has been told of."""
+
+    core: _core.Fetch
+    title: str
+    is_dropped: bool = False
+    is_cut_short: bool = False  # By the end of its node, and not by a call that meant to.
+
+    def report(self) -> None:
+        try:
+            self.core.raise_error()
+        except Error as error:
+            if self.is_cut_short or not isinstance(error, Cancelled | Closed):
+                why = "its node was closed first" if self.is_cut_short else error
+                line = "%s failed with %d of %d bytes, and nobody waited for it: %s"
+                logging.getLogger("stile").error(line, self.title, *self.core.progress()[:2], why)
+
+
 class NodeWeights(Closing):
     """A node's offers and fetches. It keeps their buffers alive until each is closed."""
 
     def __init__(self, node: Parent):
         self.core = _core.Weights(node._core)
+        self.unseen: dict[_Unseen, None] = {}
+
+    def report(self) -> None:
+        """Logs, once, each failure that nobody is left to wait for."""
+        for fetch in list(self.unseen):
+            is_due = (fetch.is_dropped or _work.is_exiting()) and fetch.core.is_done()
+            if is_due and self.unseen.pop(fetch, True) is None:
+                fetch.report()
 
     def close(self) -> None:
+        for fetch in list(self.unseen):
+            fetch.is_cut_short |= not fetch.core.is_done()
         self.core.close()
+        self.report()
+
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        if getattr(self, "unseen", None):
+            self.close()
 
 
 class _Held(Closing):
@@ -71,9 +109,11 @@ class Fetch(_Held):
     """What `Node.fetch()` returns. It goes on when it is dropped, and serves peers after success.
 
     Its tensors must not be used until it is done. If they change then, no peer takes the change.
+    A failure that nobody has waited for is logged.
     """
 
     _core: _core.Fetch
+    _unseen: _Unseen
 
     @property
     def progress(self) -> FetchProgress:
@@ -96,6 +136,7 @@ class Fetch(_Held):
             landed_bytes, total_bytes, _ = self._core.progress()
             raise Timeout(f"{self} has {landed_bytes} of {total_bytes} bytes after {timeout} s")
         self._weights.core.release_closed()
+        self._weights.unseen.pop(self._unseen, None)
         self._core.raise_error()
 
     def cancel(self) -> None:
@@ -106,6 +147,13 @@ class Fetch(_Held):
     def __await__(self) -> Generator[Any, None, None]:
         yield from _waiting.suspend(self._node._bell, self._core.is_done, id(self), 0).__await__()
         self.wait()
+
+    __del__ = _core.finalizer
+
+    def _finalize(self) -> None:
+        if hasattr(self, "_unseen"):  # Unless the call raised.
+            self._unseen.is_dropped = True
+            self._weights.report()
 
 
 def _checked(version: int) -> int:
@@ -158,4 +206,7 @@ def fetch(
         result._core = weights.core.fetch(name, texts, held, result._version, float(timeout))
     finally:
         held.clear()
+    weights.report()
+    result._unseen = _Unseen(result._core, repr(result))
+    weights.unseen[result._unseen] = None
     return result

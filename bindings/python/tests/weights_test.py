@@ -91,6 +91,32 @@ def test_a_fetch_that_is_ended_lets_go(seed: stile.Node, worker: stile.Node, end
         fetch.wait(0)
 
 
+@pytest.mark.parametrize("end", ["with", "drop", "failure", "waited", "cancel", "next"])
+def test_a_failure_that_nobody_has_seen_is_logged(
+    seed: stile.Node, caplog: pytest.LogCaptureFixture, end: str
+) -> None:
+    node = stile.Node()
+    timeout = 0.01 if end in ("failure", "waited") else PATIENCE_S
+    fetch = node.fetch("policy", seed.address, into=model(1), version=1, timeout=timeout)
+    if end == "cancel":
+        fetch.cancel()
+    elif end == "next":
+        node.offer("policy", model(1), version=2)
+    elif end == "waited":
+        with pytest.raises(stile.NotFound):
+            fetch.wait(PATIENCE_S)
+    elif end == "failure":
+        assert fetch._core.wait(PATIENCE_S)
+    del fetch
+    if end != "drop":
+        with node:
+            pass
+    del node
+    gc.collect()
+    lines = [line for line in caplog.messages if "'policy', version 1> failed" in line]
+    assert len(lines) == (end in ("with", "drop", "failure"))
+
+
 def test_unlike_tensors_and_absent_versions_are_named(seed: stile.Node, worker: stile.Node) -> None:
     seed.offer("policy", model(2), version=1)
     into = model(1) | {"bias": noise(4)}
@@ -182,7 +208,8 @@ def test_a_forked_child_and_a_closed_node_refuse() -> None:
         refuses(lambda: node.offer("other", {}, version=1))
         stile.Node().offer("dropped", {"a": b"1"}, version=1)
         (left_open := stile.Node()).fetch("policy", node.address, into={}, version=1)
-        """
+        """,
+        stderr=r"(<stile.Fetch .* nobody waited for it: its node was closed first\n){2}",
     )
 
 

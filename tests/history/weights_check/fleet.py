@@ -18,6 +18,8 @@ from driver.network import CLONE_NEWNET, Unavailable, run
 from . import rules
 
 TRAINER, OTHER_TRAINER, WORKERS = 0, 1, list(range(2, 10))
+# These share a host, and a range of ports with little to spare.
+RANKS, RANKS_HOST, RANKS_PORTS = list(range(10, 14)), "127.0.2.1", "7100-7108"
 MOST_EXTRA_ROUNDS = 5
 
 
@@ -64,10 +66,12 @@ class Fleet:
         return answer if verb == "progress" else self.note(node, verb, **arguments, **answer)
 
     def start(self, *nodes: int) -> None:
-        """A node comes back at its old address. Some read each other's memory directly."""
+        """A node comes back at its old address, but for a rank. Some read each other's memory."""
         for node in nodes:
             movers = "movers" if node in WORKERS[::3] else "lanes"
-            command = [sys.executable, "-Bm", "weights_check.client", f"127.0.1.{node + 1}", movers]
+            own = [RANKS_HOST, movers, RANKS_PORTS]
+            own = own if node in RANKS else [f"127.0.1.{node + 1}", movers]
+            command = [sys.executable, "-Bm", "weights_check.client", *own]
             pipe = subprocess.PIPE
             self.processes[node] = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
         for node in nodes:
@@ -160,11 +164,54 @@ class Fleet:
     def abandon_and_refuse(self) -> None:
         workers = self.begin()
         self.ask(workers[0], "abandon")
-        self.fetch(workers[:1], TRAINER, unlike=True)
+        self.fetch(workers[:1], TRAINER, doom="unlike")
         for node, least in zip(workers[1:], (0.1, 0.3, 0.5)):
             self.share_after(node, least)
             self.ask(node, "abandon")
         self.wait(workers[:1] + workers[4:])
+
+    def repeat_the_number(self) -> None:
+        """Most stay on the first offer, and ask those who have left it for the second."""
+        self.offer(TRAINER)
+        holder, torn, *line = self.draw.sample(WORKERS, len(WORKERS))
+        self.fetch([holder], TRAINER)
+        self.wait([holder])
+        self.kill(TRAINER)
+        self.fetch(line, holder)
+        for node in line[:3]:
+            self.note(node, "repeat", share=self.share_after(node, 0.1))
+            self.fetch([node], TRAINER)
+        self.start(TRAINER)
+        self.offer(TRAINER, again=True)
+        self.fetch([torn], TRAINER, holder, doom="disagreement")
+        self.wait([torn, *line])
+
+    def restart_ranks_in_a_shared_range(self) -> None:
+        """Each has its own shard, under one name and number."""
+        for is_restart in (False, True):
+            self.start(*self.draw.sample(RANKS, len(RANKS)))
+            for rank in RANKS:
+                self.offer(rank, again=rank != RANKS[0])
+            for worker, rank in zip(WORKERS, RANKS if is_restart else []):
+                self.fetch([worker], rank, doom="stale")
+                self.addresses[rank] = self.ask(rank, "hello")["address"]
+            self.wait(WORKERS[: len(RANKS)] if is_restart else [])
+            for worker, rank in zip(WORKERS, RANKS):
+                self.fetch([worker], rank)
+            self.wait(WORKERS[: len(RANKS)])
+            for rank in RANKS:
+                self.kill(rank)
+        for rank in RANKS:
+            del self.addresses[rank]
+
+    def change_a_relays_tensors(self) -> None:
+        self.offer(TRAINER)
+        first, *others = self.draw.sample(WORKERS, len(WORKERS))
+        self.fetch([first], TRAINER)
+        self.wait([first])
+        self.ask(first, "change")
+        self.fetch(others, first, TRAINER)
+        self.wait(others)
 
     def play_round(self) -> None:
         for episode in (
@@ -174,6 +221,9 @@ class Fleet:
             self.overtake_with_the_next_version,
             self.restart_the_seed_with_other_bytes,
             self.abandon_and_refuse,
+            self.repeat_the_number,
+            self.restart_ranks_in_a_shared_range,
+            self.change_a_relays_tensors,
         ):
             episode()
             for node in WORKERS:
