@@ -17,7 +17,7 @@ When all links are alike, that needs every link out to be busy with useful bytes
 | **A line, in which each member pulls a prefix** | Chosen. A member's state is one number, any member with more can take a dead one's place, and each link has one flow |
 | A line that pushes | Not built. It would spare each hop the announcement and the request, and so perhaps two thirds of its delay. But receivers would have to grant and revoke writes for each source. It is the first thing to try for small sets |
 
-At first no content was hashed, since on a GPU that takes a kernel or a copy. [Now it is](weights-that-change.md), but only to check it. Two offers are never taken for alike, and a fetch that loses its offer begins again.
+At first no content was hashed, since on a GPU that takes a kernel or a copy. [Now it is](weights-that-change.md), and an offer is [known by it](weights-by-content.md).
 
 ## What failed
 

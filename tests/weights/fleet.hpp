@@ -103,12 +103,13 @@ class Fleet {
   std::mt19937_64 random;
   std::deque<Host> hosts;
   std::map<std::size_t, Card> cards;                   ///< Of machines with several ranks.
+  bool are_pods = false;  ///< Each rank has an IP address of its own.
   std::set<std::pair<std::size_t, std::size_t>> cuts;  ///< Nothing passes between these.
   std::uint64_t lost_percent = 0;                      ///< Of messages.
 
  private:
   [[nodiscard]] Address address_of(std::size_t index) const {
-    const SocketAddress socket{{static_cast<std::uint8_t>(hosts[index].machine)},
+    const SocketAddress socket{{static_cast<std::uint8_t>(are_pods ? index : hosts[index].machine)},
                                static_cast<std::uint16_t>(index + 1)};
     return {{{socket}}, index + 1};
   }

@@ -190,6 +190,17 @@ TEST_P(AFleet, GivesUpInTimeIfItsSeedTakesTheRestWithIt) {
     EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
 }
 
+TEST(AFleetKnownIssue, IsHeldBackByPodsThatShareAPoorCard) {
+  Fleet fleet;
+  fleet.are_pods = true;
+  fleet.offer();
+  const std::size_t poor = fleet.fetch_on_one_machine(8);
+  const std::size_t sound = fleet.fetch(1);
+  fleet.cards[poor] = {Fleet::kRate / 25, Fleet::kRate / 25};
+  fleet.run_for(2 * Fleet::kAlone);
+  EXPECT_LT(fleet.have(sound), Fleet::kBytes / 2);
+}
+
 class Fleets : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(, Fleets, testing::Values(0, 1, 2, 3));
 
