@@ -113,13 +113,13 @@ TEST_P(AFleet, PassesASeedThatAnswersAndCannotBeRead) {
 }
 
 TEST_P(AFleet, GoesRoundALineThatStandsStillBeforeItsTimeIsUp) {
-  fetch(8);
+  are_pods = true;  // So nobody behind them makes a trial.
+  const std::size_t deaf = fetch_on_one_machine(12);
+  const std::size_t sound = fetch(1);
   run_for(kAlone / 8);
-  // Nothing lands at the head, and the few behind it that would try the seed cannot reach it.
-  hosts[1].in_rate = 0;
-  for (std::size_t other = 2; other < 8; ++other) cuts.emplace(0, other);
+  cards[deaf].in_rate = 0;
   run_for(29s);
-  EXPECT_EQ(have(8), kBytes);
+  EXPECT_EQ(have(sound), kBytes);
 }
 
 TEST_P(AFleet, IsNotHeldBackByLatecomers) {
