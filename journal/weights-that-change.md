@@ -15,7 +15,7 @@ A trainer that stepped its optimizer before it closed its offer gave peers a mix
 | Send all the digests first | Not built. They are 17 MB for 140 GB, and each hop would wait for them |
 | **A digest for each 64 KiB, which travels with its read** | Chosen. That is the least read, so the line's delay stays as it was |
 
-A receiver that finds a change tells its source, which hashes that chunk itself and closes. So the fleet needs no list of bad members, a receiver whose own program is at fault closes nobody else, and the guilty program is told by `close()`.
+A receiver that finds a change tells its source, which hashes that chunk itself and closes. So the fleet needs no list of bad members, a receiver whose own program is at fault closes nobody else, and an offer's program is told by `close()`.
 
 A GPU's bytes are copied to the host to be hashed. A kernel would spare the bus, but would need code for each architecture.
 

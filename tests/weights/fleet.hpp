@@ -103,7 +103,7 @@ class Fleet {
   std::mt19937_64 random;
   std::deque<Host> hosts;
   std::map<std::size_t, Card> cards;                   ///< Of machines with several ranks.
-  bool are_pods = false;  ///< Each rank has an IP address of its own.
+  bool are_pods = false;                               ///< Each rank has an IP address of its own.
   std::set<std::pair<std::size_t, std::size_t>> cuts;  ///< Nothing passes between these.
   std::uint64_t lost_percent = 0;                      ///< Of messages.
 
