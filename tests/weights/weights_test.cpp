@@ -250,6 +250,8 @@ TEST_F(APartialFetch, BeginsAgainIfOtherBytesAreOfferedAsItsVersion) {
 
 TEST_F(APartialFetch, TakesAndPassesOnNothingOfAStepThatCameBeforeTheClose) {
   Rank follower(0, sizes);
+  // If the relay were late, it would read the seed itself, and its tensors would show that.
+  must(follower.node.inject({.action = FaultAction::drop, .peer = seed.node.address()}));
   const Fetch behind = follower.fetch(worker);
   await("the relay has served some", [&] { return behind.landed_bytes() > 0; });
   fill_pattern(seed.tensors["b"], 99);  // Beyond all that has been asked for.

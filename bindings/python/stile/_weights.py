@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 from . import _core, _waiting, _work
 from ._closing import Closing
+from ._core import finalizer
 from ._errors import Cancelled, Closed, Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._parent import Parent
@@ -67,7 +68,7 @@ class NodeWeights(Closing):
         self.core.close()
         self.report()
 
-    __del__ = _core.finalizer
+    __del__ = finalizer
 
     def _finalize(self) -> None:
         if getattr(self, "unseen", None):
@@ -148,7 +149,7 @@ class Fetch(_Held):
         yield from _waiting.suspend(self._node._bell, self._core.is_done, id(self), 0).__await__()
         self.wait()
 
-    __del__ = _core.finalizer
+    __del__ = finalizer
 
     def _finalize(self) -> None:
         if hasattr(self, "_unseen"):  # Unless the call raised.
