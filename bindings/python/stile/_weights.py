@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import dataclasses
+import logging
 import operator
 from collections.abc import Generator, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from . import _core, _waiting
+from . import _core, _waiting, _work
 from ._closing import Closing
-from ._errors import InvalidArgument, Timeout
+from ._core import finalizer
+from ._errors import Cancelled, Closed, Error, InvalidArgument, Timeout
 from ._memory import Buffer, borrow
 from ._parent import Parent
+from ._tensor_types import type_of
 from ._values import Address, encodable, expect, to_address
+
+# A tensor's name and memory, the name of its elements' type, and its shape.
+_Lent = tuple[str, _core.Memory, str, list[int]]
 
 
 class FetchProgress(NamedTuple):
@@ -22,14 +29,50 @@ class FetchProgress(NamedTuple):
     source: Address | None
 
 
+@dataclasses.dataclass(eq=False)
+class _Unseen:
+    """A fetch whose outcome no caller has been told of."""
+
+    core: _core.Fetch
+    title: str
+    is_dropped: bool = False
+    is_cut_short: bool = False  # By the end of its node, and not by a call that meant to.
+
+    def report(self) -> None:
+        try:
+            self.core.raise_error()
+        except Error as error:
+            if self.is_cut_short or not isinstance(error, Cancelled | Closed):
+                why = "its node was closed first" if self.is_cut_short else error
+                line = "%s failed with %d of %d bytes, and nobody waited for it: %s"
+                logging.getLogger("stile").error(line, self.title, *self.core.progress()[:2], why)
+
+
 class NodeWeights(Closing):
     """A node's offers and fetches. It keeps their buffers alive until each is closed."""
 
     def __init__(self, node: Parent):
         self.core = _core.Weights(node._core)
+        self.unseen: dict[_Unseen, None] = {}
+
+    def report(self) -> None:
+        """Logs, once, each failure that nobody is left to wait for."""
+        for fetch in list(self.unseen):
+            is_due = (fetch.is_dropped or _work.is_exiting()) and fetch.core.is_done()
+            if is_due and self.unseen.pop(fetch, True) is None:
+                fetch.report()
 
     def close(self) -> None:
+        for fetch in list(self.unseen):
+            fetch.is_cut_short |= not fetch.core.is_done()
         self.core.close()
+        self.report()
+
+    __del__ = finalizer
+
+    def _finalize(self) -> None:
+        if getattr(self, "unseen", None):
+            self.close()
 
 
 class _Held(Closing):
@@ -48,7 +91,7 @@ class _Held(Closing):
         """On return the node neither reads nor writes the tensors, and they may change.
 
         It raises DeviceFailed if a GPU has hung in a copy, and InvalidArgument if a peer has found
-        that they changed too early. The set is closed all the same.
+        that an offer's had changed. The set is closed all the same.
         """
         try:
             self._core.close()
@@ -66,10 +109,12 @@ class Offer(_Held):
 class Fetch(_Held):
     """What `Node.fetch()` returns. It goes on when it is dropped, and serves peers after success.
 
-    Until it is closed its tensors must not change, and until it is done they must not be used.
+    Its tensors must not be used until it is done. If they change then, no peer takes the change.
+    A failure that nobody has waited for is logged.
     """
 
     _core: _core.Fetch
+    _unseen: _Unseen
 
     @property
     def progress(self) -> FetchProgress:
@@ -84,14 +129,15 @@ class Fetch(_Held):
     def wait(self, timeout: float | None = None) -> None:
         """Sleeps until the tensors hold every byte of that version.
 
-        InvalidArgument means that the offer has other names or sizes, and NotFound that no seed had
-        it. Nothing was written then. After any other error they may hold old and new bytes.
+        InvalidArgument means that the offer has other names, sizes or types, or that the seeds
+        disagree, and NotFound that no seed had it. The message says if nothing was written.
         Neither a Timeout after `timeout` seconds, nor Ctrl-C, nor cancelling a task, stops it.
         """
         if not _waiting.block(self._core.wait, timeout):
             landed_bytes, total_bytes, _ = self._core.progress()
             raise Timeout(f"{self} has {landed_bytes} of {total_bytes} bytes after {timeout} s")
         self._weights.core.release_closed()
+        self._weights.unseen.pop(self._unseen, None)
         self._core.raise_error()
 
     def cancel(self) -> None:
@@ -103,6 +149,13 @@ class Fetch(_Held):
         yield from _waiting.suspend(self._node._bell, self._core.is_done, id(self), 0).__await__()
         self.wait()
 
+    __del__ = finalizer
+
+    def _finalize(self) -> None:
+        if hasattr(self, "_unseen"):  # Unless the call raised.
+            self._unseen.is_dropped = True
+            self._weights.report()
+
 
 def _checked(version: int) -> int:
     if not 0 <= (version := operator.index(version)) < 1 << 64:
@@ -110,14 +163,14 @@ def _checked(version: int) -> int:
     return version
 
 
-def _borrow_into(
-    held: list[tuple[str, _core.Memory]], tensors: Mapping[str, Buffer], *, writable: bool
-) -> None:
+def _borrow_into(held: list[_Lent], tensors: Mapping[str, Buffer], *, writable: bool) -> None:
     if not isinstance(tensors, Mapping):
         raise TypeError(f"expected a mapping of names to buffers, not {type(tensors).__name__}")
     for name, tensor in tensors.items():
         try:
-            held.append((encodable(expect(str, name)), borrow(tensor, writable=writable)))
+            held.append(
+                (encodable(expect(str, name)), borrow(tensor, writable=writable), *type_of(tensor))
+            )
         except Exception as error:
             error.add_note(f"That is tensor {name!r}.")
             raise
@@ -127,7 +180,7 @@ def offer(
     node: Parent, weights: NodeWeights, name: str, tensors: Mapping[str, Buffer], version: int
 ) -> Offer:
     result = Offer(node, weights, encodable(expect(str, name)), _checked(version))
-    held: list[tuple[str, _core.Memory]] = []
+    held: list[_Lent] = []
     try:
         _borrow_into(held, tensors, writable=False)
         result._core = weights.core.offer(name, held, result._version)
@@ -148,10 +201,13 @@ def fetch(
     result = Fetch(node, weights, encodable(expect(str, name)), _checked(version))
     each = [seeds] if isinstance(seeds, Address | str) else seeds
     texts = [to_address(seed).text for seed in each]
-    held: list[tuple[str, _core.Memory]] = []
+    held: list[_Lent] = []
     try:
         _borrow_into(held, into, writable=True)
         result._core = weights.core.fetch(name, texts, held, result._version, float(timeout))
     finally:
         held.clear()
+    weights.report()
+    result._unseen = _Unseen(result._core, repr(result))
+    weights.unseen[result._unseen] = None
     return result
