@@ -66,9 +66,9 @@ TEST_P(MooncakeTable, IsReadForAllWaitingCallsAtOnce) {
   std::vector<SharedRequest> requests;
   for (std::uint64_t page = 0; page < kPages; ++page)
     requests.push_back(sender.submit(receiver, page, 0s));
-  std::vector<std::jthread> probers;
-  for (int count = 0; count < 3; ++count)
-    probers.emplace_back([&] { EXPECT_TRUE(sender.engine.probe(receiver.name)); });
+  std::vector<std::jthread> probers(3);
+  for (std::jthread& each : probers)
+    each = std::jthread([&] { EXPECT_TRUE(sender.engine.probe(receiver.name)); });
   receiver.node->clear_faults();
   for (const SharedRequest& each : requests) EXPECT_TRUE(each->wait(kPatience) && !each->error());
   probers.clear();

@@ -87,6 +87,7 @@ TEST_P(NixlListenersBound, PutsANewcomerOffUntilAnExchangeHasBeenAbandoned) {
 TEST_F(NixlListener, GivesFetchesOfOneEditionOneCopyAndALaterFetchTheNext) {
   std::vector<char> pool(1000);
   std::vector<ByteRange> bytes;
+  bytes.reserve(pool.size());
   for (const char& each : pool) bytes.push_back({reinterpret_cast<std::uintptr_t>(&each), 1});
   ASSERT_TRUE(server.agent.register_memory(bytes));
   const std::size_t size_bytes = server.agent.metadata()->size();

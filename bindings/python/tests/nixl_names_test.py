@@ -81,10 +81,11 @@ def test_custom_param_is_taken_and_logged_once_unless_it_is_empty(ranks, caplog)
     _notices.unmet.cache_clear()
     here = agent.get_xfer_descs(sender.pages[:1], "DRAM")
     there = agent.get_xfer_descs(receiver.pages[:1], "DRAM")
+    prepped = sender.here, [1], sender.there, [1]
     for param in b"", b"hint":
         for handle in (
             agent.initialize_xfer("WRITE", here, there, "receiver", custom_param=param),
-            agent.make_prepped_xfer("WRITE", sender.here, [1], sender.there, [1], custom_param=param),
+            agent.make_prepped_xfer("WRITE", *prepped, custom_param=param),
         ):
             agent.transfer(handle)
             sender.finish(handle)

@@ -40,7 +40,7 @@ class _Channel:
         result = self._client.query_status(transfer)
         # Only now, since the process may have been paused just before.
         if result.is_finished() and time.monotonic() > self.source_ends.get(transfer, math.inf):
-            logging.getLogger("stile.compat").warning("An LMCache write outlasted its source's lock.")
+            logging.getLogger("stile.compat").warning("An LMCache write outlasted its lock.")
             return type(result)(finished=True, succeeded_mask=[False] * len(result.succeeded_mask))
         return result
 
@@ -259,7 +259,9 @@ def _guard_async_backend(module: Any) -> None:
 
 
 _SERVERS, _BACKENDS = _versions.LMCACHE_SERVERS, _versions.LMCACHE_BACKENDS
-_guard_in(_SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks, guard_sources)
+_guard_in(
+    _SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks, guard_sources
+)
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.nixl_impl", guard_nixl)
 _guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations, guard_read_lock_times)
