@@ -12,6 +12,9 @@ Only the last option was built. The others were judged by reading.
 | Make every endpoint's failure a debt | A debt has all the node's endpoints to that process dial again, and past 256 processes all its endpoints. A bad key would disturb siblings, and an outage would end in a storm of dials |
 | Note the failure, and make it a debt only when another feeder wants that process | Chosen |
 
-A debt already did what was needed: the next hello has the process close the node's earlier sessions and finish their copies. So the wire is unchanged, nothing waits for a timer, and a sender with one address never pays.
+A debt already did what was needed: the next hello has the process close the node's earlier sessions and finish their copies. So the wire is unchanged, and a sender with one address never pays.
+
+At first a debt was made even while the failed feeder's own reset was under way. An independent model then starved a sibling endpoint with a stream of abandoned pushes, each followed by a push by another address.
+So pages now wait up to half a second for such a reset, and only work that began after the failure counts.
 
 A debt goes by the node's key, so it cannot reach across nodes. Each of libfabric's domains is a node, and there [the close waits](bugs/fabric-closed-domains-write-lands-on-the-next.md).

@@ -11,6 +11,6 @@
 **Fix.** The node keeps [failed writes by process](../writes-in-doubt-belong-to-the-process.md). Before another feeder gives that process a push, a pull or a notification, they become a debt, which its next hello collects.
 An outbox needed nothing: it writes only into slots that the inbox revokes before it uses them again. Plain endpoints keep their rule, that `reset()` ends the doubt.
 
-**Cost.** Each endpoint of the node to that process dials once more, and only if two addresses or two `Transfers` are in use. The same goes for closing `Transfers` with pushes under way. Otherwise a batch costs one more atomic load.
+**Cost.** Each endpoint of the node to that process dials once more, and only if two addresses or two `Transfers` are in use. The same goes for closing `Transfers` with pushes under way. After an `abandon()`, pages by another address wait for its reset, for up to half a second. Otherwise a batch costs two more atomic loads.
 
 **Test.** `AFailedPush` in tests/transfers/addresses_test.cpp.

@@ -234,7 +234,7 @@ void Feeder::report_expiring() noexcept {
 void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
   if (job.error && job.is_push() && (job.in_doubt || job.in_flight > 0) && job.process != 0)
-    failed_writes_.handle_failure(protocol::Incarnation{job.process});
+    failed_writes_.handle_failure(protocol::Incarnation{job.process}, state_ == State::resetting);
   // Any other outcome would let the caller take the pages for free.
   if (job.device_failed) job.error = explain(Errc::device_failed);
   job.MemberHook::unlink();

@@ -16,7 +16,8 @@ constexpr std::uint64_t kMostAtOnce = 8 * kBatchWeight;
 /// A push of up to so much is one batch, if its notification can then end that.
 constexpr std::uint64_t kMostWithNotification = 2 * kBatchWeight;
 
-/// For a pull into bytes that a peer's write is being copied to.
+/// For a pull into bytes that a peer's write is being copied to, and for pages that wait for
+/// another feeder's reset.
 constexpr Duration kBarredPause = 1ms;
 constexpr Duration kLongestBarred = 30s;
 
@@ -62,7 +63,7 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   try {
     issued_.push_back(issued);
     if (Job* const job = issued.job) {
-      failed_writes_.shut_out_others(protocol::Incarnation{process_});
+      failed_writes_.shut_out_others(protocol::Incarnation{process_}, job->started_at);
       job->state.trace.note_issuing(meter_, job->state.load());
     }
     const Status accepted = call(Tag{reinterpret_cast<std::uintptr_t>(this)});
@@ -106,6 +107,10 @@ void Feeder::issue_reset() noexcept {
 }
 
 bool Feeder::issue_next(Job& job, Instant now) noexcept {
+  if (failed_writes_.awaits_a_reset(protocol::Incarnation{process_}, job.started_at)) {
+    pause(job, now + kBarredPause);
+    return true;
+  }
   if (job.tickets) job.tickets->borrow(now);
   if (!job.tickets || !job.tickets->must_ask() || (!job.is_push() && job.fed_bytes > 0)) {
     return issue({.kind = Kind::pages, .job = &job, .at = now},

@@ -183,16 +183,21 @@ TEST(Lease, IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay) {
   EXPECT_LE(rig.from.origin.writes_expire_at(), rig.from.now + kLeaseTerm + 100ms);
 }
 
+struct StoppedClock final : BootClock {
+  Duration boot_time() override { return time; }
+  Duration time = 1h;
+};
+
 // Passes only if it sees its bug: journal/bugs/dead-senders-write-lands-many-seconds-late.md.
 TEST(Lease, KnownIssueNoWriteCrossesAQueueThatIsDeeperThanItsTerm) {
   for (const Duration queue : {1500ms, 1800ms}) {
-    TargetRig target;
+    StoppedClock clock;
     LeaseGrantor grantor;
-    grantor.handle_clock(target.boot_time(), target.now);
-    const Duration deadline = grantor.grant(target.now);
-    target.now += queue;
+    grantor.handle_clock(clock.time, Instant());
+    const Duration deadline = grantor.grant(Instant());
+    clock.time += queue;
     Lease lease;
-    lease.read(target);
+    lease.read(clock);
     lease.extend_to(deadline);
     EXPECT_EQ(lease.has_expired(), queue == 1800ms);
   }

@@ -1,4 +1,5 @@
 // What a sender knows of a process does not depend on how it names it, or on how long it rests.
+#include "node/node_core.hpp"
 #include "transfers/sender.hpp"
 
 namespace stile::test {
@@ -69,6 +70,20 @@ TEST_F(AFailedPush, NorIfItsOwnHaveBeenClosed) {
   others.close();
   EXPECT_EQ(outcome_of(failed), Errc::cancelled);
   expect_that_a_later_push_stays(others);
+}
+
+using AFailedPushTimed = SenderAndReceiver;
+
+TEST_F(AFailedPushTimed, CostsOtherEndpointsNothingIfItsOwnResetIsAnswered) {
+  Transfers others(sender);
+  for (int round = 0; round < 5; ++round) {
+    const Transfer abandoned =
+        must(others.push(receiver.address(), Pages(source), {at(0), kBytes}));
+    abandoned.abandon();
+    std::ignore = outcome_of(abandoned);
+    ASSERT_EQ(outcome_of(push(0, 8)), Errc::ok);
+  }
+  EXPECT_EQ(node::NodeCore::of(sender).context->debts.count(), 0U);
 }
 
 struct AnIdleSender : Sender {

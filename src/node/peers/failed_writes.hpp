@@ -3,7 +3,8 @@
 // sender of this node gives it work, they become a debt (protocol/debts.hpp), which shuts them out.
 //
 // A debt has all the node's endpoints to that process dial again. So none is made for a sender that
-// is the next to use the process itself, since its own reset does the same.
+// is the next to use the process itself, since its own reset does the same. Nor is one made
+// while that reset is under way and young: the other sender waits for it.
 #pragma once
 
 #include <atomic>
@@ -11,6 +12,7 @@
 #include <mutex>
 
 #include "protocol/debts.hpp"
+#include "values/time.hpp"
 
 namespace stile::node {
 
@@ -26,19 +28,23 @@ class FailedWrites {
     ~Sender() { handle_settled(); }
 
     /// Its endpoint has hung up. Call this before the failure is reported.
-    void handle_failure(protocol::Incarnation process) noexcept;
+    void handle_failure(protocol::Incarnation process, bool is_resetting) noexcept;
     /// A reset has been answered, or they have long expired.
     void handle_settled() noexcept;
     /// It will never reset.
     void give_up() noexcept;
-    /// Before it issues work.
-    void shut_out_others(protocol::Incarnation process) noexcept;
+    /// Whether work that began then had better wait for another sender's reset.
+    [[nodiscard]] bool awaits_a_reset(protocol::Incarnation process, Instant began_at) const;
+    /// Before it issues such work. What has failed since is in no order with that.
+    void shut_out_others(protocol::Incarnation process, Instant began_at) noexcept;
 
    private:
     friend FailedWrites;
 
     FailedWrites& all_;
-    protocol::Incarnation process_{};  // Under the lock of `all_`.
+    protocol::Incarnation process_{};  // Under the lock of `all_`, as are these:
+    Instant failed_at_{};              // The first since it was last settled.
+    Instant awaited_until_{};
   };
 
   explicit FailedWrites(protocol::Debts& debts) : debts_(debts) {}
