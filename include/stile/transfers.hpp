@@ -118,8 +118,8 @@ class Transfer {
   /// sent, and says ok if that was all of it. Two seconds of silence give peer_failed.
   void cancel() const;
   /// As cancel(), but it is soon done whatever the peer does, and some of it may yet land. The
-  /// peer's other transfers send again what they had on its way. Until that has landed, another
-  /// abandon() waits with it, unless it stands still for a second.
+  /// peer's other transfers send again what they had on its way. Another abandon() waits until
+  /// 1 MiB of that has landed, or it has stood still for a second.
   void abandon() const;
 
   [[nodiscard]] TransferState state() const;

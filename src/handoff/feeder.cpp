@@ -127,6 +127,7 @@ void Feeder::reset_for_abandoned(Instant now) noexcept {
   if (std::ranges::none_of(issued_, is_unwanted)) return;
   cut_weight_ = 0;
   for (const Issued& each : issued_) cut_weight_ += is_unwanted(each) ? 0 : each.batch.weight;
+  cut_weight_ = std::min(cut_weight_, kBatchWeight);  // A whole window could take minutes.
   // The reset has two seconds of its own, but the other transfers' have begun.
   const Duration silence = std::min<Duration>(report.silence, TransferOptions::kLeastDeadline);
   if (silence > Recovery::kLongestTick)

@@ -28,8 +28,8 @@ namespace stile::handoff {
 ///                             ^                                                   |
 ///                             +----------------the same process-------------------+
 ///
-/// To abandon what is in flight, it goes straight to resetting. But the batches which that cuts
-/// short land before it does so again, or a stream of abandoned transfers would starve the rest.
+/// To abandon what is in flight, it goes straight to resetting. But a batch of what that cuts
+/// short lands before it does so again, or a stream of abandoned transfers would starve the rest.
 ///
 /// Nothing is sent again before a reset has succeeded. So no old copy of a page can land after the
 /// new one, nor after its transfer has been announced.
