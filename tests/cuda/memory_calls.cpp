@@ -149,7 +149,7 @@ int cuMemHostRegister_v2(void* memory, std::size_t size, unsigned) {
 }
 
 int cuMemHostUnregister(void* memory) {
-  Call call(Needs::no_capture);
+  const Call call(Needs::no_capture);
   if (call.error) return call.error;
   const auto found = call.machine.mappings.find(reinterpret_cast<Address>(memory));
   if (found == call.machine.mappings.end() || !found->second.is_host()) return kInvalidValue;
@@ -161,7 +161,6 @@ int cuMemHostUnregister(void* memory) {
       call.machine.misuses.emplace_back("memory was unpinned under a copy");
     }
   }
-  await_every_stream(call);
   found->second.device->usage.pinned_bytes -= found->second.size;
   call.machine.mappings.erase(found);
   return kOk;

@@ -4,7 +4,7 @@
 // - The CPU faults on a device's addresses.
 // - Work runs late. Streams pass each other, and so do the copies of a batch.
 // - A plain cuMemcpy returns before its bytes land, unless SYNC_MEMOPS is set.
-// - To free or unpin memory waits for every stream of the device.
+// - cuMemFree waits for every stream of the device.
 // - A refused batch may have been issued in part.
 // - A thread needs a context, and spoils a global capture unless its own mode is relaxed.
 #pragma once
