@@ -16,8 +16,8 @@
 | No mover after a fork | Most engines' workers are forked, and their caches are their own |
 | Look for every lender | It would cover KSM too. But `pagemap` does not tell the page of zeros from a shared one, so every process's unwritten buffers would be slow |
 
-**Cost.** Puts of 256 MiB from a forked worker, three runs each on four cores: shared pages went at 5.0 to 5.2 GB/s, against 7.1 to 8.6 for its own pages and 4.3 to 4.5 with no mover. The reader keeps about 100 bytes for each 2 MiB that it has looked up.
+**Cost.** Puts of 256 MiB from a forked worker, three runs each on four cores: shared pages went at 4.2 to 4.4 GB/s, against 6.2 to 6.5 for its own pages and 3.5 to 3.8 with no mover. The reader keeps about 100 bytes for each 2 MiB that it has looked up.
 
-That file also reads a page that has been given `PROT_NONE`. So a get from such a shared page gives its bytes, and is not refused.
+The first fix brought a bug, which an independent model found by testing it. That file ignores protections, so a get from a shared page with `PROT_NONE` gave its bytes, and was not refused. The reader now asks the lender's map first. Before Linux 6.11 that means reading the list for each slice of shared pages, which has not been timed.
 
 **Tests.** tests/movers/forked_pages_test.cpp.

@@ -1,5 +1,6 @@
 #include "movers/peer_process.hpp"
 
+#include <fmt/core.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -8,6 +9,9 @@
 #include <bit>
 #include <map>
 #include <mutex>
+#include <new>
+
+#include "os/memory_map.hpp"
 
 namespace stile::movers {
 namespace {
@@ -73,8 +77,9 @@ bool PeerProcess::read(std::span<const iovec> sources, iovec into, bool trusts_f
 }
 
 // It is slower, but leaves shared pages shared. /proc may be another PID namespace's, so the guard
-// has to show whose memory this is.
-bool PeerProcess::read_unpinned(const Fetch& fetch) const {
+// has to show whose memory this is. And the file ignores protections, so the peer's map is asked.
+bool PeerProcess::read_unpinned(const Fetch& fetch) const try {
+  const os::MemoryMap map(fmt::format("/proc/{}/maps", pid_));
   const os::File memory = open_in_proc(pid_, "mem");
   const auto read = [&](std::uint64_t address, void* into, std::size_t size_bytes) {
     return ::pread(memory.get(), into, size_bytes, static_cast<off_t>(address)) ==
@@ -84,9 +89,13 @@ bool PeerProcess::read_unpinned(const Fetch& fetch) const {
   auto* next = static_cast<std::byte*>(fetch.into.iov_base);
   return read(fetch.guard.address, &guard, sizeof guard) && guard == fetch.guard.value &&
          std::ranges::all_of(fetch.sources, [&](const iovec& each) {
-           return read(std::bit_cast<std::uint64_t>(each.iov_base),
+           const Bytes source(static_cast<const std::byte*>(each.iov_base), each.iov_len);
+           return map.weakest(source) >= os::Protection::read_only &&
+                  read(std::bit_cast<std::uint64_t>(each.iov_base),
                        std::exchange(next, next + each.iov_len), each.iov_len);
          });
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 }  // namespace stile::movers

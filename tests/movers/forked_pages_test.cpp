@@ -64,6 +64,19 @@ TEST_F(ForkedPagesTest, AreReadAmongOthersThatHaveBeenWrittenSince) {
   EXPECT_EQ(own_pages(), 700);
 }
 
+TEST_F(ForkedPagesTest, AreNotReadOnceTheyHaveBeenProtected) {
+  const auto child = test::ForkedChild::idle();
+  source.protect(3, PROT_NONE);
+  Buffer memory(8 * page_bytes);
+  const std::array reads{
+      Read{lender->lend({source.all().data(), memory.size()}).value_or(Reference()),
+           {memory.data(), memory.size()}}};
+  reader->start(PullId{7}, reads, Duration::max());
+  std::array<EndedPull, 1> ended;
+  ASSERT_EQ(reader->poll(ended), 1U);
+  EXPECT_FALSE(ended[0].ok);
+}
+
 // The bare system call runs no handler, as before the library was loaded. CTest runs each test in a
 // process that has not forked yet.
 TEST(AnEarlierFork, IsCountedAtBothEndsAsANodeStarts) {
