@@ -59,6 +59,12 @@ class InboxServer {
   [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
                                                  std::size_t slots, std::size_t block_bytes,
                                                  const InboxRecovery& recovery);
+  /// `report` is told, from any thread and while the server lasts, that its file has been damaged
+  /// or removed. Without it, that goes to standard error.
+  [[nodiscard]] static Result<InboxServer> start(Node& node, const std::filesystem::path& socket,
+                                                 std::size_t slots, std::size_t block_bytes,
+                                                 const InboxRecovery& recovery,
+                                                 std::function<void(std::string_view)> report);
 
   InboxServer(InboxServer&&) noexcept = default;
   InboxServer& operator=(InboxServer&&) noexcept = default;
