@@ -12,6 +12,8 @@
 
 Senders read the lease with the holder's clock, in the question that they ask anyway. So a holder that wakes from a pause is unsure at once.
 
+**What failed.** The lease was first stored in place, and TSan found that racing with senders' reads. Each renewal now replaces the region under its key, as for etcd.
+
 **Not chosen.** To refuse such servers would stop LMCache's usual set-up. To fail transfers at a lapse, as with etcd, needs a long lease and so a long start. Here they wait, so the lease can be short.
 
 **Cost.** `initialize` takes 3 s. Transfers to a known peer wait while the server is away, and fail after `MC_TRANSFER_TIMEOUT`, where they went on. A holder cannot tell that from being cut off alone. A holder whose clock stands still, as a paused virtual machine's may, is sure for too long, as in etcd.

@@ -10,6 +10,7 @@
 
 #include "mooncake/http_store.hpp"
 #include "mooncake/table.hpp"
+#include "node/node_core.hpp"
 #include "node/outbound/failure_report.hpp"
 #include "os/boot_time.hpp"
 #include "os/deadline.hpp"
@@ -118,12 +119,10 @@ class HttpDirectory final : public Directory {
         look_every_(look_every) {}
 
   Status claim(Node& node, const std::string& name, const std::stop_token& stop) override {
-    Result<Region> region =
-        node.register_region(std::as_writable_bytes(std::span(&standing_, 1)), Rights::read);
-    if (!region) return tl::unexpected(region.error());
+    regions_ = node::NodeCore::of(node).context->regions;
+    publish({});
     key_ = key_of(name);
-    value_ = to_value(node.address(), region->handle().key);
-    region_.emplace(std::move(*region));
+    value_ = to_value(node.address(), standing_key_);
     if (Status vacant = vacate(node, name, stop); !vacant) return vacant;
     may_have_entry_ = true;
     const Result<bool> is_ours = write_entry(stop);
@@ -141,10 +140,10 @@ class HttpDirectory final : public Directory {
     const os::Deadline deadline{stop};
     for (const Duration give_up_at = os::boot_time() + kLongestClaim; !stop.stop_requested();
          deadline.sleep(look_every_ / 50)) {
-      if (std::atomic_ref(standing_.has_name).load() == 0)
+      if (is_lost_)
         return fail(Errc::access_denied, "another engine has just taken the key " + key_);
       const Duration now = os::boot_time();
-      if (now.count() < std::atomic_ref(standing_.sure_until).load()) return {};
+      if (now < sure_until_.load()) return {};
       if (now >= give_up_at)
         return fail(Errc::system, "the metadata server is away, or keeps losing the key " + key_);
     }
@@ -155,6 +154,7 @@ class HttpDirectory final : public Directory {
   void release() override {
     keeper_ = {};
     region_.reset();
+    regions_.reset();
     if (!std::exchange(may_have_entry_, false)) return;
     try {
       const auto value = store_.get(key_, {});
@@ -212,6 +212,18 @@ class HttpDirectory final : public Directory {
     return *value ? **value == value_ : store_.put(key_, value_, stop);
   }
 
+  // Under the same key, and in other memory, so that no sender reads half of a change.
+  void publish(const Standing& standing) {
+    auto words = std::make_unique<Standing>(standing);
+    const auto memory = std::as_writable_bytes(std::span(words.get(), 1));
+    auto registration = std::make_shared<node::Registration>(
+        regions_, protocol::RegionView{standing_key_, memory, Rights::read}, nullptr);
+    region_ ? regions_->replace(*registration) : regions_->add(*registration);
+    standing_key_ = registration->key;
+    region_ = Region(std::move(registration));  // It revokes the last, before that is freed.
+    standing_ = std::move(words);
+  }
+
   // Only this engine writes its value. So the entry has been its own all the while between two
   // looks that find it, unless it has written it in between, and no other can have renewed a lease
   // then.
@@ -220,6 +232,7 @@ class HttpDirectory final : public Directory {
     const Duration wait = kLooksToBeSure * look_every_;
     for (std::optional<Duration> ours_since; !stop.stop_requested(); deadline.sleep(look_every_)) {
       try {
+        if (is_lost_) return publish({.has_name = 0});  // There was no memory for it last time.
         Duration asked_at = os::boot_time();
         auto value = store_.get(key_, stop);
         if (value && !*value) {
@@ -230,10 +243,13 @@ class HttpDirectory final : public Directory {
         }
         if (!value || !*value) continue;
         // Once lost, the name stays lost: senders have been told, and may have moved on.
-        if (**value != value_) return std::atomic_ref(standing_.has_name).store(0);
+        is_lost_ = **value != value_;
+        if (is_lost_) return publish({.has_name = 0});
         if (!ours_since) ours_since = os::boot_time();
-        if (asked_at - *ours_since >= wait)
-          std::atomic_ref(standing_.sure_until).store((asked_at + wait - look_every_ / 2).count());
+        if (asked_at - *ours_since < wait) continue;
+        const Duration until = asked_at + wait - look_every_ / 2;
+        publish({.sure_until = until.count()});
+        sure_until_ = until;
       } catch (const std::bad_alloc&) {
         continue;
       }
@@ -243,7 +259,11 @@ class HttpDirectory final : public Directory {
   const HttpStore store_;
   const std::string cluster_;
   const Duration look_every_;
-  Standing standing_;
+  std::atomic<bool> is_lost_{false};
+  std::atomic<Duration> sure_until_{};
+  std::shared_ptr<node::RegionTable> regions_;
+  RegionKey standing_key_{};
+  std::unique_ptr<const Standing> standing_;
   std::optional<Region> region_;
   std::string key_;
   std::string value_;
