@@ -118,7 +118,8 @@ class Transfer {
   /// sent, and says ok if that was all of it. Two seconds of silence give peer_failed.
   void cancel() const;
   /// As cancel(), but it is soon done whatever the peer does, and some of it may yet land. The
-  /// peer's other transfers send again what they had on its way.
+  /// peer's other transfers send again what they had on its way. Until that has landed, another
+  /// abandon() waits with it, unless it stands still for a second.
   void abandon() const;
 
   [[nodiscard]] TransferState state() const;
@@ -141,8 +142,8 @@ class Transfer {
 /// **A transfer goes to one process:** the owner of its remote pages, or else the one that its
 /// address names, or else the first that answers. If that is replaced, the transfer fails.
 ///
-/// **A failed push does not land over a later one** of this object's, to the same process by the
-/// same address.
+/// **A failed push does not land over a later one** of the same node's, by any address of that
+/// process.
 ///
 /// It has one thread, from the first transfer on, and one endpoint for each peer in use. In a
 /// forked child it, and its transfers, give `closed`.

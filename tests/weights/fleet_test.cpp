@@ -76,6 +76,52 @@ TEST_P(AFleet, PassesTwoSlowRelaysInARow) {
   EXPECT_LT(finish({10, 11}), 1.6);
 }
 
+TEST_P(AFleet, PassesAMachineWhoseRanksShareAPoorCard) {
+  constexpr std::uint64_t kPoor = kRate / 25;
+  for (const Card card : {Card{kPoor, kPoor}, Card{kPoor, kRate}, Card{kRate, kPoor}}) {
+    for (const std::size_t ahead : {0, 8}) {
+      SCOPED_TRACE(testing::Message()
+                   << card.in_rate << " in, " << card.out_rate << " out, behind " << ahead);
+      Fleet fleet(GetParam());
+      fleet.offer();
+      if (ahead > 0) fleet.fetch_on_one_machine(ahead);
+      const std::size_t poor = fleet.fetch_on_one_machine(8);
+      const std::size_t last = fleet.fetch(2);
+      fleet.run_for(kAlone / 8);
+      fleet.cards[poor] = card;
+      fleet.run_for(kAlone + kAlone / 4);
+      EXPECT_EQ(fleet.have(last - 1), kBytes);
+      EXPECT_EQ(fleet.have(last), kBytes);
+    }
+  }
+}
+
+TEST_P(AFleet, OfMachinesWithEightRanksEachStillSparesItsSeed) {
+  for (int machine = 0; machine < 8; ++machine) fetch_on_one_machine(8);
+  EXPECT_LT(finish(), 1.15);
+  EXPECT_LT(hosts[0].sent_bytes, kBytes + kBytes / 20);
+}
+
+TEST_P(AFleet, PassesASeedThatAnswersAndCannotBeRead) {
+  const std::size_t holder = fetch(1);
+  ASSERT_LT(finish(), 1.15);
+  hosts[0].fails_reads = true;
+  fetch(1, {0});
+  EXPECT_LT(finish(), 2.3);
+  fetch(8, {0, holder});
+  EXPECT_LT(finish(), 3.5);
+}
+
+TEST_P(AFleet, GoesRoundALineThatStandsStillBeforeItsTimeIsUp) {
+  are_pods = true;  // So nobody behind them makes a trial.
+  const std::size_t deaf = fetch_on_one_machine(12);
+  const std::size_t sound = fetch(1);
+  run_for(kAlone / 8);
+  cards[deaf].in_rate = 0;
+  run_for(29s);
+  EXPECT_EQ(have(sound), kBytes);
+}
+
 TEST_P(AFleet, IsNotHeldBackByLatecomers) {
   fetch(16);
   run_for(kAlone / 2);
@@ -142,6 +188,17 @@ TEST_P(AFleet, GivesUpInTimeIfItsSeedTakesTheRestWithIt) {
   run_for(2s);
   for (std::size_t n = 1; n <= 8; ++n)
     EXPECT_EQ(hosts[n].member->state(), Member::State::timed_out);
+}
+
+TEST(AFleetKnownIssue, IsHeldBackByPodsThatShareAPoorCard) {
+  Fleet fleet;
+  fleet.are_pods = true;
+  fleet.offer();
+  const std::size_t poor = fleet.fetch_on_one_machine(8);
+  const std::size_t sound = fleet.fetch(1);
+  fleet.cards[poor] = {Fleet::kRate / 25, Fleet::kRate / 25};
+  fleet.run_for(2 * Fleet::kAlone);
+  EXPECT_LT(fleet.have(sound), Fleet::kBytes / 2);
 }
 
 class Fleets : public testing::TestWithParam<std::uint64_t> {};
