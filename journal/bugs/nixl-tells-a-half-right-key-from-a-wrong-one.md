@@ -14,6 +14,6 @@
 
 **Not chosen.** To count every ticket that was ever given passes the reproducer, but 2^32 requests bring the bug back. To count only open ones would fail writers of 0.4.0 whenever a standing ticket lapses.
 
-**Cost.** A ticketed write to memory that has been deregistered is sent twice before it fails. A writer of 0.4.0 whose ticket has lapsed, and is over 2^20 numbers old, gets `bad_key` where it would have tried again.
+**Cost.** In three alternating runs of `bench/python_nixl_senders.py` on four busy cores, a write of 512 pages of 1 KiB took 626 to 688 µs, against 615 to 663. One of 32 pages of 64 KiB took 517 to 553, against 560 to 603. A ticketed write to memory that has been deregistered is sent twice before it fails. A writer of 0.4.0 whose ticket has lapsed, and is over 2^20 numbers old, gets `bad_key` where it would have tried again.
 
 **Test.** `TicketedWrites.AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne`, `LedgersNumbers.AreKnownOnlyIfTheyHaveBeenGivenAndAreOpenOrRecent` and `TwoWriters.APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne`. What is left would take 2^43 puts to show.

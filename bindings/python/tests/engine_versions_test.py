@@ -11,6 +11,7 @@ import pytest
 from stile.compat import _versions
 from stile.mooncake import TransferEngine
 from stile.nixl import nixl_agent
+from support import StillOpen
 
 CONNECTOR = "vllm.distributed.kv_transfer.kv_connector.v1.nixl_connector"
 BACKEND = "lmcache.v1.transfer_channel.nixl_channel"
@@ -122,6 +123,20 @@ def test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason(
     made[0] = type("Foreign", (), {"__module__": "their_connector"})()
     with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
         start("vllm.v1.worker.gpu_model_runner", "their_connector")
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=True, reason="an agent is judged only as it is made")
+def test_an_agent_that_is_handed_to_an_unguarded_engine_later_is_refused(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.delenv(_versions.OVERRIDE, raising=False)
+    with nixl_agent("early") as agent:
+        monkeypatch.setitem(sys.modules, "sglang.srt", Record())
+        try:
+            call_from(("sglang.srt",), lambda: agent.register_memory([], "DRAM"))
+        except RuntimeError:
+            return
+    raise StillOpen
 
 
 def test_lmcache_gets_its_guards_even_without_stiles_folder() -> None:
