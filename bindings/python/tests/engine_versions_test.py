@@ -125,7 +125,9 @@ def test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason(
         start("vllm.v1.worker.gpu_model_runner", "their_connector")
 
 
-@pytest.mark.xfail(raises=StillOpen, strict=True, reason="an agent is judged only as it is made")
+@pytest.mark.xfail(
+    strict=True, raises=StillOpen, reason="journal/bugs/unguarded-engines-pass-the-refusal.md"
+)
 def test_an_agent_that_is_handed_to_an_unguarded_engine_later_is_refused(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
