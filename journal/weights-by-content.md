@@ -32,6 +32,11 @@ Their digests travel beside the keys, eight bytes a tensor, and are read only if
 
 The hash is XXH3, as in the lanes. A member that runs Stile cannot pass other bytes for an offer's. One that lies in a program of its own fails the receiver's last check, unless it has made a collision on purpose. BLAKE2b would stop that too, but is far slower, and such a member has the cluster key, with which it could pass for a seed.
 
+## The history's one failure
+
+The weights' history once failed in 24 runs, and its output was not kept. It did not come back in 120 runs of 0.4.0, with 71 seeds and up to three at a time on three busy cores. **The cause is still unknown.**
+A commit of that hour made the driver say how a node had ended, which suggests that a node's process did, and not that a rule was broken. A rebuild of the Python module while the history restarts a node would do that, but this is a guess.
+
 ## Cost
 
 300 tensors between two nodes of one process, with a key, on three cores of a Zen 5 machine whose others were all busy. Each figure is the median of three versions, and old and new took turns. The GPU is the stand-in, whose copies are the CPU's, so nothing is known of a real one.

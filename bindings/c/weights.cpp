@@ -70,6 +70,33 @@ Status start(Object** out, const Start& begin) {
   });
 }
 
+Status start_offer(stile_weights* weights, const char* name, const stile_tensor* tensors,
+                   const stile_tensor_type* types, size_t count, uint64_t version,
+                   stile_offer** offer) {
+  const auto offered = tensors_of<OfferedTensor>(tensors, count);
+  if (!offered) return tl::unexpected(offered.error());
+  const auto typed = types_of(types, count);
+  if (!typed) return tl::unexpected(typed.error());
+  return start(offer,
+               [&] { return weights->weights.offer_typed(name, *offered, *typed, version); });
+}
+
+Status start_fetch(stile_weights* weights, const char* name, const char* const* seeds,
+                   size_t seed_count, const stile_tensor* into, const stile_tensor_type* types,
+                   size_t count, uint64_t version, int64_t timeout_ns, stile_fetch** fetch) {
+  const auto addresses = seeds_of(seeds, seed_count);
+  if (!addresses) return tl::unexpected(addresses.error());
+  const auto tensors = tensors_of<FetchedTensor>(into, count);
+  if (!tensors) return tl::unexpected(tensors.error());
+  const auto typed = types_of(types, count);
+  if (!typed) return tl::unexpected(typed.error());
+  FetchOptions options;
+  if (timeout_ns != 0) options.timeout = std::chrono::nanoseconds(timeout_ns);
+  return start(fetch, [&] {
+    return weights->weights.fetch_typed(name, *addresses, *tensors, *typed, version, options);
+  });
+}
+
 }  // namespace
 
 stile_status stile_weights_new(stile_node* node, stile_doorbell* doorbell,
@@ -85,20 +112,15 @@ void stile_weights_free(stile_weights* weights) {
 stile_status stile_weights_offer(stile_weights* weights, const char* name,
                                  const stile_tensor* tensors, size_t count, uint64_t version,
                                  stile_offer** offer) {
-  return stile_weights_offer_typed(weights, name, tensors, nullptr, count, version, offer);
+  return guard({weights, name, cleared(offer)},
+               [&] { return start_offer(weights, name, tensors, nullptr, count, version, offer); });
 }
 
 stile_status stile_weights_offer_typed(stile_weights* weights, const char* name,
                                        const stile_tensor* tensors, const stile_tensor_type* types,
                                        size_t count, uint64_t version, stile_offer** offer) {
-  return guard({weights, name, cleared(offer)}, [&]() -> Status {
-    const auto offered = tensors_of<OfferedTensor>(tensors, count);
-    if (!offered) return tl::unexpected(offered.error());
-    const auto typed = types_of(types, count);
-    if (!typed) return tl::unexpected(typed.error());
-    return start(offer,
-                 [&] { return weights->weights.offer_typed(name, *offered, *typed, version); });
-  });
+  return guard({weights, name, cleared(offer)},
+               [&] { return start_offer(weights, name, tensors, types, count, version, offer); });
 }
 
 stile_status stile_offer_close(stile_offer* offer) {
@@ -112,8 +134,10 @@ void stile_offer_free(stile_offer* offer) {
 stile_status stile_weights_fetch(stile_weights* weights, const char* name, const char* const* seeds,
                                  size_t seed_count, const stile_tensor* into, size_t count,
                                  uint64_t version, int64_t timeout_ns, stile_fetch** fetch) {
-  return stile_weights_fetch_typed(weights, name, seeds, seed_count, into, nullptr, count, version,
-                                   timeout_ns, fetch);
+  return guard({weights, name, seeds, cleared(fetch)}, [&] {
+    return start_fetch(weights, name, seeds, seed_count, into, nullptr, count, version, timeout_ns,
+                       fetch);
+  });
 }
 
 stile_status stile_weights_fetch_typed(stile_weights* weights, const char* name,
@@ -121,18 +145,9 @@ stile_status stile_weights_fetch_typed(stile_weights* weights, const char* name,
                                        const stile_tensor* into, const stile_tensor_type* types,
                                        size_t count, uint64_t version, int64_t timeout_ns,
                                        stile_fetch** fetch) {
-  return guard({weights, name, seeds, cleared(fetch)}, [&]() -> Status {
-    const auto addresses = seeds_of(seeds, seed_count);
-    if (!addresses) return tl::unexpected(addresses.error());
-    const auto tensors = tensors_of<FetchedTensor>(into, count);
-    if (!tensors) return tl::unexpected(tensors.error());
-    const auto typed = types_of(types, count);
-    if (!typed) return tl::unexpected(typed.error());
-    FetchOptions options;
-    if (timeout_ns != 0) options.timeout = std::chrono::nanoseconds(timeout_ns);
-    return start(fetch, [&] {
-      return weights->weights.fetch_typed(name, *addresses, *tensors, *typed, version, options);
-    });
+  return guard({weights, name, seeds, cleared(fetch)}, [&] {
+    return start_fetch(weights, name, seeds, seed_count, into, types, count, version, timeout_ns,
+                       fetch);
   });
 }
 

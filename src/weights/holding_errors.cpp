@@ -58,14 +58,14 @@ Error Holding::release_error() const {
   return {Errc::invalid_argument,
           fmt::format("{} cannot be fetched{}; nothing was written; upgrade the seeds and their "
                       "receivers to one release",
-                      name_version(), poll_->describe())};
+                      name_version(), poll_->describe(advanced_at_))};
 }
 
 Error Holding::timeout_error() const {
   const double seconds = std::chrono::duration<double>(request_.timeout).count();
   if (!poll_->choice()) {
     return {Errc::not_found, fmt::format("no seed offered {} within {} s{}", name_version(),
-                                         seconds, poll_->describe())};
+                                         seconds, poll_->describe(advanced_at_))};
   }
   const Address* const holder = poll_->find_holder();
   if (holder != nullptr && member_ && !member_->has_been_answered() && !has_written_) {
@@ -81,11 +81,12 @@ Error Holding::timeout_error() const {
                              : "every node of a fleet must be able to dial the others")};
   }
   const bool is_of_device = last_failure_ && last_failure_->code() == Errc::device_failed;
-  return {is_of_device ? Errc::device_failed : Errc::peer_failed,
-          fmt::format("{} stopped at {} of {} bytes: for {} s no node gave the rest{}{}{}",
-                      name_version(), record_->landed_bytes.load(), record_->total_bytes, seconds,
-                      last_failure_ ? "; the last read failed: " : "",
-                      last_failure_ ? last_failure_->message() : "", poll_->describe())};
+  return {
+      is_of_device ? Errc::device_failed : Errc::peer_failed,
+      fmt::format("{} stopped at {} of {} bytes: for {} s no node gave the rest{}{}{}",
+                  name_version(), record_->landed_bytes.load(), record_->total_bytes, seconds,
+                  last_failure_ ? "; the last read failed: " : "",
+                  last_failure_ ? last_failure_->message() : "", poll_->describe(advanced_at_))};
 }
 
 }  // namespace stile::weights

@@ -99,8 +99,7 @@ bool SeedPoll::choose_again(Instant now) {
   Seed* other = nullptr;
   for (Seed& seed : seeds_) {
     if (!has_version(seed) || seed.answer->report.is_whole == 0) continue;
-    const bool is_silent = seed.asked_at && now - *seed.asked_at >= kSourceSilence;
-    if (has_choice(seed) && !is_silent) return false;
+    if (has_choice(seed) && !seed.is_silent(now)) return false;
     const Report& theirs = seed.answer->report;
     const bool is_fresh = now - seed.answered_at < kSourceSilence;
     if (is_fresh && theirs.offer != ours.offer && theirs.layout == ours.layout) other = &seed;
@@ -133,19 +132,20 @@ const Address* SeedPoll::find_holder() const {
   return found == seeds_.end() ? nullptr : &found->answer->address;
 }
 
-std::string SeedPoll::describe() const {
+std::string SeedPoll::describe(Instant now) const {
   constexpr std::size_t kMost = 3;
   std::string text;
   for (const Seed& seed : std::span(seeds_).first(std::min(seeds_.size(), kMost)))
-    text += fmt::format("; seed {} {}", seed.address.to_string(), describe(seed));
+    text += fmt::format("; seed {} {}", seed.address.to_string(), describe(seed, now));
   if (seeds_.size() > kMost) text += fmt::format("; and there are {} more", seeds_.size() - kMost);
   return text;
 }
 
-std::string SeedPoll::describe(const Seed& seed) const {
+std::string SeedPoll::describe(const Seed& seed, Instant now) const {
   if (seed.is_of_other_release) return "runs a release of Stile whose weights cannot be checked";
   if (seed.failure) return fmt::format("could not be asked ({})", seed.failure->message());
   if (!seed.answer) return "has not answered";
+  if (seed.is_silent(now)) return "has stopped answering";
   const Report& report = seed.answer->report;
   if (report.has_name == 0) return "has no weights of that name";
   if (report.version != version_) return fmt::format("has version {}", report.version);

@@ -48,7 +48,7 @@ class SeedPoll {
   /// One that has the chosen offer, and has said so again well after the choice.
   [[nodiscard]] const Address* find_holder() const;
   /// What the first few have said, for an error.
-  [[nodiscard]] std::string describe() const;
+  [[nodiscard]] std::string describe(Instant now) const;
 
  private:
   struct Seed {
@@ -61,13 +61,17 @@ class SeedPoll {
     Instant due_at{};
     bool was_asked_before_choice = false;
     bool is_settled = false;
+
+    [[nodiscard]] bool is_silent(Instant now) const {
+      return asked_at && now - *asked_at >= kSourceSilence;
+    }
   };
 
   void choose(const Holder& holder, Instant now);
   void settle(Seed& seed);
   [[nodiscard]] bool has_version(const Seed& seed) const;
   [[nodiscard]] bool has_choice(const Seed& seed) const;
-  [[nodiscard]] std::string describe(const Seed& seed) const;
+  [[nodiscard]] std::string describe(const Seed& seed, Instant now) const;
 
   std::vector<Seed> seeds_;
   std::uint64_t version_;

@@ -84,6 +84,14 @@ TEST_F(ASeedPoll, ChoosesAgainThoughASeedHasAPartOfTheLostOffer) {
   EXPECT_EQ(poll.choice()->report.offer, OfferId{2});
 }
 
+TEST_F(ASeedPoll, DoesNotQuoteASeedThatHasFallenSilent) {
+  settle_on({1});
+  now += kSourceSilence;
+  answer(1, {1}, false);
+  EXPECT_THAT(poll.describe(now),
+              testing::ContainsRegex("has stopped answering.*has a part of it"));
+}
+
 TEST(ASeedPollOfThousands, AsksAFewAtATime) {
   SeedPoll poll(std::vector<Address>(Weights::kMaxSeeds), 1, 0);
   const Instant now{1h};
