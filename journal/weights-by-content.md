@@ -34,7 +34,7 @@ The hash is XXH3, as in the lanes. A member that runs Stile cannot pass other by
 
 ## The history's one failure
 
-The weights' history once failed in 24 runs, and its output was not kept. It did not come back in 120 runs of 0.4.0, with 71 seeds and up to three at a time on three busy cores. **The cause is still unknown.**
+The weights' history once failed in 24 runs, and its output was not kept. It did not come back in 120 runs of 0.4.0, with 70 seeds and up to three at a time on three busy cores. **The cause is still unknown.**
 A commit of that hour made the driver say how a node had ended, which suggests that a node's process did, and not that a rule was broken. A rebuild of the Python module while the history restarts a node would do that, but this is a guess.
 
 ## Cost
