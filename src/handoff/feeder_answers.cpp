@@ -77,6 +77,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
 void Feeder::handle_answer(const Issued& issued, const Completion& completion,
                            Instant now) noexcept {
   state_ = State::sound;
+  cut_weight_ -= std::min(cut_weight_, issued.batch.weight);
   Job& job = *issued.job;
   const auto status = static_cast<Errc>(completion.value);
   // Not at a reset already, nor at the news that pages were lost: a peer that takes nothing else
@@ -107,7 +108,7 @@ void Feeder::handle_pages(const Issued& issued, Errc status, Instant now) noexce
     job.landed_bytes += issued.batch.bytes;
     if (job.device_outage.is_on()) job.state = TransferState::moving;
     job.device_outage.end();
-  } else if (status != Errc::access_denied || !job.writes_by_ticket()) {
+  } else if (!job.writes_by_ticket() || !job.tickets->blames_ticket(status)) {
     job.error = explain(status);
     if (const auto news = shared_.news.lock(); news && protocol::wire::is_rejection(status))
       news->count_endpoint_error(status);
@@ -160,6 +161,8 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
     }
     advance(job);
   });
+  // Last, since the jobs that ended above were in doubt only until this answer.
+  failed_writes_.handle_settled();
 }
 
 }  // namespace stile::handoff

@@ -76,6 +76,10 @@ class SlotTable {
     Slots granted;        ///< In the order in which it was told of them.
     bool lapsed = false;  ///< It has keys that were revoked, and has not resumed since.
     Instant heard_at{};
+    Instant due_at = kNever;  ///< When it was told to ask again.
+    Duration lateness{};      ///< By so much it has lately missed that, as by its round trip.
+    bool was_passed_over = false;
+    std::int64_t ticket = 0;  ///< They rise along the line.
     /// It grows each time that it runs out, so that no link is too slow to finish a block.
     Duration silence_allowed = kSilenceAllowed;
   };
@@ -119,13 +123,15 @@ class SlotTable {
   void refile(Stream& stream);
   void reclaim_for(const Stream& needy, Instant now);
   [[nodiscard]] bool is_quiet(const Stream& stream, Instant now) const;
+  [[nodiscard]] static bool has_left_the_line(const Stream& stream, Instant now);
+  [[nodiscard]] bool take_back_from(Stream& stream, Instant now);
   [[nodiscard]] static Instant advanced_at(const Stream& stream);
   void dispossess(Stream& stream);
   void recycle(Slot& slot);
 
   [[nodiscard]] std::size_t share() const;
   [[nodiscard]] bool is_short(const Stream& stream) const;
-  [[nodiscard]] Duration retry_delay(Instant now) const;
+  [[nodiscard]] Duration retry_delay(const Stream& stream, Instant now) const;
 
   const Region& region_;
   const std::size_t block_bytes_;
@@ -143,6 +149,9 @@ class SlotTable {
   Ranking<BySize, &Process::size>::Set by_size_;
   std::uint64_t turns_ = 0;
   List<Stream, InLine> line_;  // Those that are short of slots get one each, in turn.
+  std::int64_t tickets_ = 0;
+  Instant served_at_{};
+  Duration line_pace_{};  // For each that is served.
   List<Stream, Holding> holders_;
   std::size_t busy_streams_ = 0;  // Those with any demand.
 
