@@ -12,6 +12,7 @@
 #include "handoff/job.hpp"
 #include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
+#include "node/peers/failed_writes.hpp"
 #include "stile/endpoint.hpp"
 #include "values/priority.hpp"
 
@@ -27,7 +28,8 @@ namespace stile::handoff {
 ///                             ^                                                   |
 ///                             +----------------the same process-------------------+
 ///
-/// To abandon what is in flight, it goes straight to resetting.
+/// To abandon what is in flight, it goes straight to resetting. But the batches which that cuts
+/// short land before it does so again, or a stream of abandoned transfers would starve the rest.
 ///
 /// Nothing is sent again before a reset has succeeded. So no old copy of a page can land after the
 /// new one, nor after its transfer has been announced.
@@ -39,7 +41,8 @@ class Feeder {
   struct Shared {
     Doorbell* doorbell = nullptr;
     std::uint64_t next_writer = 0;
-    std::weak_ptr<node::LaneNews> news{};  ///< Counts the transfers that are rejected.
+    std::weak_ptr<node::LaneNews> news{};         ///< Counts the transfers that are rejected.
+    node::FailedWrites* failed_writes = nullptr;  ///< The node's, which any endpoint keeps alive.
     bool failures_are_final = false;
     bool gives_up_on_absent_peers = false;
     std::vector<Put> puts{};
@@ -47,8 +50,8 @@ class Feeder {
     std::vector<StridedCopy> strided{};
   };
 
-  /// It sends only to `process`, unless that is 0.
-  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared);
+  /// It sends only to `process`, unless that is 0. It then expects `last_answerer`, if any.
+  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared, std::uint64_t last_answerer = 0);
 
   [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
   /// It is one writer, since its own pushes are kept apart by its resets.
@@ -87,6 +90,11 @@ class Feeder {
   [[nodiscard]] Instant deadline() const;
   /// Whether it has been of no use for so long that it can be destroyed.
   [[nodiscard]] bool has_lapsed(Instant now) const { return is_idle() && now >= deadline(); }
+  /// Whom its next transfer would go to, or 0 after a failure.
+  [[nodiscard]] std::uint64_t last_answerer() const {
+    return state_ == State::fresh || state_ == State::sound ? process_ : 0;
+  }
+  void put_off_lapse(Instant now) noexcept { used_at_ = now; }
   /// Unless a write is in doubt.
   void lapse_if_idle() noexcept;
 
@@ -152,6 +160,7 @@ class Feeder {
 
   // feeder.cpp.
   void advance(Job& job) noexcept;
+  void reset_for_abandoned(Instant now) noexcept;
   void finish(Job& job) noexcept;
   void follow_priorities() noexcept;
   void report(Job& job) noexcept;
@@ -169,8 +178,12 @@ class Feeder {
   State state_ = State::fresh;
   Error failure_{Errc::peer_failed};  // The latest.
   bool writes_in_doubt_ = false;
-  Instant reset_at_ = kNever;  // If a device has broken it. Otherwise it resets at once.
-  bool needs_reset_ = false;   // For a job that has outlasted a device's pause.
+  node::FailedWrites::Sender failed_writes_{*shared_.failed_writes};  // Those that are reported.
+  Instant reset_at_ = kNever;     // If a device has broken it. Otherwise it resets at once.
+  bool needs_reset_ = false;      // For a job that has outlasted a device's pause.
+  std::uint64_t cut_weight_ = 0;  // So much must land before the next reset for an abandoned job,
+  Instant abandon_at_ = kNever;   // unless by then the endpoint has got no further
+  std::uint32_t advances_ = 0;    // than this, as in FailureReport.
 
   JobList<MemberHook> jobs_;
   std::array<std::size_t, kPriorities> jobs_by_priority_{};

@@ -29,6 +29,7 @@ bool is_about_memory(const Error& refusal) {
 
 void Feeder::feed(Instant now) noexcept {
   if (now >= paused_until_) end_pauses(now);
+  reset_for_abandoned(now);
   if (needs_reset_ && state_ == State::sound) issue_reset();
   while (state_ == State::sound) {
     Job* const job = announcer_.next(now);
@@ -60,7 +61,10 @@ bool Feeder::issue(const Issued& issued, const Call& call) noexcept {
   const std::size_t before = issued_.size();
   try {
     issued_.push_back(issued);
-    if (Job* const job = issued.job) job->state.trace.note_issuing(meter_, job->state.load());
+    if (Job* const job = issued.job) {
+      failed_writes_.shut_out_others(protocol::Incarnation{process_});
+      job->state.trace.note_issuing(meter_, job->state.load());
+    }
     const Status accepted = call(Tag{reinterpret_cast<std::uintptr_t>(this)});
     if (accepted && issued.job != nullptr) {
       ++issued.job->in_flight;

@@ -48,7 +48,8 @@ bool Drainer::Sender::is_done() const {
   // It cannot be told, but it hangs up once it has been idle.
   if (answer == Answer::unable || !can_be_dialled)
     return !presence.was_cut_off || presence.sessions == 0;
-  if (!is_absent) return false;
+  // Its host may have gone since it hung up, as a container's does.
+  if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
   // A firewall may refuse for a moment. But if each newcomer had its two seconds, a health check
   // that comes more often would never let the drain end.
   return has_failed || (came_late && !presence.was_cut_off);
@@ -78,7 +79,9 @@ Status Drainer::drain_from_outside(Node& node) {
   if (Status drained = drain(node, {}); !drained) return drained;
   const NodeCore& core = NodeCore::of(node);
   const std::uint64_t blocks = core.tally->blocks_that_die_with_the_process();
-  const std::size_t notifications = core.context->notifications->size();
+  // A program that has never taken one may have no use for them, as an agent has none.
+  NotificationQueue& queue = *core.context->notifications;
+  const std::size_t notifications = queue.taken() > 0 ? queue.size() : 0;
   if (blocks + notifications == 0) return {};
   return fail(Errc::try_again,
               fmt::format("the drain still waits for the node's program to take {} blocks and {} "
@@ -147,7 +150,12 @@ bool Drainer::survey(Node& node) {
     presence.is_connected |= origin.connections > 0;
     presence.was_cut_off |= session->may_be_trusted();
   }
-  for (auto& [process, sender] : senders_) sender.presence = found[process];
+  for (auto& [process, sender] : senders_) {
+    Presence& presence = found[process];
+    if (presence.sessions == 0)
+      presence.was_cut_off = sender.presence.was_cut_off || sender.presence.is_connected;
+    sender.presence = presence;
+  }
   return knows_all;
 }
 
