@@ -184,3 +184,18 @@ So it is, by inference, the misread header that ASan's setting already avoids, a
 
 The history under TSan once said that 256 GiB of queued puts had taken 148 MiB, against a limit of 128. Four runs of the release build had 0.4 to 6 MiB. In the failed run, that process's resident memory had swung between 176 and 463 MiB all along, falling about every five seconds, as when TSan drops its shadow memory.
 So under TSan the rule measured the sanitizer. There it now reads the allocator's count, with the same limit. That misses memory which is mapped directly, but the release and ASan runs of the same history still read resident memory.
+
+## A split that failed nothing
+
+`ABusyLinkRecoversFromAPartition` wants its split of 3 s to fail some work. Among a dozen other scenes and a build on four cores it failed none in 5 runs of 50, just after [a new excuse](bugs/few-peers-get-no-excuse-behind-a-full-queue.md) had come in, and in none of 40 without it. So we blamed the excuse, and then the kernel's lock on links, which namespaces hold as they end.
+
+It was neither. The lateness of failures went by batch, and promise 6 does not count time for which the origin is starved. Busy loops in the same session showed nothing, since the scheduler shares cores by session first. Eight in sessions of their own did it at once:
+
+| Build, side by side | Runs in which nothing failed |
+|---|---|
+| 0.4.0 | 4 of 8 |
+| Without the excuse | 5 of 8 |
+| With it | 7 of 8 |
+
+The test is unchanged, and needs the four cores that the gate gives it. With the final excuse it held in 110 runs of 110. Its figures now say when the split really began and ended.
+The goodput of `FirstContactsAtTwice...` needs its cores too: it fell to 0.4 while they were full.

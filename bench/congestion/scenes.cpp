@@ -129,6 +129,8 @@ Figures run_partition(const Traffic& traffic, double split_s) {
   Figures figures{
       {"capacity_per_s", capacity},
       {"p99_before_ms", before.p99},
+      {"split_at_s", to_seconds(outcome.split.from)},
+      {"healed_at_s", to_seconds(healed)},
       {"drained_after_s", drained_after_s(outcome, longest, length)},
       {"failed_after_ms", waits},
       {"slowest_failure_s", waits.n > 0 ? waits.max / 1000 : 0},

@@ -38,7 +38,8 @@ void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
   }
   signs.late_at = card.late_at = late_answer_at_ = now;
   signs.delay = delay;
-  if (delay >= kTight) signs.tight_at = now;
+  // An answer may have waited for an outage to end. The kernel times only the queue.
+  if (sample.of == Sample::Of::connect && delay >= kTight) signs.tight_at = now;
   signs.note_late_process(sample.from.peer, now);
   signs.late_card = sample.card;
   if (sample.of == Sample::Of::connect && delay >= kHarmful) signs.deep_at = now;
