@@ -43,8 +43,7 @@ void append_run(Input& input, test::SealedStream& stream) {
   while (chunks.size() < count && total_size<Bytes>(chunks) < kLongestStreamBytes) {
     chunks.push_back(any_bytes(input));
   }
-  const auto padding_bytes = static_cast<std::uint8_t>(input.below(lanes::kCacheLineBytes + 1));
-  test::SealedRun run(chunks, padding_bytes, input.one_in(2));
+  test::SealedRun run(chunks);
   if (input.one_in(8)) {
     for (lanes::RecordHeader& header : run.seals) {
       header.chunk_bytes = static_cast<std::uint16_t>(input.near(header.chunk_bytes));
@@ -88,9 +87,9 @@ class Reading {
     return stream_.subspan(at_ - size, size);
   }
 
-  bool damaged(int how = lanes::RecordReader::kDamaged) {
+  bool damaged() {
     damage_known_at = at_;
-    error = how;
+    error = lanes::RecordReader::kDamaged;
     return false;
   }
 
@@ -101,13 +100,9 @@ class Reading {
       const lanes::RecordHeader header =
           headers.emplace_back(Input(take(sizeof header)).any<lanes::RecordHeader>());
       if (header.check != header.own_check(headers_++) || header.chunk_bytes == 0 ||
-          header.chunk_bytes > kMaxChunkBytes || header.padding_bytes >= lanes::kCacheLineBytes ||
-          headers.size() > lanes::kMaxChunksPerRun) {
+          header.chunk_bytes > kMaxChunkBytes || headers.size() > lanes::kMaxChunksPerRun) {
         return damaged();
       }
-      if (left() < header.padding_bytes) return false;
-      if (!std::ranges::equal(take(header.padding_bytes), Record(header.padding_bytes)))
-        return damaged();
     } while ((headers.back().flags & lanes::RecordHeader::kMoreFollow) != 0);
 
     for (const lanes::RecordHeader& header : headers) {
@@ -115,9 +110,7 @@ class Reading {
       const Bytes chunk = take(header.chunk_bytes);
       if (std::bit_cast<std::array<std::uint64_t, 2>>(header.tag) !=
           std::array<std::uint64_t, 2>{lanes::checksum(chunk)}) {
-        return (header.flags & lanes::RecordHeader::kLent) != 0
-                   ? damaged(lanes::RecordReader::kLoanSpoilt)
-                   : damaged();
+        return damaged();
       }
       parts_.push_back({at_ - chunk.size(), chunk.size()});
       contents.insert(contents.end(), chunk.begin(), chunk.end());

@@ -42,7 +42,8 @@ void run(Input input) {
     meddle(input, arrived, chunk, place);
     const bool unchanged =
         place == number && chunk == sent && std::memcmp(&arrived, &seal, sizeof seal) == 0;
-    const bool opened = receiver.is_intact(arrived, place) && receiver.open(arrived, chunk, place);
+    const bool opened =
+        arrived.check == arrived.own_check(place) && receiver.open(arrived, chunk, place);
     STILE_CHECK(opened == unchanged && (!opened || chunk == plain));
     if (input.one_in(4)) receiver.trim();
   }

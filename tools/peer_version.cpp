@@ -10,7 +10,7 @@ Result<std::string> ask_version(Node& node, const Address& peer) {
     return tl::unexpected(asked.error());
   std::ignore = completions.wait(std::chrono::nanoseconds::max());
   if (const auto error = endpoint.error()) return tl::unexpected(*error);
-  if (result.status != Errc::ok) return kUnnamedVersion;
+  if (result.status != Errc::ok) return fail(result.status);
   std::string version;
   for (const std::byte each : result.bytes()) {
     const auto letter = static_cast<char>(each);

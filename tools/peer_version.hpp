@@ -7,9 +7,8 @@
 
 namespace stile::tools {
 
-/// It ignores its request. A node of 0.3.0 answers not_found.
+/// It ignores its request.
 inline constexpr Service kVersionService{69};
-inline constexpr const char* kUnnamedVersion = "0.3.0 or older";
 
 /// Printable ASCII, whatever the peer says.
 [[nodiscard]] Result<std::string> ask_version(Node& node, const Address& peer);

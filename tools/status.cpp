@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "peer_version.hpp"
-
 namespace stile::tools {
 namespace {
 
@@ -87,8 +85,8 @@ void print_keys(const Json& status) {
 
 void print_table(const Json& status) {
   fmt::print("node {}\n", field(status, "address"));
-  fmt::print("  version {}, asked by stile {}{}\n", status.value("version", kUnnamedVersion),
-             STILE_VERSION, status.value("draining", false) ? "; draining" : "");
+  fmt::print("  version {}, asked by stile {}{}\n", status.value("version", "0.3"), STILE_VERSION,
+             status.value("draining", false) ? "; draining" : "");
   fmt::print("  I/O threads {} of {}, regions {}, endpoints {}, origins {}\n",
              field(status, "io_threads_started"), field(status, "io_threads"),
              field(status, "regions"), status.at("endpoints").size(), status.at("origins").size());

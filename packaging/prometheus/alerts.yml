@@ -98,10 +98,9 @@ groups:
 
       - alert: StileOnFallback
         # The kind of the peer's lane counts: a card that a rank does not prefer may lead to its
-        # peer's fabric. Nodes of 0.3.0 give only the kinds of their own.
+        # peer's fabric.
         expr: |
-          (rate(stile_fallback_sent_bytes_total[5m])
-            or sum without (lane, kind) (rate(stile_lane_sent_bytes_total{kind="fallback"}[5m])))
+          rate(stile_fallback_sent_bytes_total[5m])
             > 0.1 * sum without (lane, kind) (rate(stile_lane_sent_bytes_total[5m]))
         for: 10m
         labels: {severity: warning}

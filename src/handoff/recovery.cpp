@@ -29,6 +29,8 @@ Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report)
     failure.detail = report.is_forgotten ? ": it had forgotten this sender"
                                          : ": another process has taken over its address";
     failure.silence = kLongestTick;  // That is no silence, but it must not be tried for ever.
+  } else if (report.is_outdated) {
+    failure.code = Errc::invalid_argument;  // No deadline is long enough for that.
   } else if (code == Errc::peer_failed) {
     failure.has_stalled = report.has_stalled;
     failure.silence = report.has_stalled ? protocol::kProgressDeadline : protocol::kPeerDeadline;

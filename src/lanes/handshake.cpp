@@ -239,7 +239,10 @@ Status Handshake::handle_share() {
   if (their_share().checksum != checksum_of(their_share())) return fail_as_damaged();
   const auto terms = negotiate(our_share().offer, their_share().offer);
   if (!terms) {
-    if (role_ == Role::dialler) output_ = bytes_of(reply_.share);  // So that both can say why.
+    if (role_ == Role::dialler) {
+      output_ = bytes_of(reply_.share);  // So that both can say why.
+      if (is_outdated(share_.offer)) note_outdated();
+    }
     return tl::unexpected(terms.error());
   }
   terms_ = *terms;
@@ -254,10 +257,21 @@ Status Handshake::handle_share() {
   return {};
 }
 
+// No verdict will come. But whoever acts on a peer's death must tell a peer that is only outdated
+// from an outdated node that has a dead one's port.
+void Handshake::note_outdated() {
+  met_someone_else_ = seeks_another_process();
+  met_outdated_ = !met_someone_else_;
+}
+
+bool Handshake::seeks_another_process() const {
+  const std::uint64_t sought = reply_.response.incarnation;
+  return sought != 0 && sought != fingerprint(share_.key);
+}
+
 void Handshake::respond() {
   verdict_ = std::make_unique<Verdict>();
-  const std::uint64_t sought = reply_.response.incarnation;
-  awaits_verdict_ = needs_link() || (sought != 0 && sought != fingerprint(share_.key));
+  awaits_verdict_ = needs_link() || seeks_another_process();
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_record_keys();
@@ -314,9 +328,8 @@ Handshake::Verdict Handshake::judge(const Response& response) const {
   const bool named_before =
       once_had(credentials_, [&](const Identity& old) { return was_sought(old, sought); });
   // A relay on another port leads here because somebody has pointed it here.
-  const bool is_port_chosen = (terms_.features & kTellsChosenPorts) != 0 &&
-                              (self.chosen_ports >> lane_ & 1U) != 0 &&
-                              sought.dialled.port == local_.port;
+  const bool is_port_chosen =
+      (self.chosen_ports >> lane_ & 1U) != 0 && sought.dialled.port == local_.port;
   return {.address = pack(self.address),
           .lane = static_cast<std::uint8_t>(self.place_of(lane_)),
           .recognition = lacks_claim ? Recognition::someone_else

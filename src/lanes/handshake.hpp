@@ -127,7 +127,7 @@ class Handshake {
     std::uint8_t outgrown = 0;
     std::uint8_t lacks_claim = 0;  ///< That is why it is someone else.
     std::uint16_t absent_lanes = 0;
-    std::uint8_t is_port_chosen = 0;  ///< With kTellsChosenPorts.
+    std::uint8_t is_port_chosen = 0;
     std::array<std::uint8_t, 5> unused{};
     LinkParameters link{};
     Mac mac{};
@@ -182,6 +182,9 @@ class Handshake {
   [[nodiscard]] bool damaged() const { return damaged_; }
   /// For a dialler: it failed because the acceptor does not answer to what was sought.
   [[nodiscard]] bool met_someone_else() const { return met_someone_else_; }
+  /// Or because the acceptor is of a release before 0.4, and may well be the process that was
+  /// sought.
+  [[nodiscard]] bool met_outdated() const { return met_outdated_; }
   /// Our own part is written, so other bytes may follow.
   [[nodiscard]] bool may_send() const {
     return ((step_ == Step::verdict && !awaits_verdict_) || admitted()) && output_.empty();
@@ -225,6 +228,8 @@ class Handshake {
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_share();
+  void note_outdated();
+  [[nodiscard]] bool seeks_another_process() const;
   void respond();
   void give_verdict(bool has_key);
   [[nodiscard]] bool needs_link() const {
@@ -251,6 +256,7 @@ class Handshake {
   Step step_ = Step::opening;
   bool damaged_ = false;
   bool met_someone_else_ = false;
+  bool met_outdated_ = false;
   bool vouched_for_ = false;
   bool awaits_verdict_ = false;  // Before it may send.
   LinkKind offered_ = LinkKind::tcp;

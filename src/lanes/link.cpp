@@ -161,8 +161,6 @@ std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
 std::size_t Link::checked(IoResult transfer) {
   if (transfer.error == RecordReader::kDamaged) {
     failure_ = std::make_unique<Error>(Errc::invalid_argument, "bytes were damaged on their way");
-  } else if (transfer.error == RecordReader::kLoanSpoilt) {
-    failure_ = std::make_unique<Error>(Errc::invalid_argument, std::string(kLoanSpoilt));
   } else if (transfer.error == Carrier::kFailed && stream_.has_carrier() && !failure_) {
     failure_ = std::make_unique<Error>(Errc::system, stream_.carrier_failure());
   } else if (transfer.error != 0 && !failure_) {

@@ -16,9 +16,6 @@ namespace stile::lanes {
 
 class Link {
  public:
-  static constexpr std::string_view kLoanSpoilt =
-      "lent pages had changed, or were damaged on their way";
-
   /// `sought` is for a dialler, and `host` for an acceptor.
   Link(Handshake::Role role, Socket socket, const Credentials& credentials,
        const FaultTable& faults, const Path& path, const Sought& sought = {},
@@ -93,15 +90,15 @@ class Link {
   [[nodiscard]] bool was_hung_up_on() const { return was_hung_up_on_; }
   /// The failure is that nothing listens there, or a node that does not answer to the address.
   [[nodiscard]] bool was_refused() const { return was_refused_; }
+  /// As the Handshake's.
+  [[nodiscard]] bool met_outdated() const { return handshake_ && handshake_->met_outdated(); }
   /// It has no carrier only since this end had none to spare.
   [[nodiscard]] bool met_a_shortage() const { return met_a_shortage_; }
-  /// The failure is that bytes changed on their way.
+  /// The failure is that bytes changed on their way. There is no failure() if memory ran out while
+  /// that was being made.
   [[nodiscard]] bool damaged() const {
     return (handshake_ && handshake_->damaged()) || reader_.error() == RecordReader::kDamaged;
   }
-  /// It is that lent pages did not match their header, which their owner may be to blame for.
-  /// Either may be true with no failure(), if memory ran out while that was being made.
-  [[nodiscard]] bool loan_spoilt() const { return reader_.error() == RecordReader::kLoanSpoilt; }
 
   /// What to wait for, given what the link's user is waiting for.
   [[nodiscard]] Interest interest(Interest wanted) const;

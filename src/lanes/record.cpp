@@ -17,11 +17,10 @@ namespace stile::lanes {
 namespace {
 
 constexpr char kStretchLabel = 'K';
-constexpr char kLoanLabel = 'L';
 
 /// It ties a tag to its place in the stream, and to the rest of its header. GCM covers the length.
 Signer::Nonce nonce_of(const RecordHeader& header, std::uint64_t number) {
-  Signer::Nonce nonce = {header.flags, header.padding_bytes};
+  Signer::Nonce nonce = {header.flags, header.unused};
   std::memcpy(&nonce[nonce.size() - sizeof number], &number, sizeof number);
   return nonce;
 }
@@ -42,19 +41,18 @@ void Signet::set_key(const RecordKey& key, Cipher cipher) {
   cipher_ = cipher;
 }
 
-RecordHeader Signet::seal(Bytes chunk, std::uint64_t number, std::uint8_t flags,
-                          std::uint8_t padding_bytes) {
+RecordHeader Signet::seal(Bytes chunk, std::uint64_t number, std::uint8_t flags) {
   STILE_CHECK(!encrypts());
-  RecordHeader header{{}, static_cast<std::uint16_t>(chunk.size()), flags, padding_bytes};
+  RecordHeader header{{}, static_cast<std::uint16_t>(chunk.size()), flags};
   header.tag = sign(header, chunk, number);
-  header.check = check(header, number);
+  header.check = header.own_check(number);
   return header;
 }
 
 RecordHeader Signet::encrypt(Bytes chunk, std::byte* to, std::uint64_t number) {
   RecordHeader header{.chunk_bytes = static_cast<std::uint16_t>(chunk.size())};
   header.tag = gcm_for(number).encrypt(nonce_of(header, number), chunk, to);
-  header.check = check(header, number);
+  header.check = header.own_check(number);
   return header;
 }
 
@@ -67,16 +65,6 @@ bool Signet::open(const RecordHeader& header, MutableBytes chunk, std::uint64_t 
 Signer::Tag Signet::sign(const RecordHeader& header, Bytes chunk, std::uint64_t number) {
   if (!key_) return std::bit_cast<Signer::Tag>(std::array<std::uint64_t, 2>{checksum(chunk)});
   return key_for(number).sign(nonce_of(header, number), chunk);
-}
-
-// A lent chunk that does not match is not taken for damage, so a forger must not be able to say
-// that it was lent.
-std::uint32_t Signet::check(const RecordHeader& header, std::uint64_t number) {
-  if (!key_ || (header.flags & RecordHeader::kLent) == 0) return header.own_check(number);
-  // Not a tag of GCM's cut short, since each guess that passed would tell something of its key.
-  const Mac mac = hmac(key_->secret, {bytes_of(kLoanLabel), bytes_of(number),
-                                      bytes_of(header).first(offsetof(RecordHeader, check))});
-  return std::bit_cast<std::array<std::uint32_t, 8>>(mac).front();
 }
 
 AesGcm& Signet::gcm_for(std::uint64_t number) {

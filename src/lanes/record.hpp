@@ -5,9 +5,6 @@
 // this connection. Whoever carries the bytes can then only delay them, or end the stream. If the
 // two ends have agreed to encrypt, it cannot read them either.
 //
-// A node of 0.3 or before may have lent its caller's pages to the kernel, and says so. Such a chunk
-// can have changed since it was sealed, and not by damage.
-//
 // A sealed stream is a series of runs: one or more headers, then the chunks that they describe.
 #pragma once
 
@@ -34,14 +31,11 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 
 struct RecordHeader {
   static constexpr std::uint8_t kMoreFollow = 1;  ///< More headers, before the chunks begin.
-  static constexpr std::uint8_t kLent = 2;
 
   Signer::Tag tag{};  ///< Without a key: the chunk's checksum, and zeros.
   std::uint16_t chunk_bytes = 0;
   std::uint8_t flags = 0;
-  /// Zeros behind the header, to put a lent chunk where it is in its cache line at the
-  /// sender. Some processors copy at half the speed otherwise.
-  std::uint8_t padding_bytes = 0;
+  std::uint8_t unused = 0;
   /// Of the fields above, or a damaged length would leave the receiver waiting for bytes that
   /// never come; and of the header's number in the stream, so that no run can go missing unnoticed.
   std::uint32_t check = 0;
@@ -69,14 +63,10 @@ class Signet {
   [[nodiscard]] bool encrypts() const { return cipher_ == Cipher::aes_gcm; }
 
   /// For a chunk that is sent as it is, so not if it encrypts.
-  [[nodiscard]] RecordHeader seal(Bytes chunk, std::uint64_t number, std::uint8_t flags = 0,
-                                  std::uint8_t padding_bytes = 0);
+  [[nodiscard]] RecordHeader seal(Bytes chunk, std::uint64_t number, std::uint8_t flags = 0);
   /// If it encrypts. What is to be sent goes to `to`, which may be where the chunk is.
   [[nodiscard]] RecordHeader encrypt(Bytes chunk, std::byte* to, std::uint64_t number);
 
-  [[nodiscard]] bool is_intact(const RecordHeader& header, std::uint64_t number) {
-    return check(header, number) == header.check;
-  }
   /// Checks the chunk, and decrypts it in place if need be. If false, its bytes are of no use.
   [[nodiscard]] bool open(const RecordHeader& header, MutableBytes chunk, std::uint64_t number);
 
@@ -86,7 +76,6 @@ class Signet {
 
  private:
   [[nodiscard]] Signer::Tag sign(const RecordHeader& header, Bytes chunk, std::uint64_t number);
-  [[nodiscard]] std::uint32_t check(const RecordHeader& header, std::uint64_t number);
   [[nodiscard]] Signer& key_for(std::uint64_t number);
   [[nodiscard]] AesGcm& gcm_for(std::uint64_t number);
 

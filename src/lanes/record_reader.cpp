@@ -162,7 +162,7 @@ bool RecordReader::open_chunk(Bytes& held) {
   const std::uint64_t number = headers_taken_ - run_.size() + next_chunk_;
   // What is held is always in a buffer of ours.
   if (!signet_.open(header, {const_cast<std::byte*>(held.data()), header.chunk_bytes}, number)) {
-    error_ = (header.flags & RecordHeader::kLent) != 0 ? kLoanSpoilt : kDamaged;
+    error_ = kDamaged;
     return false;
   }
   open_bytes_ = header.chunk_bytes;
@@ -178,23 +178,16 @@ bool RecordReader::take_header(Bytes& held) {
   RecordHeader header;
   if (held.size() < sizeof header) return false;
   std::memcpy(&header, held.data(), sizeof header);
-  const auto damaged = [&] {
+  // An endless stream of empty chunks would keep this thread for ever.
+  if (header.check != header.own_check(headers_taken_) || header.chunk_bytes == 0 ||
+      header.chunk_bytes > kMaxChunkBytes || run_.size() == kMaxChunksPerRun) {
     error_ = kDamaged;
     return false;
-  };
-  // An endless stream of empty chunks would keep this thread for ever.
-  if (!signet_.is_intact(header, headers_taken_) || header.chunk_bytes == 0 ||
-      header.chunk_bytes > kMaxChunkBytes || header.padding_bytes >= kCacheLineBytes ||
-      run_.size() == kMaxChunksPerRun) {
-    return damaged();
   }
-  if (held.size() < sizeof header + header.padding_bytes) return false;
-  const Bytes padding = held.subspan(sizeof header, header.padding_bytes);
-  if (std::ranges::count(padding, std::byte{0}) != std::ssize(padding)) return damaged();
 
   run_.push_back(header);
   ++headers_taken_;
-  held = held.subspan(sizeof header + padding.size());
+  held = held.subspan(sizeof header);
   return true;
 }
 

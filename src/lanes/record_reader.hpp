@@ -17,10 +17,8 @@ namespace stile::lanes {
 
 class RecordReader {
  public:
-  // The errors of its own. Both are for good.
+  /// The error of its own. It is for good.
   static constexpr int kDamaged = EBADMSG;
-  /// Lent pages do not match their header: they were damaged, or their owner has changed them.
-  static constexpr int kLoanSpoilt = ESTALE;
 
   /// Before the first read.
   void set_key(const RecordKey& key, Cipher cipher = Cipher::aes_gmac) {
@@ -40,7 +38,7 @@ class RecordReader {
   [[nodiscard]] bool read_ahead(FaultySocket& socket, std::size_t bytes, IoResult& result,
                                 std::size_t batch_bytes = kBatchBytes);
 
-  /// One of its own, or zero. It comes after all the sound bytes ahead of it have been read.
+  /// Its own, or zero. It comes after all the sound bytes ahead of it have been read.
   [[nodiscard]] int error() const { return uses_shelf() ? 0 : error_; }
 
   /// Whether the socket has delivered anything since this was last asked, even

@@ -18,6 +18,11 @@ tl::unexpected<Error> mismatch(std::string_view what, std::uint64_t theirs, std:
 }  // namespace
 
 Result<Terms> negotiate(const Offer& ours, const Offer& theirs) {
+  if (is_outdated(theirs)) {
+    return fail(Errc::invalid_argument,
+                "the other end runs Stile 0.3, and this node talks only to 0.4 and later; upgrade "
+                "through 0.4, which talks to both");
+  }
   const std::uint64_t features = ours.features & theirs.features;
   if (((ours.required_features | theirs.required_features) & ~features) != 0)
     return mismatch("features", theirs.features, ours.features);

@@ -36,25 +36,18 @@ template <typename Choice>
   return 1U << static_cast<unsigned>(choice);
 }
 
-/// A feature: a handshake's verdict says whether the acceptor's port was chosen for it.
-inline constexpr std::uint64_t kTellsChosenPorts = 1U << 2U;
-
-/// A feature: the origin understands a welcome that has wire::kPutOffUnwelcomed.
-inline constexpr std::uint64_t kPutsOffResets = 1U << 0U;
-/// Payload may go by reference (protocol/pulls.hpp). It is offered where a mover may reach the
-/// peer.
+/// A feature: payload may go by reference (protocol/pulls.hpp). It is offered where a mover may
+/// reach the peer.
 inline constexpr std::uint64_t kMovers = 1U << 1U;
-
-/// A feature: the origin keeps to the target's credits for bulk bytes (protocol/credits/).
-inline constexpr std::uint64_t kCredits = 1U << 3U;
-/// A feature: the origin's frames name its priority.
-inline constexpr std::uint64_t kNamesPriority = 1U << 4U;
 /// A feature: the target takes a list of pages as one operation.
 inline constexpr std::uint64_t kPageLists = 1U << 5U;
+/// What every node from 0.4 on offers, whatever its settings, and no earlier one does. Some of the
+/// promises take both ends, so a node talks to no other.
+inline constexpr std::uint64_t kBaseFeatures = 0b1'1101U | kPageLists;
 
 struct Offer {
-  std::uint64_t features = kPutsOffResets;  ///< A bit for each that this end has.
-  std::uint64_t required_features = 0;      ///< Those of them that it will not do without.
+  std::uint64_t features = kBaseFeatures;           ///< A bit for each that this end has.
+  std::uint64_t required_features = kBaseFeatures;  ///< Those of them that it will not do without.
   std::uint32_t ciphers = bit_of(Cipher::aes_gcm) | bit_of(Cipher::umac) | bit_of(Cipher::aes_gmac);
   std::uint32_t link_kinds = bit_of(LinkKind::tcp);
 };
@@ -66,6 +59,11 @@ struct Terms {
 
   friend bool operator==(const Terms&, const Terms&) = default;
 };
+
+/// It is that of a release before 0.4.
+[[nodiscard]] constexpr bool is_outdated(const Offer& offer) {
+  return (offer.features & kBaseFeatures) != kBaseFeatures;
+}
 
 /// Fails at both ends or at neither.
 [[nodiscard]] Result<Terms> negotiate(const Offer& ours, const Offer& theirs);

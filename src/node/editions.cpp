@@ -16,9 +16,6 @@ void Editions::issue(std::span<const std::optional<Lane>> lanes,
   }
 
   lanes::Credentials edition = common;
-  edition.offer.features |= lanes::kTellsChosenPorts;
-  edition.offer.features |= lanes::kNamesPriority | lanes::kCredits;
-  edition.offer.features |= lanes::kPageLists;
   lanes::Identity& identity = edition.identity;
   identity.places.resize(lanes.size());
   std::vector<LaneAddress>& listed = identity.address.lanes;

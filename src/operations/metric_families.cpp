@@ -36,7 +36,7 @@ constexpr auto kCounterHelp = std::to_array<CounterHelp>({
     {&Counters::staged_bytes, "Bytes that came ahead of their fence and were copied aside."},
     {&Counters::duplicates_dropped, "Copies of operations that were not applied again."},
     {&Counters::connections_refused, "Connections ended for a bad handshake or frame."},
-    {&Counters::seals_broken, "Connections ended because lent pages had changed, or were damaged."},
+    {&Counters::seals_broken, "Always zero: no peer lends pages to its kernel any more."},
     {&Counters::control_frames, "Frames sent that were neither operations nor results."},
     {&Counters::allocation_failures, "Times that the node gave something up for want of memory."},
     {&Counters::damaged_connections, "Connections ended because bytes changed on their way."},

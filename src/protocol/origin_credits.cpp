@@ -127,7 +127,7 @@ void Origin::handle_replies(const CreditLink& link, const OriginChannel& channel
                             Priority priority, Instant now) {
   CreditScheduler& scheduler = *link.scheduler;
   const bool pulls = channel.flights.reply_bytes() > 0;
-  if (pulls || !channel.copies.empty()) scheduler.observe_bytes(count, /*meterable=*/true, now);
+  if (pulls || !channel.copies.empty()) scheduler.observe_bytes(count, now);
   if (!channel.is_up() || !queue_.waiting()) return;
   // A short read that ends within a frame has waited for the network, and not for our thread.
   const bool trickles = pulls && count < scheduler.piece_bytes() &&

@@ -97,12 +97,6 @@ class Target {
   /// After end_read(): that read stopped at a byte of its slices which is not there.
   void handle_missing_memory(TargetChannel& channel);
 
-  /// The channel's next bytes are of a put that has not been applied. Until it has,
-  /// an origin that is still there has no right to change them.
-  [[nodiscard]] bool awaits_payload(const TargetChannel& channel) const {
-    return channel.is_open() && channel.in_bundle() && is_wanted(channel.arrivals[channel.next]);
-  }
-
   /// Bytes are arriving, though the driver may have none to show yet.
   static void handle_activity(TargetChannel& channel, Instant now);
 

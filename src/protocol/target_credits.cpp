@@ -23,9 +23,8 @@ MeteredOrigin& Target::metered(CreditScheduler& scheduler, const TargetChannel& 
 void Target::observe_link(TargetChannel& channel, std::size_t count, bool ran_dry, Instant now) {
   const CreditLink link = host_.sockets.credit_link(channel);
   if (link.scheduler == nullptr || link.card == 0) return;
-  link.scheduler->observe_bytes(count, link.is_meterable, now, link.card);
-  if (ran_dry && link.is_meterable &&
-      link.scheduler->is_trickle(now - channel.bundle_opened_at, channel.round_trip)) {
+  link.scheduler->observe_bytes(count, now, link.card);
+  if (ran_dry && link.scheduler->is_trickle(now - channel.bundle_opened_at, channel.round_trip)) {
     link.scheduler->handle_trickle(metered(*link.scheduler, channel).member, channel.priority, now,
                                    link.sends_to_many);
   }
@@ -49,7 +48,7 @@ bool Target::handle_demand(TargetChannel& channel, const wire::Frame& frame, Ins
 
 bool Target::is_metered(const TargetChannel& channel, Instant now) const {
   const CreditLink link = host_.sockets.credit_link(channel);
-  return link.scheduler != nullptr && link.is_meterable && link.scheduler->is_metering(now);
+  return link.scheduler != nullptr && link.scheduler->is_metering(now);
 }
 
 void Target::collect_credit(TargetChannel& channel) {

@@ -211,13 +211,16 @@ TEST_F(InMemory, OnlyTheProcessThatIsSoughtIsSentAnythingAheadOfItsVerdict) {
   }
 }
 
-constexpr Offer kOfALaterRelease{.features = 0b110, .ciphers = 0b1111, .link_kinds = 0b101};
+constexpr std::uint64_t kLaterFeatures = kBaseFeatures | kMovers | 1U << 15U;
+constexpr Offer kOfALaterRelease{
+    .features = kLaterFeatures, .ciphers = 0b1111, .link_kinds = 0b101};
 
 TEST_F(InMemory, BothEndsTakeTheBestTermsThatTheyShare) {
   of_dialler.offer = kOfALaterRelease;
-  const Terms later{.features = 0b110, .cipher = Cipher{3}, .link_kind = LinkKind{2}};
+  const Terms later{.features = kLaterFeatures, .cipher = Cipher{3}, .link_kind = LinkKind{2}};
   for (const auto& [offer, terms] :
-       {std::pair(Offer(), Terms{.cipher = Cipher::aes_gcm}), {kOfALaterRelease, later}}) {
+       {std::pair(Offer(), Terms{.features = kBaseFeatures, .cipher = Cipher::aes_gcm}),
+        {kOfALaterRelease, later}}) {
     of_acceptor.offer = offer;
     shake();
     for (const End* end : {dialler.get(), acceptor.get()}) {
@@ -229,7 +232,7 @@ TEST_F(InMemory, BothEndsTakeTheBestTermsThatTheyShare) {
 
 TEST_F(InMemory, WhatOneEndInsistsOnAndTheOtherLacksIsNamedAtBoth) {
   const std::pair<Offer, const char*> demands[] = {
-      {{.features = 2, .required_features = 2}, "features"},
+      {{.features = kLaterFeatures, .required_features = kLaterFeatures}, "features"},
       {{.ciphers = 8}, "ciphers"},
       {{.link_kinds = 2}, "kinds of link"}};
   for (Credentials* later : {&of_dialler, &of_acceptor}) {
@@ -242,6 +245,43 @@ TEST_F(InMemory, WhatOneEndInsistsOnAndTheOtherLacksIsNamedAtBoth) {
       }
     }
     later->offer = {};
+  }
+}
+
+// Both as they are on the wire.
+constexpr Offer kOfRelease03{.features = 0x1, .required_features = 0};
+constexpr Offer kLeastOfRelease04{.features = 0x3d, .required_features = 0};
+
+TEST_F(InMemory, ANodeOf04IsAdmittedAtEitherEnd) {
+  for (Credentials* older : {&of_dialler, &of_acceptor}) {
+    older->offer = kLeastOfRelease04;
+    shake();
+    EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+    older->offer = {};
+  }
+}
+
+TEST_F(InMemory, ANodeOf03IsRefusedAtEitherEndAndTheNewerNamesTheStep) {
+  for (Credentials* older : {&of_dialler, &of_acceptor}) {
+    older->offer = kOfRelease03;
+    shake();
+    for (const End* end : {dialler.get(), acceptor.get()}) {
+      EXPECT_FALSE(end->handshake.admitted() || end->handshake.may_send());
+      EXPECT_THAT(end->error, HasSubstr("upgrade"));
+    }
+    EXPECT_THAT((older == &of_dialler ? acceptor : dialler)->error, HasSubstr("through 0.4"));
+    older->offer = {};
+  }
+}
+
+TEST_F(InMemory, ANodeOf03IsSomeoneElseOnlyIfAnotherProcessWasSought) {
+  of_acceptor.offer = kOfRelease03;
+  const std::uint64_t acceptors = fingerprint(of_acceptor.pair->public_key());
+  for (const std::uint64_t wanted : {std::uint64_t{0}, acceptors, acceptors ^ 2U}) {
+    sought = wanted;
+    shake();
+    EXPECT_EQ(dialler->handshake.met_someone_else(), wanted == (acceptors ^ 2U));
+    EXPECT_NE(dialler->handshake.met_outdated(), dialler->handshake.met_someone_else());
   }
 }
 

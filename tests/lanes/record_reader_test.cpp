@@ -23,8 +23,8 @@ class RecordReading : public testing::Test {
   }
 
   /// Chunks of 10, 30 and 60.
-  [[nodiscard]] SealedRun small_run(bool lent = false) const {
-    return SealedRun({part(0, 10), part(10, 30), part(40, 60)}, 5, lent);
+  [[nodiscard]] SealedRun small_run() const {
+    return SealedRun({part(0, 10), part(10, 30), part(40, 60)});
   }
 
   static Buffer stream_of(std::initializer_list<SealedRun> runs) {
@@ -48,7 +48,7 @@ class RecordReading : public testing::Test {
 TEST_F(RecordReading, AStreamMayComeAByteAtATime) {
   SealedPair pair;
   const Buffer stream =
-      stream_of({small_run(), SealedRun({part(100, 7)}), SealedRun({part(107, 1)}, 63)});
+      stream_of({small_run(), SealedRun({part(100, 7)}), SealedRun({part(107, 1)})});
   Buffer into(200);
   std::size_t count = 0;
   for (const std::byte& byte : stream) {
@@ -70,7 +70,7 @@ TEST_F(RecordReading, TheLargestRunIsAccepted) {
     chunks[at] = part(1 + at * kMaxChunkBytes, kMaxChunkBytes);
   }
   SealedPair pair;
-  pair.send_raw(stream_of({SealedRun({part(0, 1)}), SealedRun(chunks, kCacheLineBytes - 1)}));
+  pair.send_raw(stream_of({SealedRun({part(0, 1)}), SealedRun(chunks)}));
   pair.finish();
   EXPECT_TRUE(same(pair.received, source_));
 }
@@ -89,23 +89,19 @@ TEST_F(RecordReading, AStreamCutShortGivesNoPartOfAChunk) {
 
 // Nothing follows, and the stream does not end: a wrong length must not be waited out.
 TEST_F(RecordReading, OneWrongBitAnywhereInARunIsFoundAtOnce) {
-  for (const bool lent : {false, true}) {
-    const Buffer sound = stream_of({small_run(lent)});
-    const std::size_t seal_bytes = sound.size() - 100;
-    for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
-      const std::size_t at = bit / 8;
-      Buffer stream = sound;
-      stream[at] ^= std::byte{1} << bit % 8;
-      SealedPair pair;
-      pair.deposit(stream);
-      Buffer into(200);
-      const IoResult got = read(pair, into);
-      const bool in_loan = lent && at >= seal_bytes;
-      ASSERT_EQ(got.error, in_loan ? RecordReader::kLoanSpoilt : RecordReader::kDamaged) << bit;
-      ASSERT_TRUE(
-          same(Bytes(into).first(got.bytes), whole_chunks_in(at - std::min(at, seal_bytes))));
-      ASSERT_TRUE(test::untouched(Bytes(into).subspan(got.bytes)));
-    }
+  const Buffer sound = stream_of({small_run()});
+  const std::size_t seal_bytes = sound.size() - 100;
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    const std::size_t at = bit / 8;
+    Buffer stream = sound;
+    stream[at] ^= std::byte{1} << bit % 8;
+    SealedPair pair;
+    pair.deposit(stream);
+    Buffer into(200);
+    const IoResult got = read(pair, into);
+    ASSERT_EQ(got.error, RecordReader::kDamaged) << bit;
+    ASSERT_TRUE(same(Bytes(into).first(got.bytes), whole_chunks_in(at - std::min(at, seal_bytes))));
+    ASSERT_TRUE(test::untouched(Bytes(into).subspan(got.bytes)));
   }
 }
 
@@ -140,7 +136,6 @@ TEST_F(RecordReading, NothingOfAMalformedRunIsPassedOn) {
        [](SealedRun& run) {
          run.seals.insert(run.seals.begin(), kMaxChunksPerRun - 2, RecordHeader(run.seals[0]));
        }},
-      {"too much padding", [](SealedRun& run) { run.seals[2].padding_bytes = kCacheLineBytes; }},
       {"an empty chunk",
        [](SealedRun& run) { run.seals[1] = Signet().seal({}, 0, RecordHeader::kMoreFollow); }},
       {"a long chunk", [](SealedRun& run) { run.seals[1].chunk_bytes = kMaxChunkBytes + 1; }}};
@@ -187,9 +182,9 @@ TEST_F(RecordReading, BytesLeftInTheBufferAreOwnedUpToAndSurviveATrim) {
 
 // Whoever is inside a read holds regions, and revoke() waits for it.
 TEST_F(RecordReading, RunsOfOneByteCannotKeepAReadGoing) {
-  constexpr std::size_t kRuns = 4000;
+  constexpr std::size_t kRuns = 14'080;
   test::SealedStream stream;
-  for (std::size_t at = 0; at < kRuns; ++at) stream.append(SealedRun({part(at, 1)}, 63));
+  for (std::size_t at = 0; at < kRuns; ++at) stream.append(SealedRun({part(at, 1)}));
   SealedPair pair;
   pair.receiving->socket().widen_receive_buffer();
   pair.deposit(stream.bytes);

@@ -67,9 +67,9 @@ TEST_P(Signed, NeitherAChunkNorItsSealCanBeChanged) {
   changed.bytes.back() ^= std::byte{1};
   EXPECT_EQ(passed({changed}), 0U);
 
-  Chunk lent = sealed(0);
-  lent.seal.flags = RecordHeader::kLent;
-  EXPECT_EQ(passed({lent}), 0U);
+  Chunk flagged = sealed(0);
+  flagged.seal.flags = 2;
+  EXPECT_EQ(passed({flagged}), 0U);
 
   Chunk longer = sealed(0);
   longer.bytes.push_back({});
@@ -107,27 +107,6 @@ TEST_P(Signed, EachStretchHasItsOwnKeyInWhateverOrderTheyAreUsed) {
                                                 : signer->sign(nonce, chunk.bytes));
     EXPECT_EQ(chunk.bytes, Buffer(kChunkBytes, static_cast<std::byte>(number)));
   }
-}
-
-TEST(SignedLoan, OnlyItsSenderCanExcuseAChunkAsLent) {
-  const auto error_of = [](Chunk chunk) {
-    SealedPair pair;
-    pair.reader.set_key(kKey);
-    chunk.bytes.back() ^= std::byte{1};
-    pair.send_raw(std::as_bytes(std::span(&chunk.seal, 1)));
-    pair.send_raw(chunk.bytes);
-    pair.finish();
-    return pair.error;
-  };
-  Signet sender;
-  sender.set_key(kKey);
-  Chunk chunk = sealed_by(sender, 0);
-  chunk.seal.flags = RecordHeader::kLent;
-  chunk.seal.check = chunk.seal.own_check(0);
-  EXPECT_EQ(error_of(chunk), RecordReader::kDamaged);
-
-  chunk.seal = sender.seal(chunk.bytes, 0, RecordHeader::kLent);
-  EXPECT_EQ(error_of(chunk), RecordReader::kLoanSpoilt);
 }
 
 }  // namespace

@@ -193,6 +193,7 @@ tests:
     input_series:
       - {series: 'stile_lane_sent_bytes_total{instance="a", lane="0", kind="fabric"}', values: '0+1000x50'}
       - {series: 'stile_lane_sent_bytes_total{instance="a", lane="3", kind="fallback"}', values: '0+10x20 200+500x30'}
+      - {series: 'stile_fallback_sent_bytes_total{instance="a"}', values: '0+10x20 200+500x30'}
     alert_rule_test:
       - {eval_time: 20m, alertname: StileOnFallback}
       - eval_time: 45m

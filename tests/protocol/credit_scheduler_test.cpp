@@ -25,7 +25,6 @@ class ContestedLink : public testing::Test {
     Priority priority = Priority::normal;
     std::uint64_t wanted = 0;
     Duration per_piece{};  ///< On its own link.
-    bool is_old = false;
     bool is_dead = false;
 
     std::uint64_t sent = 0;
@@ -122,9 +121,7 @@ class ContestedLink : public testing::Test {
     CreditScheduler& scheduler = sender.member.scheduler();
     carried_bytes_ += packet.bytes;
     sender.arrived += packet.bytes;
-    scheduler.observe_bytes(packet.bytes, !sender.is_old, now,
-                            static_cast<CardLanes>(1U << packet.card));
-    if (sender.is_old) return;
+    scheduler.observe_bytes(packet.bytes, now, static_cast<CardLanes>(1U << packet.card));
     if (packet.demand) {
       return scheduler.handle_demand(sender.member, *packet.demand, sender.priority, {[](void*) {}},
                                      now);
@@ -277,19 +274,6 @@ TEST_F(ContestedLink, HasOneQueueForAllTheRanksOfACard) {
   run(2s);
   EXPECT_GT(run(2s), 0.99);
   EXPECT_LT(longest_queue, 8ms);
-}
-
-TEST_F(ContestedLink, IsLeftToTcpBesideSendersThatKnowNoCredits) {
-  add_endless(8);
-  run(1s);
-  ASSERT_TRUE(is_metering());
-  for (int count = 0; count < 2; ++count) {
-    Sender& old = add(kEndless);
-    old.is_old = true;
-    old.meter = {};
-  }
-  run(1s);
-  EXPECT_FALSE(is_metering());
 }
 
 TEST_F(ContestedLink, SetsTheLastSenderFree) {

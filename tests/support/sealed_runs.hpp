@@ -9,14 +9,10 @@ namespace stile::test {
 
 /// A run whose seals are right until somebody changes them.
 struct SealedRun {
-  explicit SealedRun(const std::vector<stile::Bytes>& chunks, std::uint8_t padding_bytes = 0,
-                     bool lent = false) {
+  explicit SealedRun(const std::vector<stile::Bytes>& chunks) {
     for (const stile::Bytes chunk : chunks) {
       const bool last = seals.size() + 1 == chunks.size();
-      const int flags =
-          (last ? 0 : lanes::RecordHeader::kMoreFollow) | (lent ? lanes::RecordHeader::kLent : 0);
-      seals.push_back(lanes::Signet().seal(chunk, 0, static_cast<std::uint8_t>(flags),
-                                           last ? padding_bytes : 0));
+      seals.push_back(lanes::Signet().seal(chunk, 0, last ? 0 : lanes::RecordHeader::kMoreFollow));
       contents.insert(contents.end(), chunk.begin(), chunk.end());
     }
   }
@@ -32,7 +28,6 @@ struct SealedStream {
       seal.check = seal.own_check(seals++);
       const stile::Bytes sealed = std::as_bytes(std::span(&seal, 1));
       bytes.insert(bytes.end(), sealed.begin(), sealed.end());
-      bytes.resize(bytes.size() + seal.padding_bytes);
     }
     bytes.insert(bytes.end(), run.contents.begin(), run.contents.end());
   }

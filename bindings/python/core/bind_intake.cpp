@@ -9,7 +9,7 @@ class IntakeWatch {
  public:
   IntakeWatch(Node& node, const Address& peer) : endpoint_(node.connect(peer, completions_)) {}
 
-  /// The latest answer. It asks again, and does not wait. A node of 0.3.0 never gives one.
+  /// The latest answer. It asks again, and does not wait.
   [[nodiscard]] std::optional<Intake> poll() {
     if (const std::optional<Completion> done = completions_.wait({})) {
       is_asking_ = false;

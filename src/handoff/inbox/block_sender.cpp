@@ -302,10 +302,14 @@ void BlockSender::handle_failure(Errc code, Instant now) {
   std::string_view story = stuck ? stuck->message() : "";
   story.remove_prefix(std::min(story.find("; lane"), story.size()));
   failure_ = explain(failure.code, failure.detail.empty() ? story : failure.detail);
+  // An outdated peer. That code would otherwise tell of a block that is too long.
+  if (failure.code == Errc::invalid_argument && stuck)
+    failure_ = Error(failure.code, std::string(stuck->message()));
   // After peer_restarted a reset shows who is there.
   const bool may_pass =
       code == Errc::device_failed && device_outage_.handle_failure(deadline_, now);
-  if (code != Errc::peer_failed && code != Errc::peer_restarted && !may_pass) verdict_ = failure_;
+  if (failure.code != Errc::peer_failed && failure.code != Errc::peer_restarted && !may_pass)
+    verdict_ = failure_;
   try {
     if (failure.starts_afresh) endpoint_.start_afresh();
   } catch (const std::bad_alloc&) {

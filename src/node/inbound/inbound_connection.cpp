@@ -89,7 +89,6 @@ protocol::CreditLink InboundConnection::credit_link() {
   if (!has_a_link_ || !context_.gives_credits) return {};
   return {.scheduler = &context_.credits,
           .waker = {wake_task, static_cast<Task*>(this)},
-          .is_meterable = (link_->features() & lanes::kCredits) != 0,
           .sends_to_many = context_.trains.load(std::memory_order_relaxed) >= 2,
           .card = card_};
 }
@@ -192,8 +191,7 @@ bool InboundConnection::receive_hello() {
                link_->stream().socket().has_ended()) {
       return false;  // It has been held up for longer than its dialler waited.
     }
-    if (const auto busy = session_->plead_busy(*hello, link_->features(), was_held_up))
-      return put_off(*busy);
+    if (const auto busy = session_->plead_busy(*hello, was_held_up)) return put_off(*busy);
     const auto binding = link_->mover_binding();
     if (binding && !adopt_mover(remote_, movers::Role::listener, *binding)) return false;
     attach(*hello);
@@ -434,7 +432,6 @@ void InboundConnection::detach() {
       context_.roster.count(&Counters::damaged_connections);
     }
   }
-  if (link_->loan_spoilt() && !end_counted_) context_.roster.count(&Counters::seals_broken);
   end_counted_ = true;
   if (channel_ == nullptr) {
     if (ran_out_of_memory()) refuse(kOutOfMemory);
@@ -443,12 +440,8 @@ void InboundConnection::detach() {
   {
     const Session::Access target(*session_);
     const Instant now = clock_now();
-    if (link_->loan_spoilt() && target->awaits_payload(*channel_)) {
-      target.health().suspect_damage(lane_, now);
-    }
-    // Whatever else befalls an extra stream is no news of its lane: nothing would take it back.
+    // Whatever befalls an extra stream is no news of its lane: nothing would take it back.
     if (admitted_ && channel_->hello.stream == 0) {
-      if (link_->loan_spoilt()) target.health().note_broken(lane_, lanes::Link::kLoanSpoilt);
       if (ran_out_of_memory()) target.health().note_broken(lane_, kOutOfMemory);
       if (mover_ && !mover_->failure().empty())
         target.health().note_broken(lane_, mover_->failure());

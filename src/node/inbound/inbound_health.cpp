@@ -21,11 +21,9 @@ void InboundHealth::note_opened(unsigned lane, const protocol::wire::Hello& hell
                                 Instant accepted_at) {
   // An origin begins an era by hanging up on everything, so those were no losses.
   if (std::exchange(era_, hello.era) != hello.era) {
-    for (Lane& each : lanes_) each.lost_at = each.spoilt_at = kNever;
+    for (Lane& each : lanes_) each.lost_at = kNever;
   }
   heard_at_ = std::max(heard_at_, accepted_at);
-  // When a hello arrives proves nothing: the origin may have given up while it was on its way.
-  report_damage_before(accepted_at);
   if (hello.stream != 0) return;
 
   Lane& opened = lanes_[lane];
@@ -67,14 +65,6 @@ void InboundHealth::note_closed(unsigned lane, const protocol::Greeting& hello, 
 
 void InboundHealth::note_broken(unsigned lane, std::string_view reason) {
   if (!std::exchange(lanes_[lane].down, true)) tell(lane, LaneEvent::down, reason);
-}
-
-void InboundHealth::report_damage_before(Instant still_waiting_at) {
-  for (unsigned lane = 0; lane < lanes_.size(); ++lane) {
-    if (lanes_[lane].spoilt_at >= still_waiting_at) continue;
-    lanes_[lane].spoilt_at = kNever;
-    tell(lane, LaneEvent::damaged, "lent pages did not match their checksum, and are sent again");
-  }
 }
 
 void InboundHealth::judge(Instant now) {

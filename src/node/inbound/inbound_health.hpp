@@ -37,19 +37,13 @@ class InboundHealth {
   void note_closed(unsigned lane, const protocol::Greeting& hello, bool by_us, Instant now);
   /// For a connection that is certainly not ending by the origin's wish.
   void note_broken(unsigned lane, std::string_view reason);
-  /// Lent pages that were still wanted have broken their header. An origin that has given up may
-  /// change them, so it is damage only once the origin proves to have been in this era after `now`.
-  void suspect_damage(unsigned lane, Instant now) {
-    lanes_[lane].spoilt_at = std::min(lanes_[lane].spoilt_at, now);
-  }
 
   void describe(OriginSnapshot& snapshot, Instant now) const;
 
  private:
   struct Lane {
     std::uint64_t received_bytes = 0;
-    Instant lost_at = kNever;    // While it is not known whether the origin meant that.
-    Instant spoilt_at = kNever;  // While it is not known whether that was damage.
+    Instant lost_at = kNever;  // While it is not known whether the origin meant that.
     protocol::Generation generation{};
     protocol::Generation newest{};  // A replacement's, while there is one.
     unsigned connections = 0;
@@ -57,7 +51,6 @@ class InboundHealth {
     bool down = false;
   };
 
-  void report_damage_before(Instant still_waiting_at);
   void judge(Instant now);
   void tell(unsigned lane, LaneEvent event, std::string_view reason = {});
 

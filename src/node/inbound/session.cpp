@@ -176,15 +176,13 @@ void Session::collect_debt(const lanes::PublicKey& node, const protocol::wire::H
 
 // The welcome of a new era would say that nothing older can still land. But a hello that names the
 // session is of an era that has been welcomed already, so this one says only that we are alive.
-// Any other has to be told that it is not welcomed yet, which not every origin understands.
+// Any other has to be told that it is not welcomed yet.
 std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire::Hello& hello,
-                                                           std::uint64_t features,
                                                            bool was_held_up) const {
   const bool is_ours = hello.incarnation == context_.incarnation;
   const bool was_welcomed = is_ours && hello.session == id_;
   const bool is_new = hello.session == protocol::SessionId::unknown &&
-                      (is_ours || hello.incarnation == protocol::Incarnation::unknown) &&
-                      (features & lanes::kPutsOffResets) != 0;
+                      (is_ours || hello.incarnation == protocol::Incarnation::unknown);
   if (hello.stream != 0 || !(was_welcomed || is_new)) return std::nullopt;
   const bool would_wait = is_new && welcome_waits_since_.load() <= clock_now() - kPleadAfter;
   if (!would_wait && !(was_held_up && has_long_been_stuck())) return std::nullopt;

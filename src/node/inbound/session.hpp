@@ -80,10 +80,10 @@ class Session final : public std::enable_shared_from_this<Session>,
     return now < watched_until_.load(std::memory_order_relaxed);
   }
   /// Without the lock: the answer to a hello, if a slow page has long kept that, or has long
-  /// kept an earlier era's copy going. `features` are those of its connection. Only one that
+  /// kept an earlier era's copy going.  Only one that
   /// `was_held_up` shows that the lock is still taken.
   [[nodiscard]] std::optional<protocol::wire::Welcome> plead_busy(
-      const protocol::wire::Hello& hello, std::uint64_t features, bool was_held_up) const;
+      const protocol::wire::Hello& hello, bool was_held_up) const;
   /// Ahead of a hello of this session's, from that node: ends the node's eras that the hello's
   /// cutoff names. It throws HeldUp until their copies are over.
   void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);

@@ -19,6 +19,8 @@ struct FailureReport {
   bool is_absent = false;
   /// At least half of them have, and none has led to the process. The others may be down.
   bool is_mostly_absent = false;
+  /// Its `peer_failed` came from a peer that lives, but is of a release before 0.4.
+  bool is_outdated = false;
   /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.
   std::uint64_t presumed = 0;
   /// How often payload has been acknowledged in order. It wraps.

@@ -12,6 +12,7 @@ namespace {
 LaneReply reply_in(const lanes::Link& failed) {
   const Errc code = failed.failure()->code();
   if (code == Errc::access_denied) return LaneReply::denial;
+  if (failed.met_outdated()) return LaneReply::outdated;
   if (code != Errc::system || failed.was_refused()) return LaneReply::refusal;
   return failed.was_hung_up_on() ? LaneReply::hang_up : LaneReply::none;
 }
@@ -56,7 +57,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
     link_->stream().socket().mark(context_.dscp.of(priority));
   {
     const auto origin = access();
-    if ((link_->features() & lanes::kNamesPriority) != 0) channel_.priority = priority;
+    channel_.priority = priority;
     if (channel_.invited || !origin->has_backlog()) origin.top_up();
     origin->set_spare_threads(spare_threads());
     // More streams would only gather on the same thread.
@@ -172,8 +173,7 @@ void OutboundConnection::land_replies() {
 
 void OutboundConnection::detach() {
   context_.cap->release(claim_);
-  // A target lends nothing.
-  if (link_ && (link_->damaged() || link_->loan_spoilt())) {
+  if (link_ && link_->damaged()) {
     if (link_->admitted()) {
       report_damage({.lane = link_->stream().path().lane, .peer = link_->peer_name()});
     } else {

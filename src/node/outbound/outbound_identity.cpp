@@ -53,10 +53,16 @@ FailureReport Outbound::failure_report() const {
   const bool is_presumed = failure.code == Errc::peer_restarted && failure.unsent &&
                            lanes_.sole_owner() == protocol::Incarnation::unknown &&
                            origin_.presumes(origin_.last_met());
+  const bool is_outdated =
+      failure.code == Errc::peer_failed &&
+      std::ranges::any_of(lane_errors_, [&](const LaneError& error) {
+        return error.reply == LaneReply::outdated && error.at >= origin_.silent_since_unexcused();
+      });
   return {.is_forgotten = failure.forgotten,
           .has_stalled = failure.stalled,
           .is_absent = identity_.was_nowhere(),
           .is_mostly_absent = identity_.is_mostly_nowhere(situation()),
+          .is_outdated = is_outdated,
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
           .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),

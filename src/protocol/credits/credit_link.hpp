@@ -19,7 +19,6 @@ struct Waker {
 struct CreditLink {
   CreditScheduler* scheduler = nullptr;  ///< Null within one machine, where there is no link.
   Waker waker{};
-  bool is_meterable = true;    ///< Its sender will keep to its credit.
   bool sends_to_many = false;  ///< This node has trains of its own, as in an all-to-all.
   CardLanes card = 1;  ///< Zero if it has only a fallback, which adds nothing to the link's rate.
 };

@@ -31,11 +31,13 @@ std::uint64_t LinkBudget::quantum_bytes() const {
   return std::clamp<std::uint64_t>(pieces, 1, 64) * tuning_.piece_bytes;
 }
 
-void LinkBudget::advance(Arrived arrived, std::size_t contenders, bool is_short, Instant now) {
+void LinkBudget::advance(std::uint64_t arrived_bytes, std::size_t contenders, bool is_short,
+                         Instant now) {
   // One thread's `now` may be a little behind another's.
   const Duration elapsed = std::max(now, advanced_at_) - advanced_at_;
   advanced_at_ += elapsed;
-  const std::uint64_t delivered_bytes = arrived.bytes - std::exchange(arrived_, arrived).bytes;
+  const std::uint64_t delivered_bytes =
+      arrived_bytes - std::exchange(arrived_bytes_, arrived_bytes);
   if (elapsed >= kMemory) state_ = State::asleep;
   if (!is_awake()) return;
 
@@ -47,7 +49,7 @@ void LinkBudget::advance(Arrived arrived, std::size_t contenders, bool is_short,
   sample_.most_contenders = std::max(sample_.most_contenders, contenders);
   const Duration length = now - sample_.began;
   const bool has_enough =
-      arrived.bytes - sample_.before.bytes >= tuning_.sample_pieces * tuning_.piece_bytes;
+      arrived_bytes - sample_.bytes_before >= tuning_.sample_pieces * tuning_.piece_bytes;
   if (length >= (has_enough ? tuning_.sample_time : kLongestSample)) end_sample(now);
 }
 
@@ -77,11 +79,11 @@ void LinkBudget::handle_trickle(std::size_t priority_index, bool sends_to_many, 
 }
 
 void LinkBudget::begin_sample(Instant now) {
-  sample_ = {.number = sample_.number + 1, .began = now, .before = arrived_};
+  sample_ = {.number = sample_.number + 1, .began = now, .bytes_before = arrived_bytes_};
 }
 
 void LinkBudget::end_sample(Instant now) {
-  const std::uint64_t bytes = arrived_.bytes - sample_.before.bytes;
+  const std::uint64_t bytes = arrived_bytes_ - sample_.bytes_before;
   const Rate rate = Rate::of(bytes, now - sample_.began);
   // What has waited in the sockets, for us or for a lost packet, swells a few samples. It was
   // missing from earlier ones, and so does not swell their mean.
@@ -89,13 +91,11 @@ void LinkBudget::end_sample(Instant now) {
   mean_rate_ = mean_rate_ / mean_samples_ * (mean_samples_ - 1) + rate / mean_samples_;
   const Rate sure_rate = std::min({rate, last_rates_[0], last_rates_[is_metering() ? 1 : 0]});
   last_rates_ = {rate, last_rates_[0]};
-  // Beside those that send unasked, the others would starve.
-  const bool is_orderly = arrived_.unmetered_bytes - sample_.before.unmetered_bytes <= bytes / 8;
   const bool is_contested = is_metering() ? std::max(sample_.most_contenders, sample_.trickling) >=
                                                 std::min<std::size_t>(2, tuning_.least_contenders)
                                           : sample_.trickling >= tuning_.least_contenders ||
                                                 std::popcount(sample_.priorities) > 1;
-  if (!is_contested || !is_orderly) {
+  if (!is_contested) {
     state_ = State::asleep;
   } else if (is_metering()) {
     follow_rate(rate, std::min(sure_rate, mean_rate_));

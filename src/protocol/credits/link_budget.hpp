@@ -39,17 +39,11 @@ class LinkBudget {
   /// With no news for so long, all is forgotten.
   static constexpr Duration kMemory = 1s;
 
-  /// Running totals of what the link has brought.
-  struct Arrived {
-    std::uint64_t bytes = 0;
-    std::uint64_t unmetered_bytes = 0;  ///< Those of them whose senders know nothing of credits.
-  };
-
   explicit LinkBudget(const CreditTuning& tuning) : tuning_(tuning) {}
 
-  /// Before any other news. `contenders` have bytes to come. `is_short` says that one of them has
-  /// been waiting for credit since the last call.
-  void advance(Arrived arrived, std::size_t contenders, bool is_short, Instant now);
+  /// Before any other news. `arrived_bytes` is a running total. `contenders` have bytes to come.
+  /// `is_short` says that one of them has been waiting for credit since the last call.
+  void advance(std::uint64_t arrived_bytes, std::size_t contenders, bool is_short, Instant now);
   /// The link is so many cards, each of which needs a piece or two in its queue.
   void set_cards(std::size_t count) { cards_ = std::max<std::size_t>(count, 1); }
   /// Once in a sample() for each endpoint, after advance().
@@ -74,7 +68,7 @@ class LinkBudget {
   struct Sample {
     std::uint32_t number = 0;
     Instant began{};
-    Arrived before{};
+    std::uint64_t bytes_before = 0;
     std::size_t trickling = 0;
     unsigned priorities = 0;  ///< A bit for each of theirs.
     std::size_t most_contenders = 0;
@@ -92,7 +86,7 @@ class LinkBudget {
   const CreditTuning tuning_;
   State state_ = State::asleep;
   Instant advanced_at_{};
-  Arrived arrived_;
+  std::uint64_t arrived_bytes_ = 0;
   Sample sample_;
   std::array<Rate, 2> last_rates_{Rate(0), Rate(0)};  // Of the samples before, the latest first.
   bool is_first_sample_ = true;

@@ -25,11 +25,9 @@ std::uint64_t CreditScheduler::Member::unused_bytes() const {
   return std::clamp(limit_, demand_.sent, demand_.wanted) - demand_.sent;
 }
 
-void CreditScheduler::observe_bytes(std::size_t count, bool meterable, Instant now,
-                                    CardLanes card) {
+void CreditScheduler::observe_bytes(std::size_t count, Instant now, CardLanes card) {
   if (now >= awake_until_.load(std::memory_order_relaxed)) return;
   bytes_.fetch_add(count, std::memory_order_relaxed);
-  if (!meterable) unmetered_bytes_.fetch_add(count, std::memory_order_relaxed);
   cards_.observe(card, now);
 }
 
@@ -86,9 +84,7 @@ void CreditScheduler::leave(Member& member) {
 
 void CreditScheduler::advance(Instant now) {
   const bool was_metering = budget_.is_metering();
-  // In this order, so that the second is a part of the first.
-  const std::uint64_t unmetered_bytes = unmetered_bytes_.load();
-  budget_.advance({bytes_.load(), unmetered_bytes}, members_.size(), is_short_, now);
+  budget_.advance(bytes_.load(), members_.size(), is_short_, now);
   const Instant until = now + LinkBudget::kMemory;
   awake_until_ = budget_.is_awake() ? until : Instant();
   metering_until_ = budget_.is_metering() ? until : Instant();

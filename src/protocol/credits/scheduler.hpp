@@ -59,8 +59,8 @@ class CreditScheduler {
 
   // These four take no lock, so a link that is not contested costs a read only a few loads.
   [[nodiscard]] bool is_metering(Instant now) const { return now < metering_until_.load(); }
-  /// So many have arrived, by any connection. A sender that is not `meterable` has no credits.
-  void observe_bytes(std::size_t count, bool meterable, Instant now, CardLanes card = 1);
+  /// So many have arrived, by any connection.
+  void observe_bytes(std::size_t count, Instant now, CardLanes card = 1);
   /// A bundle, or the replies to one, that the network has taken so long to bring in part.
   [[nodiscard]] bool is_trickle(Duration time, Duration round_trip) const {
     return time >= tuning_.trickle_time + 2 * round_trip;
@@ -100,7 +100,6 @@ class CreditScheduler {
   std::atomic<Instant> awake_until_{};
   std::atomic<Instant> metering_until_{};
   alignas(64) std::atomic<std::uint64_t> bytes_{0};
-  std::atomic<std::uint64_t> unmetered_bytes_{0};
   BusyCards cards_;
 
   std::mutex mutex_;

@@ -19,7 +19,7 @@ def _counted(life, at_ns):
     """By the last look that the node took at its counters before then."""
     looks = bisect.bisect(life.tallies, at_ns, key=lambda tally: tally.at_ns)
     tally = life.tallies[looks - 1] if looks else None
-    return (tally.damaged_connections or 0) + tally.seals_broken if tally else 0
+    return (tally.damaged_connections or 0) if tally else 0
 
 
 def counts(history):
