@@ -78,6 +78,7 @@ Holding Holding::among(std::span<const Entry> entries, const std::string& key) {
   holding.release = at(key + " released");
   holding.released = Claim::parse(holding.release.value);
   holding.replaced = Replaced::parse(at(replaced_key(key)).value);
+  holding.predecessors = at(predecessors_key(key)).value;
   return holding;
 }
 

@@ -68,6 +68,7 @@ struct Holding {
   Entry release{};
   std::optional<Claim> released{};
   Replaced replaced{};
+  std::string predecessors{};  ///< The text of its Predecessors.
 
   [[nodiscard]] static KeyRange keys_of(const std::string& key);
   [[nodiscard]] static Holding among(std::span<const Entry> entries, const std::string& key);
@@ -109,6 +110,11 @@ struct Holding {
 /// Has a name's Replaced.
 [[nodiscard]] inline std::string replaced_key(const std::string& key) {
   return key + " replaced";
+}
+
+/// Has a name's Predecessors.
+[[nodiscard]] inline std::string predecessors_key(const std::string& key) {
+  return key + " predecessors";
 }
 
 /// Gets a new, random value whenever a node writes an entry under the prefix.

@@ -34,8 +34,8 @@ Keeper::Keeper(Tenure tenure, NameClaim::OnChange on_change)
       on_change_(std::move(on_change)),
       node_stopping_(tenure_.node_stopping()),
       if_the_node_stops_(node_stopping_, [this] { stop_.request_stop(); }) {
-  if (const auto& predecessor = tenure_.predecessor())
-    notices_.emplace(tenure_.node(), *predecessor, tenure_.pace());
+  for (const Claim& predecessor : tenure_.predecessors())
+    notices_.emplace_back(tenure_.node(), predecessor, tenure_.pace());
   thread_ = os::start_thread([this] { run(); });
 }
 
@@ -68,7 +68,7 @@ void Keeper::run() {
     const auto began = Deadline::Clock::now();
     const Status renewed = unless_out_of_memory([&] { return tenure_.renew(deadline); });
     if (stop_.stop_requested()) break;
-    if (notices_ && renewed) notices_->note_renewal();
+    if (renewed) std::ranges::for_each(notices_, &Notices::note_renewal);
     // A request that was slow, or timed out, must not put off the next too: after a restore, we
     // have two intervals to write our entry before a predecessor is sure.
     const Deadline::Clock::duration pace = tenure_.pace();
@@ -78,7 +78,7 @@ void Keeper::run() {
     lock.unlock();
     if (changed && on_change_) on_change_(renewed);
   }
-  if (notices_) notices_->stop();
+  std::ranges::for_each(notices_, &Notices::stop);
   std::ignore = unless_out_of_memory([&] {
     tenure_.end();
     return Status();

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <mutex>
-#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -29,8 +29,8 @@ class Keeper {
  private:
   void run();
 
-  Tenure tenure_;  // Only the thread changes it.
-  std::optional<Notices> notices_;
+  Tenure tenure_;               // Only the thread changes it.
+  std::list<Notices> notices_;  // For each predecessor.
   const NameClaim::OnChange on_change_;
   mutable std::mutex mutex_;
   Status status_;

@@ -94,7 +94,7 @@ void Notices::run(const std::stop_token& stop) const {
       if (!line) line.emplace(node_, *address, predecessor_, stop);
       const Errc code = line->send_notice();
       if (code == Errc::ok) continue;
-      // Otherwise its claim or its process has ended, or it is of a release that takes no notice.
+      // Otherwise its claim or its process has ended.
       const bool may_return = code == Errc::origin_failed || code == Errc::try_again ||
                               (code == Errc::peer_failed && !line->leads_nowhere());
       if (!may_return) return;

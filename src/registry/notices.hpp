@@ -1,4 +1,4 @@
-// How a successor that cannot reach etcd keeps the node that it replaced from growing sure.
+// How a successor that cannot reach etcd keeps a replaced node from growing sure.
 //
 // Etcd may have been restored meanwhile, and then only the successor knows of its claim. So it adds
 // to a counter in the predecessor's Standing, as often as it would renew. The effect lapses if the

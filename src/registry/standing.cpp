@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "node/drain/commitments.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "os/boot_time.hpp"
 
 namespace stile::registry {
@@ -24,7 +25,7 @@ std::string lane_errors(const Node& node, const Address& peer) {
   return errors;
 }
 
-// By our clock. Zero if the holder does not tell.
+// By our clock. Zero if the holder does not answer.
 nanoseconds ask_when_made(Node& asker, const Holding& holding, const Claim& claim,
                           const Deadline& deadline) {
   nanoseconds now{};  // These outlive the endpoint that writes to them.
@@ -155,6 +156,8 @@ Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
   }
   const Error error = done->ok() ? Error(Errc::ok) : endpoint.error().value_or(Error(done->code));
   const bool has_answered = done->ok() || error.code() == Errc::bad_key;
+  if (node::FailureReport::of(endpoint).is_outdated)
+    return fail(Errc::invalid_argument, std::string(error.message()));
   if (!has_answered) return tl::unexpected(error);
   if (process != 0 && endpoint.peer_incarnation() != process) {
     return failure(Errc::peer_restarted, "another node has its ports");

@@ -62,7 +62,7 @@ class Standing {
   struct Words {
     std::chrono::nanoseconds sure_at;
     std::chrono::nanoseconds sure_until;
-    std::chrono::nanoseconds made_at;  // Earlier releases lack these two.
+    std::chrono::nanoseconds made_at;
     RegionKey notices;
   };
   static_assert(offsetof(Words, made_at) == kBytes && offsetof(Words, notices) == kNoticesKeyAt);
@@ -85,7 +85,8 @@ class Standing {
 };
 
 /// Asks the node of a name's entry. It gives `peer_restarted` if another process answers, or if the
-/// claim has ended. A node that was entered by hand has no standing, and need only answer.
+/// claim has ended, and `invalid_argument` if the node lives but is too old to be asked. A node
+/// that was entered by hand has no standing, and need only answer.
 [[nodiscard]] Result<std::optional<Reading>> ask_holder(Node& asker, const Holding& holding,
                                                         const Deadline& deadline);
 

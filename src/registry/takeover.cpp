@@ -131,25 +131,37 @@ Status wait_for_the_forgotten(Etcd& etcd, std::chrono::seconds lease, const Dead
   return fail(Errc::system, "cannot use etcd: its leader keeps changing");
 }
 
+Status refuse_if_alive(const Entry& entry, const Result<std::optional<Reading>>& answer) {
+  if (answer) return held_by(entry.key, entry.value, "which is alive");
+  if (answer.error().code() != Errc::invalid_argument) return {};
+  return held_by(entry.key, entry.value,
+                 fmt::format("which cannot be asked: {}", answer.error().message()));
+}
+
 // It takes two witnesses. A holder that is only cut off from us still renews its lease, and one
 // that is only cut off from etcd still answers.
-Status confirm_dead(Etcd& etcd, Node& claimant, const Holding& holding, const Deadline& deadline) {
+Result<LastHolder> confirm_dead(Etcd& etcd, Node& claimant, const Holding& holding,
+                                const Deadline& deadline) {
   const Holding last = holding.with_last_entry();
   const Entry& entry = last.entry;
   const auto held = [&](std::string_view which) { return held_by(entry.key, entry.value, which); };
   if (!last.address()) return held("which is no node; use another prefix");
   const auto asked_at = Clock::now();
   const auto answer = ask_holder(claimant, last, deadline);
-  if (answer) return held("which is alive");
+  if (Status dead = refuse_if_alive(entry, answer); !dead) return tl::unexpected(dead.error());
   const Errc code = answer.error().code();
   if (code != Errc::peer_failed && code != Errc::peer_restarted) {
     return tl::unexpected(answer.error());
   }
+  const auto found = [&] {
+    return answer.error().was_silence() ? LastHolder::silent : LastHolder::gone;
+  };
   if (holding.is_vacant() && last.claim) {
-    return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, deadline);
+    return wait_for_return(etcd, entry.key, *last.claim, Clock::now() - asked_at, deadline)
+        .map(found);
   }
   if (entry.lease == LeaseId::none) return held("with no lease; delete the key");
-  return confirm_unrenewed(etcd, entry, holding.term, deadline);
+  return confirm_unrenewed(etcd, entry, holding.term, deadline).map(found);
 }
 
 // The holder for which we were last refused keeps the name if it answers, whatever etcd has lost.
@@ -161,8 +173,7 @@ Status ask_the_forgotten(Etcd& etcd, Node& claimant, const Holding& holding,
   if (!known || (latest && !known->is_later_than(*latest))) return {};
   const Holding as_it_was{{key, known->address, known->lease, Revision{1}}, {}, known};
   if (known->incarnation == claimant.incarnation()) return {};
-  if (!ask_holder(claimant, as_it_was, deadline)) return {};
-  return held_by(key, known->address, "which is alive");
+  return refuse_if_alive(as_it_was.entry, ask_holder(claimant, as_it_was, deadline));
 }
 
 }  // namespace
@@ -171,17 +182,19 @@ std::chrono::seconds time_to_look_dead(std::chrono::seconds lease) {
   return std::chrono::floor<std::chrono::seconds>(time_to_miss_renewals(lease));
 }
 
-Status confirm_free(Etcd& etcd, Node& claimant, const Holding& holding, std::chrono::seconds lease,
-                    const Deadline& deadline) {
-  if (Status free = ask_the_forgotten(etcd, claimant, holding, deadline); !free) return free;
+Result<LastHolder> confirm_free(Etcd& etcd, Node& claimant, const Holding& holding,
+                                std::chrono::seconds lease, const Deadline& deadline) {
+  if (Status free = ask_the_forgotten(etcd, claimant, holding, deadline); !free)
+    return tl::unexpected(free.error());
   const Holding last = holding.with_last_entry();
   const bool has_none =
       last.is_vacant() ||
       (last.is_claimed() && last.claim &&
        (last.claim->incarnation == claimant.incarnation() || last.has_ended(*last.claim)));
-  Status free = has_none ? Status() : confirm_dead(etcd, claimant, holding, deadline);
+  Result<LastHolder> free =
+      has_none ? LastHolder::gone : confirm_dead(etcd, claimant, holding, deadline);
   // A dead holder, too, may be from a backup, and have a successor.
-  if (free) free = wait_for_the_forgotten(etcd, lease, deadline);
+  if (free) free = wait_for_the_forgotten(etcd, lease, deadline).map([&] { return *free; });
   if (free) {
     etcd.last_holders().forget(holding.entry.key);
   } else if (holding.claim && free.error().code() == Errc::access_denied) {

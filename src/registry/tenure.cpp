@@ -98,8 +98,8 @@ Status Tenure::take(Node& node, const Deadline& deadline) {
     }
     // That of a race that we have lost would not outlast the wait.
     etcd_->revoke(std::exchange(claim_.lease, LeaseId::none), deadline);
-    if (Status free = confirm_free(*etcd_, node, *holding, terms_.lease, deadline); !free)
-      return free;
+    const auto last = confirm_free(*etcd_, node, *holding, terms_.lease, deadline);
+    if (!last) return tl::unexpected(last.error());
     if (holding->claim && terms_.transfer_lease != 0ms) {
       // The length has been lowered, and the last holder's senders may be cut off along with it.
       deadline.sleep(holding->claim->transfer_lease - terms_.transfer_lease);
@@ -111,16 +111,17 @@ Status Tenure::take(Node& node, const Deadline& deadline) {
       if (!uptime) return tl::unexpected(uptime.error());
       first_uptime_ = *uptime;
     }
-    if (holding->claim && holding->claim->incarnation != claim_.incarnation)
-      predecessor_ = holding->claim;
     if (Status chosen = choose_generation(*holding, deadline); !chosen) return chosen;
+    predecessors_ = Predecessors::parse(holding->predecessors, date_s());
+    if (holding->claim && holding->claim->incarnation != claim_.incarnation)
+      predecessors_.add(*holding->claim, date_s(), *last == LastHolder::silent);
     // First, so that whoever finds the entry is answered.
     if (!answers_to_it_) node_->claimed.add(lanes::digest_of(key_));
     answers_to_it_ = true;
     const auto began_at = os::boot_time();
     standing_->begin(began_at);
     const auto written = write_over(*holding, deadline);
-    // A forgotten holder cannot write either, and one of an earlier release does not say so.
+    // A forgotten holder cannot write either, so no claimant's wait for it may count this time.
     if (!written && Etcd::is_full(written.error())) etcd_->revoke(Etcd::kReachLease, deadline);
     if (!written) return tl::unexpected(written.error());
     // It must stay sure until its first renewal.
@@ -205,9 +206,9 @@ void Tenure::answer_until_etcd_does(node::NodeCore& agent) {
 
 Status Tenure::renew(Deadline deadline) {
   if (!ousted_) return ousted_;
-  // A member that hangs must not make us look dead to a claimant. Two or more share this time.
-  const auto looks_dead_after = time_to_look_dead(terms_.lease);
-  deadline.failover = (looks_dead_after - interval()) * 3 / 2;
+  // A member that hangs must not make us unsure, which an answer does that is a whole renewal late.
+  // All share this time, so a minority of them is passed within three quarters of one.
+  deadline.failover = interval() * 3 / 2;
   // Nor must members that stay silent keep us from one that has been restored.
   deadline.repeat = pace();
   const auto asked_at = os::boot_time();
@@ -217,7 +218,7 @@ Status Tenure::renew(Deadline deadline) {
     if (!renewed) return tl::unexpected(renewed.error());
     standing_->note_answer(asked_at);
     if (!*renewed) claim_.lease = LeaseId::none;
-    if (os::boot_time() - std::exchange(renewed_at_, asked_at) >= looks_dead_after) {
+    if (os::boot_time() - std::exchange(renewed_at_, asked_at) >= time_to_look_dead(terms_.lease)) {
       rebuttal_.make_due();
     }
   }
@@ -349,6 +350,9 @@ Result<bool> Tenure::write_over(const Holding& holding, const Deadline& deadline
   }
   if (replaced_.until_s > now_s) {
     change.puts.push_back({replaced_key(key_), replaced_.to_string(), record_lease_});
+  }
+  if (std::string list = predecessors_.to_string(); !list.empty()) {
+    change.puts.push_back({predecessors_key(key_), std::move(list), record_lease_});
   }
   if (terms_.transfer_lease != 0ms) {
     change.puts.push_back({transfer_lease_key(terms_) + terms_.name, "", claim_.lease});

@@ -7,11 +7,12 @@
 #include <chrono>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "node/context.hpp"
 #include "registry/holding.hpp"
+#include "registry/predecessors.hpp"
 #include "registry/rebuttal.hpp"
 #include "registry/standing.hpp"
 #include "registry/uptime.hpp"
@@ -49,8 +50,8 @@ class Tenure {
     return renewal_interval(terms_.lease);
   }
   [[nodiscard]] const std::shared_ptr<node::Context>& node() const { return node_; }
-  /// The claim of another process that this one was written over, if any.
-  [[nodiscard]] const std::optional<Claim>& predecessor() const { return predecessor_; }
+  /// Earlier claims to the name, whose nodes may still run.
+  [[nodiscard]] std::vector<Claim> predecessors() const { return predecessors_.claims(); }
   /// How often to renew. After a restore we must be back before a replaced node is sure, so this is
   /// no longer than that node's interval.
   [[nodiscard]] std::chrono::milliseconds pace() const;
@@ -89,7 +90,7 @@ class Tenure {
   std::unique_ptr<Standing> standing_;
   Claim claim_;
   RegionKey id_{};  // The claim's standing, for other threads.
-  std::optional<Claim> predecessor_;
+  Predecessors predecessors_;
   Replaced replaced_;
   Uptime first_uptime_;
   Status ousted_;               // An error, once a later claim has been met.

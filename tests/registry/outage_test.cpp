@@ -275,7 +275,7 @@ TEST(SlowEtcdTimed, ARenewalWorksThoughTheLastMemberIsDeadAndTheRestAreSlow) {
                           private_lanes(1).lanes[0].socket.to_string()}});
   const registry::LeaseId lease = must(client.grant(1h));
   slow = true;
-  EXPECT_THAT(client.renew(lease, {.failover = 3s}), Succeeds());  // As with the default lease.
+  EXPECT_THAT(client.renew(lease, {.failover = 1500ms}), Succeeds());  // As with the default lease.
 }
 
 TEST(SlowEtcdTimed, AMemberThatHangsDoesNotKeepTheLastDescriptorForGood) {

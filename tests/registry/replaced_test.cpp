@@ -8,6 +8,7 @@ namespace {
 
 using registry::Etcd;
 using registry::Tenure;
+using testing::ElementsAre;
 using testing::IsEmpty;
 using Clock = std::chrono::steady_clock;
 
@@ -32,6 +33,38 @@ TEST_F(AfterADayOutOfTouch, AHolderKeepsItsNameIfEtcdStillHasItsRecord) {
   by_hand_.revoke(holding_of("a").entry.lease);
   EXPECT_THAT(first_.renew(), Succeeds());
   EXPECT_EQ(must(registry_.find("a")), node_.address());
+}
+
+class TheListOfPredecessors : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kDay = registry::kRecordLife / 1s;
+
+  /// The next holder reads the list, and replaces that claim.
+  void replace(std::uint64_t generation, std::uint64_t now_s, bool was_silent) {
+    list_ = registry::Predecessors::parse(list_.to_string(), now_s);
+    list_.add({.generation = generation, .standing = RegionKey{generation}}, now_s, was_silent);
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> generations() const {
+    std::vector<std::uint64_t> all;
+    for (const registry::Claim& claim : list_.claims()) all.push_back(claim.generation);
+    return all;
+  }
+
+  registry::Predecessors list_ = registry::Predecessors::parse("\nno sense\n1", 0);
+};
+
+TEST_F(TheListOfPredecessors, KeepsASilentOneForADayHoweverManyEndMeanwhile) {
+  replace(1, 10, true);
+  for (std::uint64_t next = 2; next <= 100; ++next) replace(next, kDay + 9, false);
+  EXPECT_THAT(generations(), ElementsAre(1, 100));
+  replace(101, kDay + 10, false);
+  EXPECT_THAT(generations(), ElementsAre(101));
+}
+
+TEST_F(TheListOfPredecessors, HasTheLatestFewOnceEach) {
+  for (const std::uint64_t next : {1, 2, 3, 4, 5, 5}) replace(next, 10, true);
+  EXPECT_THAT(generations(), ElementsAre(2, 3, 4, 5));
 }
 
 using TheWaitForAPredecessor = Names;
@@ -98,6 +131,21 @@ TEST_F(ASuccessorWithoutEtcd, KeepsItsPredecessorUnsureAfterARestoreForAsLongAsI
     std::this_thread::sleep_for(200ms);
     return predecessor_is_sure();
   });
+}
+
+TEST_F(ASuccessorWithoutEtcd, KeepsANodeUnsureThatAnEarlierHolderReplaced) {
+  claim_.reset();
+  Node third = must(Node::start({}));
+  const NameClaim claim = must(must(Registry::open(config_through(way_))).claim(third, "a"));
+  node_.clear_faults();
+  cut_it_off();
+  std::this_thread::sleep_for(2s);
+  etcd_.restore();
+  for (const auto until = Clock::now() + 4s; Clock::now() < until;) {
+    ASSERT_FALSE(predecessor_is_sure());
+    std::this_thread::sleep_for(200ms);
+  }
+  is_cut_off_ = false;  // Or its release would wait for etcd.
 }
 
 TEST_F(ASuccessorWithoutEtcd, ReportsNothingOfAPredecessorThatStaysSilent) {

@@ -71,6 +71,17 @@ TEST_F(SilenceTimed, AMemberThatAloneHasAnsweredIsNotLeftForBeingSlow) {
   EXPECT_LT(Clock::now() - start, 2s);
 }
 
+TEST_F(SilenceTimed, AHolderStaysSureThoughOneMemberOfThreeFallsSilent) {
+  registry::Tenure holder(std::make_shared<registry::Etcd>(config_with(3, 2s)),
+                          {"/stile/", "a", 10s});
+  must(holder.begin(node_));
+  must(holder.renew());
+  std::this_thread::sleep_for(holder.interval());
+  members_.front().leave();
+  must(holder.renew());
+  EXPECT_TRUE(must(registry::ask_holder(other_, holding_of("a"), {})).value().is_sure());
+}
+
 TEST_F(SilenceTimed, OneDeadConnectionTakesTheIdleOnesWithIt) {
   registry::Etcd client(config_with(1, 2s));
   Member& member = members_.front();

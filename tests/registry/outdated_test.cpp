@@ -1,0 +1,45 @@
+// A node of 0.3 is refused, and that does not pass for its death or its silence.
+#include "registry/names.hpp"
+#include "support/outdated_node.hpp"
+
+namespace stile::test {
+namespace {
+
+constexpr const char* kStep = "upgrade through 0.4";
+
+class AnOutdatedHolder : public Names {
+ protected:
+  AnOutdatedHolder() {
+    make_outdated(node_);
+    must(holder_.begin(node_));
+  }
+
+  registry::Tenure holder_ = tenure_with(10s);  // It never renews, so only its answers tell.
+};
+
+TEST_F(AnOutdatedHolder, IsNotWaitedForByConnect) {
+  EXPECT_THAT(registry_.connect(other_, "a", 1h), FailsWith(Errc::invalid_argument, kStep));
+}
+
+TEST_F(AnOutdatedHolder, KeepsItsNameEvenOnceEtcdHasForgottenIt) {
+  EXPECT_THAT(registry_.claim(other_, "a"), FailsWith(Errc::access_denied, kStep));
+  expire_for_a_day();
+  EXPECT_THAT(registry_.claim(other_, "a"), FailsWith(Errc::access_denied, kStep));
+}
+
+using AnOutdatedStranger = Names;
+
+TEST_F(AnOutdatedStranger, OnADeadHoldersPortsDoesNotKeepTheNameTaken) {
+  const Config config = config_for(private_lanes(4));
+  registry::Tenure dead = tenure_with(2s);
+  {
+    Node holder = must(Node::start(config));
+    must(dead.begin(holder));
+  }
+  Node stranger = must(Node::start(config));
+  make_outdated(stranger);
+  EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
+}
+
+}  // namespace
+}  // namespace stile::test
