@@ -77,6 +77,7 @@ void Feeder::handle_completion(const Completion& completion, Instant now) noexce
 void Feeder::handle_answer(const Issued& issued, const Completion& completion,
                            Instant now) noexcept {
   state_ = State::sound;
+  cut_weight_ -= std::min(cut_weight_, issued.batch.weight);
   Job& job = *issued.job;
   const auto status = static_cast<Errc>(completion.value);
   // Not at a reset already, nor at the news that pages were lost: a peer that takes nothing else
@@ -160,6 +161,8 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
     }
     advance(job);
   });
+  // Last, since the jobs that ended above were in doubt only until this answer.
+  failed_writes_.handle_settled();
 }
 
 }  // namespace stile::handoff

@@ -1,6 +1,8 @@
 """Node.offer() and Node.fetch(). tests/weights has the fleet's behaviour."""
 
+import array
 import asyncio
+import ctypes
 import gc
 import os
 import subprocess
@@ -89,6 +91,32 @@ def test_a_fetch_that_is_ended_lets_go(seed: stile.Node, worker: stile.Node, end
         fetch.wait(0)
 
 
+@pytest.mark.parametrize("end", ["with", "drop", "failure", "waited", "cancel", "next"])
+def test_a_failure_that_nobody_has_seen_is_logged(
+    seed: stile.Node, caplog: pytest.LogCaptureFixture, end: str
+) -> None:
+    node = stile.Node()
+    timeout = 0.01 if end in ("failure", "waited") else PATIENCE_S
+    fetch = node.fetch("policy", seed.address, into=model(1), version=1, timeout=timeout)
+    if end == "cancel":
+        fetch.cancel()
+    elif end == "next":
+        node.offer("policy", model(1), version=2)
+    elif end == "waited":
+        with pytest.raises(stile.NotFound):
+            fetch.wait(PATIENCE_S)
+    elif end == "failure":
+        assert fetch._core.wait(PATIENCE_S)
+    del fetch
+    if end != "drop":
+        with node:
+            pass
+    del node
+    gc.collect()
+    lines = [line for line in caplog.messages if "'policy', version 1> failed" in line]
+    assert len(lines) == (end in ("with", "drop", "failure"))
+
+
 def test_unlike_tensors_and_absent_versions_are_named(seed: stile.Node, worker: stile.Node) -> None:
     seed.offer("policy", model(2), version=1)
     into = model(1) | {"bias": noise(4)}
@@ -97,6 +125,35 @@ def test_unlike_tensors_and_absent_versions_are_named(seed: stile.Node, worker: 
     with pytest.raises(stile.NotFound, match="version 2 of weights 'policy'"):
         worker.fetch("policy", [seed.address], into=into, version=2, timeout=0.1).wait(PATIENCE_S)
     assert same(into, model(1) | {"bias": noise(4)})
+
+
+@pytest.mark.parametrize(
+    "into, refusal",
+    [
+        (np.zeros((2, 3), np.int32), r"is float32\[2, 3\], not int32\[2, 3\]"),
+        (np.zeros((3, 2), np.float32), r"not float32\[3, 2\]"),
+        (np.zeros((2, 3), ">f4"), r"not >f4\[2, 3\]"),
+        (np.zeros((2, 12), np.uint8), r"not uint8\[2, 12\]"),
+        (array.array("f", bytes(24)), r"not float32\[6\]"),
+        (np.zeros((2, 3), np.float32), None),
+        (memoryview(np.zeros((2, 3), np.float32)), None),
+        ((ctypes.c_float * 3 * 2)(), None),
+        (np.zeros(24, np.uint8), None),
+        (bytearray(24), None),
+    ],
+)
+def test_types_and_shapes_must_match_but_for_plain_bytes(
+    seed: stile.Node, worker: stile.Node, into: Any, refusal: str | None
+) -> None:
+    offered = np.arange(6, dtype=np.float32).reshape(2, 3)
+    seed.offer("policy", {"w": offered}, version=1)
+    fetch = worker.fetch("policy", seed.address, into={"w": into}, version=1)
+    if refusal is None:
+        fetch.wait(PATIENCE_S)
+    else:
+        with pytest.raises(stile.InvalidArgument, match=refusal):
+            fetch.wait(PATIENCE_S)
+    assert memoryview(into).tobytes() == (bytes(24) if refusal else offered.tobytes())
 
 
 @pytest.mark.parametrize(
@@ -151,7 +208,8 @@ def test_a_forked_child_and_a_closed_node_refuse() -> None:
         refuses(lambda: node.offer("other", {}, version=1))
         stile.Node().offer("dropped", {"a": b"1"}, version=1)
         (left_open := stile.Node()).fetch("policy", node.address, into={}, version=1)
-        """
+        """,
+        stderr=r"(<stile.Fetch .* nobody waited for it: its node was closed first\n){2}",
     )
 
 
