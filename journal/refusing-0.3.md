@@ -31,8 +31,13 @@ A claimant of 0.3 cannot ask a newer holder, so only that holder's renewals keep
 
 ## Deleted with it
 
-Lent records and their padding, with the target's judgement of spoilt loans. Credits' allowance for senders that have none. The tests of feature bits 0, 2, 3 and 4. An alert's rule for nodes without a metric. `seals_broken` stays, at zero, since it is in the ABI.
+Lent records and their padding, with the target's judgement of spoilt loans. Credits' allowance for senders that have none. Mooncake's second table of times and its bounds for a slewed peer. NIXL's writes with no ticket, which its memory no longer admits. The tests of feature bits 0, 2, 3 and 4. An alert's rule for nodes without a metric. `seals_broken` stays, at zero, since it is in the ABI.
 
 ## Tests
 
-`InMemory.ANodeOf0…` in tests/lanes, and `AnOutdated…` in tests/registry and tests/transfers, use a node that makes 0.3's offer. The real releases were run by hand.
+`InMemory.ANodeOf0…` in tests/lanes, and `AnOutdated…` in tests/registry and tests/transfers, use a node that makes 0.3's offer. The real releases were run by hand, on two hosts in network namespaces:
+
+- 0.4.0 took and made a put of 1 MiB with no key, with a key, with `encrypt`, with `movers = false`, with one lane and one stream, with `zero_copy` and with `STILE_CREDITS=0`, on one host and on two. It took a Mooncake write and a NIXL `WRITE`.
+- With 0.3 a lookup failed after 2 s, whichever end dialled, and the newer end named the step. So did `stile ping`, `connect` by name, Mooncake and NIXL.
+- A holder of 0.3 that was cut off from etcd kept its name, and lost it once it was killed.
+- The inbox's file of a killed agent of 0.3 gave all five of its blocks.

@@ -41,6 +41,6 @@ The question is whether a buffer was registered before the call, given a round t
 | `CLOCK_MONOTONIC_RAW` at both ends | Chosen. The sender adds its time suspended. The peer does not, which only makes a registration look later |
 
 A peer of an earlier release has no raw clock. It is judged as before, and also refused if the whole slew could put the registration more than 0.1 s after the call.
-That first took the slew from the quickest reading, however old. So on a busy link 17 of 23 writes to fresh buffers of 0.3 were refused, as an independent model that tested mixed clusters found. A recent reading is now kept beside it.
+That first took the slew from the quickest reading, however old. So on a busy link 17 of 23 writes to fresh buffers of 0.3 were refused, as an independent model that tested mixed clusters found. A recent reading was then kept beside it. Such peers [are now refused](refusing-0.3.md).
 
 No test steers a real clock. Stand-ins change what a process reads.

@@ -1,6 +1,6 @@
 # After etcd's clock had been fast, a registry misjudged which claim was the later
 
-**Status:** fixed in part: a new holder of 0.3.0 can still be refused.
+**Status:** fixed.
 
 **Found by** an independent model that tested [the registry's memory of successors](restore-leads-name-to-replaced-node.md), which caused the refusal. A proxy's `Date` stood in for etcd's clock.
 
@@ -12,6 +12,6 @@
 
 **Cost.** A holder's standing has a third word, which earlier releases do not read. A holder whose clock stood still, as in some paused virtual machines, passes for new if it has run for less time than has gone by since the registry last reached its successor.
 
-**What is left.** A holder of 0.3.0 cannot tell its claim's age, and to accept it could be a wrong answer. So if etcd has lost its data, and its clock has gone back or not ticked, such a holder can be refused for a day, or until the registry is opened again.
+A holder of 0.3.0 could not tell its claim's age, and so could be refused for a day. [All such nodes are now refused](../refusing-0.3.md).
 
-**Test.** `Succession.NorDoesOneWhoseEtcdOnceHadAFastClock` and the next, in tests/registry, fail without the fix. `ReachedClaims.KnownIssueANewClaim…` shows what is left, which was also seen by hand with agents of 0.3.0.
+**Test.** `Succession.NorDoesOneWhoseEtcdOnceHadAFastClock` and the next, in tests/registry, fail without the fix.

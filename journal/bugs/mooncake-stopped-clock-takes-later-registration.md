@@ -12,6 +12,6 @@
 
 **Cost.** If the pause came before the call, and the buffer was registered during it or as long before the call, that one call fails. The next works.
 
-**What is left.** At first contact there is no earlier reading, so a pause in the call looks like none. A pause of under 0.2% of the time since the last reading hides in the allowance for drift. A peer of 0.3 tells only a clock that may be slewed, which contradicts the bounds in good health too.
+**What is left.** At first contact there is no earlier reading, so a pause in the call looks like none. A pause of under 0.2% of the time since the last reading hides in the allowance for drift.
 
 **Test.** `test_a_sender_whose_clock_stands_still_never_takes_a_later_registration` in bindings/python/tests/mooncake_test.py: `known` must hold, and `new` shows what is left.

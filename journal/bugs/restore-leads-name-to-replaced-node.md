@@ -24,6 +24,6 @@ A registry now remembers for a day the latest claim that it has connected to, an
 | Ends its claim | 0 | Took the name from the living successor |
 | Stays unsure | 0 | Was refused |
 
-The last [has been finished](../notices-to-a-predecessor.md).
+The last [has been finished](../notices-to-a-predecessor.md). Later holders now [warn that node too](../notices-to-a-predecessor.md#a-backup-from-before-several-claims), which is also where the argument against ending its claim is.
 
-**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix, as does `ASuccessorWithoutEtcd.KeepsItsPredecessorUnsure…`. `NamesKnownIssue.ARestoreLeads…` shows what is left.
+**Test.** `Succession.ARegistryThatHasReachedASuccessor…` and the next, in tests/registry, fail without the fix, as does `ASuccessorWithoutEtcd.KeepsItsPredecessorUnsure…` and the next. `NamesKnownIssue.ARestoreLeads…` shows what is left.

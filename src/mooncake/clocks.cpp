@@ -7,9 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How far the rates of two oscillators may differ, and how far Linux lets a daemon slew a clock.
+/// How far the rates of two oscillators may differ.
 constexpr double kDrift = 0.001;
-constexpr double kSlew = 0.1005;
 constexpr auto kLongestReading = 20us;
 constexpr int kMostReadings = 4;
 /// A peer can send any number, and sums must not overflow. No clock has run for 73 years.
@@ -54,20 +53,10 @@ Duration PeerClock::most_at(Duration moment) const {
   return advanced(most_.theirs, moment - most_.ours) + share_of(kDrift, moment - most_.ours);
 }
 
-Duration PeerClock::least_if_slewed_by(Bound bound, Duration moment) {
-  const Duration since = moment - bound.ours;
-  return advanced(bound.theirs, since) - share_of(kDrift + kSlew, since);
-}
-
-Duration PeerClock::least_if_slewed_at(Duration moment) const {
-  return std::max(least_if_slewed_by(least_, moment), least_if_slewed_by(fresh_, moment));
-}
-
 void PeerClock::improve(const PeerClock& newer) {
   const Duration moment = newer.least_.ours;
   if (newer.least_at(moment) > least_at(moment)) least_ = newer.least_;
   if (newer.most_at(moment) < most_at(moment)) most_ = newer.most_;
-  if (newer.least_if_slewed_at(moment) > least_if_slewed_by(fresh_, moment)) fresh_ = newer.least_;
   if (least_at(moment) > most_at(moment)) *this = newer;
 }
 

@@ -19,12 +19,10 @@ namespace stile::mooncake {
 class PeerClock {
  public:
   PeerClock(Duration asked_at, Duration reading, Duration answered_by)
-      : least_{answered_by, reading}, most_{asked_at, reading}, fresh_(least_) {}
+      : least_{answered_by, reading}, most_{asked_at, reading} {}
 
   [[nodiscard]] Duration least_at(Duration moment) const;
   [[nodiscard]] Duration most_at(Duration moment) const;
-  /// For a peer whose clock a daemon may slew.
-  [[nodiscard]] Duration least_if_slewed_at(Duration moment) const;
 
   /// Keeps the better bounds, or the newer alone if they cannot both be right, as when one
   /// machine's clock has stood still.
@@ -36,11 +34,8 @@ class PeerClock {
     Duration theirs;
   };
 
-  [[nodiscard]] static Duration least_if_slewed_by(Bound bound, Duration moment);
-
   Bound least_;
   Bound most_;
-  Bound fresh_;  // A slew spoils a bound so fast that a recent one beats the quickest.
 };
 
 }  // namespace stile::mooncake

@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 /// this.
 constexpr int kMoreReadings = 2;
 constexpr auto kMostDoubt = 500ms;
-/// At a peer with no raw clock. Less would fail first contacts, whose lookups take time.
-constexpr auto kMostSlewedDoubt = 100ms;
 /// Beside a longer transfer, the question's time does not count.
 constexpr std::uint64_t kMostGuessedBytes = 4 << 20;
 
@@ -41,7 +39,7 @@ void Process::accept() {
 
 SharedQuestion Process::ask_edition(bool for_write) {
   const Question::Part edition{found.table.key, 0, kEditionBytes};
-  const Question::Part clock{kNodeClock.key, found.has_raw_clock ? kTimeBytes : 0, kTimeBytes};
+  const Question::Part clock{kNodeClock.key, kTimeBytes, kTimeBytes};  // The raw one.
   if (!found.standing) return transport_.ask(record, std::array{edition, clock}, for_write);
   const Question::Part standing{*found.standing, 0, LeasedNames::kStandingBytes};
   const Question::Part leases_clock{kNodeClock.key, 0, kTimeBytes};
@@ -136,9 +134,7 @@ Steps<Status> Process::require_older(Duration made_at, const Intent& intent) {
     theirs = *clock();
   }
   Duration latest = std::min(theirs.most_at(began_at), theirs.least_at(began_at) + kMostDoubt);
-  if (!found.has_raw_clock) {
-    latest = std::min(latest, theirs.least_if_slewed_at(began_at) + kMostSlewedDoubt);
-  } else if (intent.known.get() == this && intent.known_clock) {
+  if (intent.known.get() == this && intent.known_clock) {
     // This bound is the lower only if our clock has stood still since, as a paused virtual
     // machine's may. That may have been after the call began.
     latest = std::min(latest, intent.known_clock->most_at(began_at));

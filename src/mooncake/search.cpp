@@ -76,11 +76,9 @@ Result<Found> Searches::look(const std::string& name) {
   if (!published) return tl::unexpected(published.error());
   if (!published->contains(kTableName) || !published->contains(kTimesName))
     return fail(Errc::not_found, fmt::format("peer {} is not a Mooncake engine", name));
-  const bool has_raw_clock = published->contains(kRawTimesName);
   const auto table = RegionHandle::parse(published->find(kTableName)->second);
   if (!table) return tl::unexpected(table.error());
-  const auto times =
-      RegionHandle::parse(published->find(has_raw_clock ? kRawTimesName : kTimesName)->second);
+  const auto times = RegionHandle::parse(published->find(kTimesName)->second);
   if (!times) return tl::unexpected(times.error());
   const bool has_other_tag = entry->tag && *entry->tag != tag_of(table->owner);
   if (has_other_tag && !published->contains(kFixedPortName)) {
@@ -92,7 +90,7 @@ Result<Found> Searches::look(const std::string& name) {
     return fail(Errc::peer_restarted,
                 fmt::format("peer {} restarted while it was being looked up", name));
   }
-  return Found{entry->address, *table, *times, has_raw_clock, entry->standing, has_other_tag};
+  return Found{entry->address, *table, *times, entry->standing, has_other_tag};
 }
 
 }  // namespace stile::mooncake

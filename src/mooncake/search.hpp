@@ -17,7 +17,6 @@ struct Found {
   Address address;
   RegionHandle table;
   RegionHandle times;
-  bool has_raw_clock = false;  ///< Then the times are by that.
   std::optional<RegionKey> standing{};
   /// The name's tag is that of another process that had the same fixed port.
   bool is_successor = false;

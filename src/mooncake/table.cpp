@@ -46,7 +46,7 @@ std::uint32_t checksum_of(const Row& row) {
   return ~sum;
 }
 
-constexpr std::size_t kMappedBytes = kTableBytes + 2 * kTimesBytes;
+constexpr std::size_t kMappedBytes = kTableBytes + kTimesBytes;
 
 }  // namespace
 
@@ -61,9 +61,10 @@ Result<Table> Table::publish(Node& node) {
   Table table;
   table.memory_.reset(static_cast<std::byte*>(memory));
   const std::span all(table.memory_.get(), kMappedBytes);
+  if (Status marked = node.publish(kMarkName, "raw"); !marked)
+    return tl::unexpected(marked.error());
   // The times come before the table can be seen.
-  for (const auto& [name, part] : {std::pair(kRawTimesName, all.last(kTimesBytes)),
-                                   std::pair(kTimesName, all.subspan(kTableBytes, kTimesBytes)),
+  for (const auto& [name, part] : {std::pair(kTimesName, all.last(kTimesBytes)),
                                    std::pair(kTableName, all.first(kTableBytes))}) {
     const Status published =
         node.register_region(part, Rights::read).and_then([&, &key = name](Region region) {
@@ -103,8 +104,7 @@ std::uint32_t Table::add(std::uint64_t address, const RegionHandle& handle) noex
   vacated_.pop_back();
   Row row{address, handle.size_bytes, handle.key, serial_++};
   row.checksum = checksum_of(row);
-  time(place).store(os::boot_time().count());
-  time(kMaxRows + place).store(os::raw_time().count());
+  time(place).store(os::raw_time().count());
   std::memcpy(at(place), &row, sizeof row);
   edition().fetch_add(1);
   return place;

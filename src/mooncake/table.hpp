@@ -7,8 +7,7 @@
 // Before the rows comes the edition, a count of changes. While it stays the same, a reader's copy
 // is right, and whole: a sender must know every address that it would refuse to a successor.
 //
-// Two more regions tell when each row was filled, by each of the node's clocks. That is written
-// first. A sender goes by the raw one, if it knows of that.
+// Another region tells when each row was filled, by the node's raw clock. That is written first.
 #pragma once
 
 #include <atomic>
@@ -29,8 +28,9 @@ inline constexpr std::size_t kEditionBytes = 8;
 inline constexpr std::size_t kRowBytes = 32;
 inline constexpr std::size_t kMaxRows = 1 << 20;  // Pages that are never touched take no memory.
 inline constexpr std::size_t kTableBytes = kEditionBytes + kMaxRows * kRowBytes;
-inline constexpr std::string_view kTimesName = "mooncake.times";
-inline constexpr std::string_view kRawTimesName = "mooncake.raw_times";
+inline constexpr std::string_view kTimesName = "mooncake.raw_times";
+/// A sender of 0.4.0 knows an engine by it, and never reads its value.
+inline constexpr std::string_view kMarkName = "mooncake.times";
 inline constexpr std::size_t kTimeBytes = sizeof(std::int64_t);
 inline constexpr std::size_t kTimesBytes = kMaxRows * kTimeBytes;
 

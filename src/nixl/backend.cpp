@@ -108,17 +108,15 @@ Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline
 Result<Metadata> Backend::metadata() const {
   const std::lock_guard lock(mutex_);
   if (closed_) return closed();
-  return Metadata{self_->name, node_.address(), host_, 0, {}, this_process(), {}, true};
+  return Metadata{self_->name, node_.address(), host_, 0, {}, this_process()};
 }
 
 Result<Registration> Backend::register_memory(std::uint64_t address, std::uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
   if (closed_ || !tickets_) return closed();
   if (size_bytes == 0) return Registration{address};  // Engines list buffers that they do not use.
-  // Agents before 0.4.0 write with no ticket.
   Result<Region> region =
-      tickets_->register_region(node_, memory_at(address, size_bytes),
-                                {.first_offset = address, .admits_plain_writes = true});
+      tickets_->register_region(node_, memory_at(address, size_bytes), {.first_offset = address});
   if (!region) return tl::unexpected(region.error());
   const RegionKey key = region->handle().key;
   if (const auto device = device_of(memory_at(address, size_bytes)).value_or(std::nullopt))
@@ -173,8 +171,8 @@ Result<std::shared_ptr<const Peer>> Backend::add_peer(const Metadata& metadata) 
                             "lanes with STILE_HOST or STILE_CONFIG",
                             name));
   }
-  const auto fresh = std::make_shared<Peer>(metadata.name, metadata.address,
-                                            metadata.address_space(), metadata.gives_tickets);
+  const auto fresh =
+      std::make_shared<Peer>(metadata.name, metadata.address, metadata.address_space());
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Peer>& peer = peers_.try_emplace(metadata.name, fresh).first->second;
   if (peer == fresh) transfers_.redirect(peer->address);  // It may have been known by another.

@@ -17,9 +17,9 @@ namespace {
 constexpr std::string_view kMagic = "stile-nixl";
 constexpr std::uint16_t kVersion = 1;
 
-/// The rest of its word names the process. A reader that knows nothing of that still sees it grow.
+/// The rest of its word names the process.
 constexpr unsigned kEditionBits = 40;
-/// The highest of those. An agent sets it always or never, so the same holds.
+/// The highest of those. It is always set, or an agent of 0.4.0 would write with no ticket.
 constexpr std::uint64_t kGivesTickets = std::uint64_t{1} << (kEditionBits - 1);
 constexpr std::uint64_t kEditionMask = kGivesTickets - 1;
 
@@ -35,10 +35,9 @@ tl::unexpected<Error> refuse(std::string_view why) {
   return fail(Errc::invalid_argument, fmt::format("an agent's metadata {}", why));
 }
 
-/// Each word of a window goes as the key of one byte at this address, which no memory has. To
-/// release 0.3 those are registrations that no descriptor names.
+/// Each word of a window goes as the key of one byte at this address, which no memory has.
 constexpr std::uint64_t kWindowAddress = UINT64_MAX - 1;
-/// Likewise the mark of partial metadata, which such a release takes for whole, and its digests.
+/// Likewise the mark of partial metadata, and its digests.
 constexpr std::uint64_t kPartialAddress = UINT64_MAX - 2;
 constexpr std::uint64_t kDigestAddress = UINT64_MAX - 3;
 
@@ -54,7 +53,6 @@ std::optional<Metadata> parse(std::string_view bytes) {
 
   Metadata metadata{std::string(*name), *address, header.host, header.edition & kEditionMask};
   metadata.process = static_cast<std::uint32_t>(header.edition >> kEditionBits);
-  metadata.gives_tickets = (header.edition & kGivesTickets) != 0;
   std::string words;
   for (Registration each; unpack(bytes, each);) {
     if (each.end() < each.address) return std::nullopt;
@@ -80,11 +78,9 @@ std::string Metadata::encode() const {
   const std::string lanes = address.to_string();
   std::string bytes(kMagic);
   pack(bytes, kVersion);
-  pack(
-      bytes,
-      Header{host,
-             edition | (gives_tickets ? kGivesTickets : 0) | std::uint64_t{process} << kEditionBits,
-             static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
+  pack(bytes,
+       Header{host, edition | kGivesTickets | std::uint64_t{process} << kEditionBits,
+              static_cast<std::uint32_t>(name.size()), static_cast<std::uint32_t>(lanes.size())});
   bytes.append(name).append(lanes);
   for (const FileWindow& each : windows) {
     for (const std::uint64_t word : {each.begin, each.end, each.file, each.offset})

@@ -52,8 +52,7 @@ struct Metadata {
   std::vector<Registration> registrations{};
   std::uint32_t process = 0;  ///< As this_process(), or 0 if the agent does not say.
   std::vector<FileWindow> windows{};
-  bool gives_tickets = false;  ///< As agents do from 0.4.0 on.
-  bool is_partial = false;     ///< It speaks only of the addresses that it registers.
+  bool is_partial = false;  ///< It speaks only of the addresses that it registers.
   /// Digests of the registrations that it leaves out, and that share bytes with one that it has.
   std::vector<std::uint64_t> others{};
 

@@ -10,16 +10,14 @@ namespace stile::nixl {
 
 /// One process. Lists and requests hold this, and not its name, which a successor may take.
 struct Peer {
-  Peer(std::string agent, Address lanes, std::uint64_t space = 0, bool tickets = false)
+  Peer(std::string agent, Address lanes, std::uint64_t space = 0)
       : name(std::move(agent)),
         address(std::move(lanes)),
-        address_space(space != 0 ? space : address.incarnation),
-        gives_tickets(tickets) {}
+        address_space(space != 0 ? space : address.incarnation) {}
 
   const std::string name;
   const Address address;
   const std::uint64_t address_space;  ///< As in its metadata.
-  const bool gives_tickets;           ///< Likewise.
   std::atomic<bool> removed{false};
 };
 

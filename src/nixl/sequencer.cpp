@@ -88,7 +88,7 @@ Result<Transfer> Sequencer::start(const Plan& plan, const std::optional<std::str
   if (notification) options.notify = std::as_bytes(std::span(*notification));
   const Address& peer = plan.peer->address;
   if (plan.operation == Operation::write) {
-    options.ticketed = plan.peer->gives_tickets;
+    options.ticketed = true;
     return waits ? GatedTransfers::push(transfers_, peer, plan.local, plan.remote, options)
                  : transfers_.push(peer, plan.local, plan.remote, options);
   }

@@ -83,23 +83,15 @@ TEST(MooncakeClocks, TheBestBoundOfEachSideIsKeptUnlessTheyCross) {
   clock.improve({20s, 109'010ms, 25s});  // Its question was quick, and its answer slow.
   EXPECT_NEAR(static_cast<double>(clock.least_at(20s).count()), 108.991e9, 1e3);
   EXPECT_EQ(clock.most_at(20s), 109'010ms);
-  EXPECT_LT(clock.least_if_slewed_at(20s), clock.least_at(20s) - 900ms);
   clock.improve({30s, 110s, 31s});  // It has stood still.
   EXPECT_EQ(clock.least_at(31s), 110s);
   EXPECT_EQ(clock.most_at(30s), 110s);
 }
 
-TEST(MooncakeClocks, ASlewedOneIsJudgedByASlowReadingThatIsRecentNotAQuickOneThatIsOld) {
-  PeerClock clock(10s, 100s, 10s);
-  clock.improve({14'980ms, 104'990ms, 15s});
-  EXPECT_EQ(clock.least_at(15s), 104'995ms);
-  EXPECT_EQ(clock.least_if_slewed_at(15s), 104'990ms);
-}
-
 TEST(MooncakeClocks, NoReadingOverflows) {
   for (const Duration reading : {Duration::min(), Duration::max()}) {
     const PeerClock clock(10s, reading, 11s);
-    EXPECT_LT(clock.least_if_slewed_at(0s), clock.most_at(24h));
+    EXPECT_LT(clock.least_at(0s), clock.most_at(24h));
   }
 }
 

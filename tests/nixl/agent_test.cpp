@@ -81,15 +81,16 @@ TEST_F(NixlAgent, RegistersAndDescribesMemoryOfNoBytes) {
   EXPECT_TRUE(backend.deregister_memory(metadata.registrations.front().key));
 }
 
-TEST_F(NixlAgent, WritesWithNoTicketToAPeerThatOffersNoneAsEarlierReleasesDo) {
-  Metadata metadata = Metadata::decode(receiver.agent.metadata().value()).value();
-  EXPECT_TRUE(std::exchange(metadata.gives_tickets, false));
-  EXPECT_TRUE(sender.agent.remove_peer("receiver"));
-  ASSERT_TRUE(sender.agent.add_peer(metadata.encode()));
-  sender.pool.front() = 'a';
-  EXPECT_TRUE(backend.post(sender.write_to(receiver, 0), "done").value().transfer.wait(1min));
-  EXPECT_EQ(receiver.hear(1).size(), 1U);
-  EXPECT_EQ(receiver.pool.front(), 'a');
+TEST_F(NixlAgent, AdmitsNoWriteWithoutATicket) {
+  const Metadata metadata = Metadata::decode(receiver.agent.metadata().value()).value();
+  const Registration& pool = metadata.registrations.front();
+  const std::byte byte{'a'};
+  Node plain = Node::start({}).value();
+  Endpoint endpoint = plain.connect(metadata.address);
+  ASSERT_TRUE(
+      endpoint.put({&byte, 1}, {pool.key, pool.address, metadata.address.incarnation}, Tag{}));
+  EXPECT_EQ(plain.completions().wait(1min).value().code, Errc::access_denied);
+  EXPECT_NE(receiver.pool.front(), 'a');
 }
 
 TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {

@@ -70,9 +70,6 @@ class Worker:
         self.region = self.node.register(self.pool)
         self.node.publish("pool", self.region.handle)
 
-    def withdraw(self, published):
-        self.node.publish(published, "")
-
     def inject(self, fault, lane):
         self.node.inject(fault, lane=lane)
 

@@ -1,6 +1,6 @@
 """A transfer keeps to the registrations of its call, however a time daemon slews the clocks.
 
-No test may steer the machine's clock, so stand-ins change what the sender reads of each end's.
+No test may steer the machine's clock, so stand-ins change what the sender reads of its own.
 """
 
 import contextlib
@@ -8,12 +8,11 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from engines import PAGE, Far, Watched
+from engines import PAGE, Watched
 from mooncake_test import at_the_start_of_the_call, unknowable_s
 
 WHOLE_SLEW = 0.1005
 HELD_UP_S = 2
-EDITION_AND_CLOCK_BYTES = 16  # As are the times of two buffers, but no peer here has had two.
 
 
 @contextlib.contextmanager
@@ -29,32 +28,12 @@ def ours_slewed(near: Watched, rate: float) -> Iterator[None]:
         yield
 
 
-@contextlib.contextmanager
-def peers_slewed(near: Watched, rate: float) -> Iterator[None]:
-    """The peer has no raw clock. A registration's time is left alone, which does for one that is
-    made as the slew begins.
-    """
-    began = time.monotonic()
-
-    def hear_slewed(_key: int, answer: memoryview) -> None:
-        if len(answer) == EDITION_AND_CLOCK_BYTES:
-            answer[-8:].cast("q")[0] += int(rate * (time.monotonic() - began) * 1e9)
-
-    with near.standing_in(after_answer=hear_slewed):
-        yield
-
-
-def without_raw_clock(far: Far) -> Far:
-    far.process.withdraw("mooncake.raw_times")
-    return far
-
-
-def assert_that_a_later_registration_is_refused(near, far, slew, later_s: float = 0) -> None:
+def assert_that_a_later_registration_is_refused(near, far, slew) -> None:
     assert near.write(far.register(), PAGE) == 0
     margin_s = unknowable_s(near, far)
 
     def register_again() -> None:
-        time.sleep(margin_s + later_s)
+        time.sleep(margin_s)
         far.unregister()
         far.register()
         time.sleep(HELD_UP_S)
@@ -70,12 +49,6 @@ def assert_that_a_later_registration_is_refused(near, far, slew, later_s: float 
 def test_a_call_that_is_held_up_never_takes_a_later_registration(watched, far, rate) -> None:
     """No slew at the peer touches the clock that it tells, so that is a rate of 0."""
     assert_that_a_later_registration_is_refused(watched, far, ours_slewed(watched, rate))
-
-
-@pytest.mark.parametrize("rate", [-WHOLE_SLEW, WHOLE_SLEW])
-def test_nor_at_a_peer_that_tells_only_its_slewed_clock(watched, far, rate) -> None:
-    slew = peers_slewed(watched, rate)
-    assert_that_a_later_registration_is_refused(watched, without_raw_clock(far), slew, 0.1)
 
 
 @pytest.mark.parametrize("rate", [-WHOLE_SLEW, 0, WHOLE_SLEW])

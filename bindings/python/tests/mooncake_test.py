@@ -722,7 +722,7 @@ def test_no_more_of_a_peers_table_is_read_than_an_engine_can_have(near):
     table = bytes(8) + row(0x1000, 1) + torn * ((1 << 20) - 1) + row(0x2000, 0)
     with stile.Node() as liar:
         liar.publish("mooncake.buffers.2", liar.register(table, stile.Rights.READ).handle)
-        liar.publish("mooncake.times", liar.register(bytes(8 << 20), stile.Rights.READ).handle)
+        liar.publish("mooncake.raw_times", liar.register(bytes(8 << 20), stile.Rights.READ).handle)
         assert near.engine.get_first_buffer_address(liar.address.lanes[0]) == 0x1000
 
 
