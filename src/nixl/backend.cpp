@@ -93,8 +93,7 @@ Result<std::shared_ptr<Backend>> Backend::start(Node& node, std::string name) tr
 Backend::Backend(Node& node, std::string name, std::chrono::nanoseconds deadline)
     : node_(node),
       deadline_(deadline),
-      self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process(),
-                                   true)),
+      self_(std::make_shared<Peer>(std::move(name), node.address(), this_host() ^ this_process())),
       tickets_(Tickets::serve(node).value()),
       transfers_(node, doorbell_.get()),
       sequencer_(transfers_, *doorbell_, self_->address_space, deadline),
