@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 20 are open, 94 fixed in part and 689 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 98 fixed in part and 754 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Three mistakes of a caller's that Stile cannot see](callers-mistakes.md)
 - [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
 - [On a slow link, the admission of trains begins late](admission-of-trains-begins-late.md)
 - [The smallest windows can overflow a queue](smallest-windows-overflow-a-queue.md)
@@ -28,6 +29,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
+- [One host with several ranks and a poor link holds up, or fails, the sound receivers behind it](slow-host-with-several-ranks-holds-up-weights.md)
+- [A put gave its sender a copy of the pages that it shared by a fork](same-host-put-copies-pages-shared-by-fork.md)
+- [A NumPy view that was taken while Stile had the tensor later pointed to freed memory](numpy-view-taken-under-a-region-dangles.md)
+- [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
+- [A seccomp filter that came later killed a receiver](later-seccomp-filter-kills-same-host-receiver.md)
+- [A forked child kept a dead sender's card answering](dead-senders-card-serves-the-next-users-bytes.md)
 - [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
@@ -94,7 +102,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
 - [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
@@ -108,7 +115,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A saturated node fails a few endpoints in an outage of 1.8 s](saturated-node-misses-a-late-return.md)
 - [A replaced process finished a copy on each thread](replaced-process-finishes-several-copies.md)
 - [X4: a NIXL WRITE that has failed lands over the receiver's own data](x4-nixl-failed-write-lands-late.md)
-- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
 - [After a restore of etcd, a first Mooncake write landed in a process that had lost the name](mooncake-first-write-after-restore-lands-in-ousted-process.md)
 - [On a full link an endpoint's work could stand still for over a second, with no fault](work-stands-still-on-a-full-link.md)
 - [A write to a dead process's buffer landed in its successor, with no probe](dead-peers-later-buffer-is-not-refused.md)
@@ -122,11 +128,75 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
 - [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
-- [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
 - [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)
 
 ## Fixed
 
+- [A worker on the default lanes is told that no seed has the version, though its seed offers it](weights-worker-on-loopback-is-told-not-found.md)
+- [Two offers of one version give a fleet different weights, and every fetch succeeds](weights-two-offers-split-a-fleet.md)
+- [After a trainer's ranks restart, a fetch succeeds with another rank's shard](weights-seed-leads-to-another-rank.md)
+- [A worker that changes its weights after `wait()` spoils the fetch of the worker behind it](weights-relay-passes-on-its-own-changes.md)
+- [A fetch into tensors of another type or shape succeeds, with other numbers](weights-of-another-type-or-shape-are-accepted.md)
+- [A fetch succeeds with a dead trainer's bytes, though its only seed offers new ones](weights-fetch-takes-an-offer-that-no-seed-has.md)
+- [With a sliding window, vLLM's decode computed over blocks that prefill had dropped](vllm-window-drops-blocks-that-decode-needs.md)
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [`stile transfers` left out transfers that waited for a CUDA event](transfers-omits-those-that-wait-for-a-gpu.md)
+- [Short memory under a pulled get used freed memory](short-memory-under-a-same-host-get-crashes.md)
+- [A moment's shortage of memory at a seed of weights aborts its process](short-memory-at-a-seed-of-weights-aborts.md)
+- [A salvage kept nothing of a short file, and `discard` did not start on an empty one](salvage-refuses-a-truncated-inbox-file.md)
+- [An inbox's file that was removed under its agent lost blocks in silence](removed-inbox-file-loses-blocks.md)
+- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
+- [A `stile ping` once a second kept an idle node's drain from ending](regular-pings-keep-a-drain-from-ending.md)
+- [In Python, a fetch that nobody waits for is cancelled, or fails, in silence](python-fetch-ends-with-its-node-in-silence.md)
+- [A peer's put into a protected region killed a process that had `faulthandler` on](protected-region-kills-a-process-with-faulthandler.md)
+- [A power cut soon after an agent's start destroyed blocks that had been synced](power-cut-empties-the-inbox.md)
+- [`stile ping --bandwidth` read up to 85% high behind a shallow queue](ping-bandwidth-passes-a-link-under-min-rate.md)
+- [One silent follower of etcd made names unusable for two seconds](one-silent-etcd-follower-fails-connect.md)
+- [NIXL programs that ran on 0.3 raised, and the changelog had no step for them](old-nixl-programs-raise-after-the-upgrade.md)
+- [A notification by a dead process's whole address went to its successor with no error](notification-by-a-dead-processs-address.md)
+- [Beside a node of 0.3, a late write could land, and a replaced node could get its name back](nodes-of-0.3-void-three-promises.md)
+- [NIXL took stale whole metadata after a newer part, and read another buffer](nixl-whole-metadata-added-again-reads-next-buffer.md)
+- [`stile.nixl` sent a lazily conjugated tensor's bytes as its values](nixl-sends-a-lazily-conjugated-tensor-unconjugated.md)
+- [`stile.nixl` raised for NIXL's keyword `custom_param`](nixl-refuses-custom-param.md)
+- [Notifications that an interrupted call had put back woke no waiter](nixl-put-back-notifications-wake-no-waiter.md)
+- [Agents that fetched at once from a NIXL listener evicted each other](nixl-listener-thrashes-under-many-fetches.md)
+- [After `set_keys`, NIXL's listen port admitted the expelled key](nixl-listen-port-keeps-an-expelled-key.md)
+- [A NIXL program that ended in a short outage lost its last notification](nixl-exit-drops-a-notification-in-a-short-outage.md)
+- [After a failed read from a dead peer, an idle NIXL agent could not drain for a minute](nixl-dead-peer-probe-holds-a-drain.md)
+- [Each waiting Mooncake transfer read its own copy of the peer's table](mooncake-waiting-transfers-each-copy-the-table.md)
+- [A Mooncake buffer that was not for peers was readable by their cards](mooncake-local-buffers-are-open-to-cards.md)
+- [A later probe let a Mooncake write for a dead process land in its successor](mooncake-later-probe-admits-earlier-write.md)
+- [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
+- [Clusters that `MC_METADATA_CLUSTER_ID` keeps apart wrote into each other's engines](mooncake-cluster-id-is-ignored.md)
+- [LMCache committed a write that had outlasted the lock on its source](lmcache-write-outlasts-its-source-lock.md)
+- [After a server's restart, LMCache freed pages under a running read](lmcache-restart-frees-pages-under-a-read.md)
+- [An LMCache load that outlasted its reservation landed on other chunks](lmcache-load-outlasts-its-reservation.md)
+- [A killed sender's put landed the next user's bytes](killed-senders-put-lands-the-next-users-bytes.md)
+- [A long line made an inbox so slow that the line never drained](inbox-line-never-drains-after-a-hiccup.md)
+- [After one pause of its receiver, an inbox gave its slots only to blocks that had been cancelled](inbox-jams-for-good-on-given-up-blocks.md)
+- [After a minute of rest, a notification by `host:port` went to another process with no error](idle-senders-notification-goes-to-another-process.md)
+- [Rare puts from hidden memory took lanes down every few seconds](hidden-memory-downs-a-lane-at-each-put.md)
+- [A node with few peers failed live ones at the onset of an overload](few-peers-get-no-excuse-behind-a-full-queue.md)
+- [A fetch that has two seeds with offers of their own never times out](fetch-with-two-offers-never-times-out.md)
+- [A fetch keeps asking a seed whose GPU has failed, and fails beside a seed that has every byte](fetch-keeps-to-a-seed-whose-gpu-failed.md)
+- [A failed push landed on a later confirmed one, if the two named the peer differently](failed-push-lands-on-later-by-another-address.md)
+- [An Open MPI job that grew onto a third host was not refused, and lost puts](fabric-mpi-spawned-ranks-pass-the-refusal.md)
+- [A write of a closed libfabric domain landed on the next domain's confirmed one](fabric-closed-domains-write-lands-on-the-next.md)
+- [`stile agent --insecure=` turned `insecure` on](empty-insecure-flag-means-true.md)
+- [An earlier error hid an untagged get's hung copy](earlier-error-hides-an-untagged-gets-hung-copy.md)
+- [A node that had drained went on confirming notifications](drained-peer-takes-notifications-by-host-and-port.md)
+- [A drain succeeded while a sender with accepted work was cut off or paused](drain-succeeds-while-a-sender-is-cut-off.md)
+- [A drain refused the registry's questions, and so failed an accepted Mooncake batch](drain-fails-a-mooncake-batch-with-etcd-names.md)
+- [With a direct lane, every forked child crashed](direct-lane-crashes-forked-children.md)
+- [A program that released many blocks and detached had them reported as lost](detaching-program-drops-its-releases.md)
+- [Destroying an endpoint dropped its untagged work in silence](destroyed-endpoint-drops-work-in-silence.md)
+- [A dead sender's write went on landing for 11 s](dead-senders-write-lands-many-seconds-late.md)
+- [A damaged header made `receive` hang, and then skip confirmed blocks](damaged-inbox-header-skips-blocks-in-silence.md)
+- [With CUDA IPC, a pause was taken for a hung GPU](cuda-ipc-takes-a-pause-for-a-hung-gpu.md)
+- [With CUDA IPC, a handler that revoked never returned](cuda-ipc-handler-that-revokes-deadlocks.md)
+- [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
+- [A copy of a busy agent's file restored with other blocks' bytes](backup-of-a-running-inbox-restores-wrong-bytes.md)
+- [A stream of abandoned transfers starved the peer's others for good](abandons-starve-a-peers-other-transfers.md)
 - [A few simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)
 - [With 1,024 descriptors and a full link, turns took seconds, and living peers failed with no fault](turns-on-a-full-link-fail-living-peers.md)
 - [On a ration and a busy machine, endpoints fail beside a sound fallback if the fabric's MTU is broken](ration-misses-the-fallback-on-a-broken-mtu.md)
