@@ -8,7 +8,10 @@ namespace stile::weights {
 std::shared_ptr<const Inquiry> Inquirer::ask(const Address& seed, std::string_view name,
                                              Instant now) {
   std::shared_ptr<Route>& route = routes_[seed.to_string()];
-  if (!route || route->endpoint.error())
+  const std::optional<Error> error = route ? route->endpoint.error() : std::nullopt;
+  // Only a reset takes an endpoint on to the successor of the process that its address names.
+  const bool goes_on = error && error->code() == Errc::peer_restarted && route->endpoint.reset();
+  if (!route || (error && !goes_on))
     route = std::make_shared<Route>(Route{node_.connect(seed, completions_)});
   route->used_at = now;
   const std::string request = static_cast<char>(kQuestion) + std::string(name);

@@ -65,7 +65,7 @@ void SeedPoll::handle_report(std::size_t index, std::uint64_t process, const Rep
 void SeedPoll::handle_failure(std::size_t index, const Error& error) {
   Seed& seed = seeds_[index];
   seed.asked_at.reset();
-  if (error.code() == Errc::try_again) return;
+  if (error.code() == Errc::try_again || error.code() == Errc::cancelled) return;
   seed.answer.reset();
   seed.failure = error;
   seed.is_of_other_release = false;
