@@ -37,6 +37,8 @@ The hash is XXH3, as in the lanes. A member that runs Stile cannot pass other by
 The weights' history once failed in 24 runs, and its output was not kept. It did not come back in 120 runs of 0.4.0, with 70 seeds and up to three at a time on three busy cores. **The cause is still unknown.**
 A commit of that hour made the driver say how a node had ended, which suggests that a node's process did, and not that a rule was broken. A rebuild of the Python module while the history restarts a node would do that, but this is a guess.
 
+The history also stood still once on this code, for over 90 s, until it was stopped. That was in `kill_the_seed`, in the wait for the latecomer, whose seeds are the dead trainer and a straggler. No process was left to examine. It did not come back in 51 more of that episode, and **is not explained.** Either the question to the dead seed never ended, or the stragglers never read on from the one holder.
+
 ## Cost
 
 300 tensors between two nodes of one process, with a key, on three cores of a Zen 5 machine whose others were all busy. Each figure is the median of three versions, and old and new took turns. The GPU is the stand-in, whose copies are the CPU's, so nothing is known of a real one.
