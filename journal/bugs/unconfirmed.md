@@ -22,3 +22,4 @@ These were seen on older code, or inferred from the design. None has a test.
 - While libfabric waited for relays, 16 peers once took two cores.
 - In the simulator, with `--weather calls --holds`, seed 20905 has work wait with nothing but the timer to move it, before any hold. That is one seed in 180,000.
 - `Takeover.APutInDoubtNeverLands...` timed out once in its setup, on crowded cores. It seems to wait for a probe that can leave before the put does.
+- The weights' history [failed once in 24 runs of 0.4.0](../weights-by-content.md#the-historys-one-failure), and not in 120 more. Its longer form once stood still for 90 s when the seed was killed, and not in about 50 more.
