@@ -15,25 +15,40 @@ constexpr Link kLink{.mbit_per_s = kIsSanitized ? 100 : 200, .buffer = 20ms};
 class CreditsRateTimed : public CrowdedLink {
  protected:
   template <typename Trial>
-  static void await_a_run_of(int count, std::string_view what, const Trial& trial) {
+  static void await_a_run_of(int count, std::string_view what, Trial trial) {
     int run = 0;
     await(what, [&] { return (run = trial() || kIsSanitized ? run + 1 : 0) == count; });
+  }
+  /// The control: where credits do not apply, most of the same trials must fail.
+  template <typename Trial>
+  static void expect_no_precedence(int count, Trial trial) {
+    int passed = 0;
+    for (int each = 0; each < count; ++each) passed += trial() ? 1 : 0;
+    EXPECT_LT(passed, count / 2);
   }
 
   void start_endless(std::span<const Route> routes) {
     for (const Route& route : routes) trains.push_back(&start_next(route, Train::kEndless, 0));
   }
 
-  /// An even share would let each other train have a block for each of these.
-  void await_precedence(Node& origin, const PeerProcess& target) {
-    Endpoint endpoint = origin.connect(target.address());
-    const RemoteAddress to = target.at(take_room());
-    await_a_run_of(8, "short trains to go first", [&] {
+  /// Each call is a trial. An even share would let each other train have a block for each of these.
+  auto short_train_goes_first(const Route& route) {
+    return [this, &origin = route.origin, endpoint = route.origin.connect(route.target.address()),
+            to = route.target.at(take_room())]() mutable {
       const std::uint64_t before = odometer;
       must(endpoint.put(block, to, Tag{}));
       EXPECT_TRUE(next_completion(origin.completions()).ok());
       return odometer - before <= 2;
-    });
+    };
+  }
+  void await_precedence(const Route& route) {
+    await_a_run_of(8, "short trains to go first", short_train_goes_first(route));
+  }
+
+  bool second_train_goes_first() {
+    const std::uint64_t before = trains[1]->arrived();
+    trains[0]->await_more(1);
+    return trains[1]->arrived() - before >= 3;
   }
 
   const std::vector<std::byte> block = pattern(kBlockBytes, 1);
@@ -43,7 +58,7 @@ class CreditsRateTimed : public CrowdedLink {
 TEST_F(CreditsRateTimed, LetABlockPassLongTrainsWhichAllGoOn) {
   const std::vector<Route> routes = lay_routes(11, Crowded::target, kLink);
   start_endless(std::span(routes).first(10));
-  await_precedence(routes.back().origin, routes.back().target);
+  await_precedence(routes.back());
   for (const Train* train : trains) train->await_more(1);
   EXPECT_EQ(counters().peer_failures, 0U);
 }
@@ -52,11 +67,7 @@ TEST_F(CreditsRateTimed, GiveAnUrgentTrainMostOfTheLinkAndABulkOneTheRest) {
   start_endless(lay_routes(2, Crowded::target, kLink));
   must(trains[0]->endpoint().set_priority(Priority::bulk));
   must(trains[1]->endpoint().set_priority(Priority::urgent));
-  await_a_run_of(3, "the urgent train to go first", [&] {
-    const std::uint64_t before = trains[1]->arrived();
-    trains[0]->await_more(1);
-    return trains[1]->arrived() - before >= 3;
-  });
+  await_a_run_of(3, "the urgent train to go first", [&] { return second_train_goes_first(); });
 }
 
 TEST_F(CreditsRateTimed, DoTheSameForGets) {
@@ -87,7 +98,7 @@ TEST_F(CreditsRateTimed, DoTheSameForGets) {
 TEST_F(CreditsRateTimed, LoseNoBlockAndFailNobodyWhileLanesStallDropAndAreKilled) {
   const std::vector<Route> routes = lay_routes(11, Crowded::target, kLink);
   start_endless(std::span(routes).first(10));
-  await_precedence(routes.back().origin, routes.back().target);
+  await_precedence(routes.back());
   unsigned lane = 0;
   for (const FaultAction action : {FaultAction::stall, FaultAction::drop, FaultAction::kill}) {
     for (const Route& route : routes) must(route.origin.inject({.action = action, .lane = lane}));
@@ -97,6 +108,20 @@ TEST_F(CreditsRateTimed, LoseNoBlockAndFailNobodyWhileLanesStallDropAndAreKilled
   }
   EXPECT_EQ(counters().peer_failures, 0U);
 }
+
+#if !STILE_SANITIZED
+TEST_F(CreditsRateTimed, LetNoBlockPassAmongTooFewSendersForAContest) {
+  const std::vector<Route> routes = lay_routes(7, Crowded::target, kLink);
+  start_endless(std::span(routes).first(6));
+  for (const Train* train : trains) train->await_more(1);
+  expect_no_precedence(12, short_train_goes_first(routes.back()));
+}
+
+TEST_F(CreditsRateTimed, LetNeitherOfTwoTrainsOfOneClassGoFirst) {
+  start_endless(lay_routes(2, Crowded::target, kLink));
+  expect_no_precedence(48, [&] { return second_train_goes_first(); });
+}
+#endif
 
 }  // namespace
 }  // namespace stile::test
