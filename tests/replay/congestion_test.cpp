@@ -34,6 +34,13 @@ TEST_F(CongestionRateTimed, SoDoBlocksAtTwiceItsBytes) {
   EXPECT_EQ(figures["failed"], 0) << figures;
 }
 
+// Each sends its waiting handoffs together, so they can beat the capacity.
+TEST_F(CongestionRateTimed, ConnectedEndpointsAtTwiceALinksPacketsDoNotCollapseAndNoneFails) {
+  const json figures = play("overload --warm --ranks 12 --link-packets 900 --capacity 280");
+  EXPECT_GE(figures["goodput_share"], 1.0) << figures;
+  EXPECT_EQ(figures["failed"], 0) << figures;
+}
+
 TEST_F(CongestionRateTimed, ABusyLinkRecoversFromAPartition) {
   const json figures =
       play("partition --ranks 6 --link-packets 500 --capacity 90 --load 0.7 --seconds 20");
