@@ -61,6 +61,10 @@ if(STILE_BUILD_TESTS)
     # These would compile the package again, or starve or time the sanitizer.
     list(FILTER tests EXCLUDE REGEX "(package|exhaustion|timed)_test.py$")
   endif()
+  # These files run a second time, with movers (tests/conftest.py).
+  string(JOIN | with_movers transfers inbox grants buffers manual cuda nixl.* mooncake.* node notifications
+    lifetime exit_in_line confirmed_work unfinished_work exhaustion maintenance flush releases waiting
+    borrowing page_faults stopped_receiver_timed)
   foreach(test IN LISTS tests)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
@@ -69,22 +73,24 @@ if(STILE_BUILD_TESTS)
     if(name MATCHES "\\.(mooncake|mooncake.*_timed|stopped_receiver_timed)$")
       set(shards 1/4 2/4 3/4 4/4)
     endif()
-    foreach(shard IN LISTS shards)
-      string(REPLACE .1/1 "" entry ${name}.${shard})
-      add_test(NAME ${entry}
-        COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
-      set_tests_properties(${entry} PROPERTIES
-        TIMEOUT 1200 ENVIRONMENT "${environment};STILE_TEST_SHARD=${shard}")
-      if(name MATCHES _timed$)
-        set_tests_properties(${entry} PROPERTIES LABELS timed PROCESSORS 2)
-      endif()
-    endforeach()
-    if(name MATCHES "\\.(transfers|inbox|grants|buffers|manual|cuda|nixl(_senders|_mappings|_stamps)?|mooncake_(reuse|senders))$"
-       AND NOT STILE_SANITIZE)
-      add_test(NAME ${name}.movers
-        COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
-      set_tests_properties(${name}.movers PROPERTIES
-        TIMEOUT 1200 ENVIRONMENT "${environment};STILE_MOVERS=1")
+    set(choices 0)
+    if(name MATCHES "\\.(${with_movers})$" AND NOT STILE_SANITIZE)
+      list(APPEND choices 1)
     endif()
+    foreach(movers IN LISTS choices)
+      if(movers)
+        string(APPEND name .movers)
+      endif()
+      foreach(shard IN LISTS shards)
+        string(REPLACE .1/1 "" entry ${name}.${shard})
+        add_test(NAME ${entry}
+          COMMAND ${interpreter} -m pytest -q -rfEsx -p no:cacheprovider ${selection} ${test})
+        set_tests_properties(${entry} PROPERTIES
+          TIMEOUT 1200 ENVIRONMENT "${environment};STILE_TEST_SHARD=${shard};STILE_MOVERS=${movers}")
+        if(test MATCHES "_timed_test.py$")
+          set_tests_properties(${entry} PROPERTIES LABELS timed PROCESSORS 2)
+        endif()
+      endforeach()
+    endforeach()
   endforeach()
 endif()

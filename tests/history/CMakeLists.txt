@@ -43,7 +43,7 @@ add_forgeries(EveryRuleRejectsAForgedTrain congested)
 add_history(EveryPromiseHoldsWithExtraStreams wide 8 40 --wide)
 add_forgeries(EveryRuleRejectsAForgedStream wide)
 
-if(NOT STILE_SANITIZE)
+if(NOT STILE_SANITIZE MATCHES thread)
   add_history(EveryPromiseHoldsWithMovers one_host 8 45 --one-host)
   set_tests_properties(history.EveryPromiseHoldsWithMovers PROPERTIES ENVIRONMENT STILE_MOVERS=1)
 endif()

@@ -12,7 +12,6 @@
 #include "lanes/socket.hpp"
 #include "support/checks.hpp"
 #include "support/descriptors.hpp"
-#include "support/heap.hpp"
 #include "support/running_agent.hpp"
 
 namespace stile::test {
@@ -138,19 +137,18 @@ TEST_F(OriginShortOfDescriptors, ServesMoreBusyEndpointsThanItHasDescriptors) {
   expect_busy_peers_are_all_served(kFew + 16);
 }
 
-using BothWithTheUsualDescriptors = Limits<8192, 8192>;
+// The last in line must be served within the thirty seconds that work may wait, even under TSan.
+using BothWithTheUsualDescriptorsRateTimed = Limits<8192, 8192>;
 
-TEST_F(BothWithTheUsualDescriptors, ServeTwiceAsManyPeersThatAllBeginAtOnce) {
+TEST_F(BothWithTheUsualDescriptorsRateTimed, ServeTwiceAsManyPeersThatAllBeginAtOnce) {
   constexpr std::uint64_t kPeers = 16384;
   std::vector<Endpoint> endpoints;
   while (endpoints.size() < kPeers) endpoints.push_back(node.connect(agent.address));
   std::vector<std::uint64_t> fetched;
-  // Under a sanitizer, the last of so many would wait for most of the thirty seconds that work may.
-  const std::uint64_t at_once = heap_is_a_sanitizers() ? kPeers / 32 : kPeers;
-  for (std::uint64_t first = 0; first < 2 * kPeers; first += at_once) {
-    for (std::uint64_t at = first % kPeers; at < first % kPeers + at_once; ++at)
+  for (int round = 0; round < 2; ++round) {
+    for (std::uint64_t at = 0; at < kPeers; ++at)
       must(endpoints[at].fetch_add(agent.handle.at(0), 1, Tag{at}));
-    for (std::uint64_t left = at_once; left > 0; --left) {
+    for (std::uint64_t left = kPeers; left > 0; --left) {
       const Completion done = node.completions().wait(kForever).value();
       ASSERT_TRUE(done.ok()) << endpoints[done.tag].error()->message();
       fetched.push_back(done.value);
