@@ -55,7 +55,7 @@ class Maintenance : public testing::Test {
   std::vector<std::byte> source = std::vector(2 << 20, std::byte{7});
   std::vector<std::byte> memory = std::vector<std::byte>(2 << 20);
   const std::vector<std::byte> note = std::vector<std::byte>(kMaxNotificationBytes);
-  Node origin = must(Node::start({.movers = false}));
+  Node origin = must(Node::start({}));
   Node target = must(Node::start({}));
   Region region = must(target.register_region(memory));
   const RemoteAddress at = region.handle().at(0);
