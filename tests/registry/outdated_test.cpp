@@ -18,7 +18,7 @@ class AnOutdatedHolder : public Names {
 };
 
 TEST_F(AnOutdatedHolder, IsNotWaitedForByConnect) {
-  EXPECT_THAT(registry_.connect(other_, "a", 1h), FailsWith(Errc::invalid_argument, kStep));
+  EXPECT_THAT(registry_.connect(other_, "a", kPatience), FailsWith(Errc::invalid_argument, kStep));
 }
 
 TEST_F(AnOutdatedHolder, KeepsItsNameEvenOnceEtcdHasForgottenIt) {
@@ -30,13 +30,14 @@ TEST_F(AnOutdatedHolder, KeepsItsNameEvenOnceEtcdHasForgottenIt) {
 using AnOutdatedStranger = Names;
 
 TEST_F(AnOutdatedStranger, OnADeadHoldersPortsDoesNotKeepTheNameTaken) {
-  const Config config = config_for(private_lanes(4));
   registry::Tenure dead = tenure_with(2s);
+  Address ports;
   {
-    Node holder = must(Node::start(config));
+    Node holder = must(Node::start(config_for(private_lanes(4))));
     must(dead.begin(holder));
+    ports = holder.address();
   }
-  Node stranger = must(Node::start(config));
+  Node stranger = must(Node::start(config_for(ports)));
   make_outdated(stranger);
   EXPECT_THAT(registry_.claim(other_, "a"), Succeeds());
 }
