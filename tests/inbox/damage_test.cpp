@@ -296,6 +296,18 @@ TEST_P(ReleasedFile, OpensWhole) {
   EXPECT_EQ(log, "");
 }
 
+// The state of one that is paused or killed between its two swaps, or that has just won a race.
+TEST_P(ReleasedFile, OpensWholeIfATakerHasNotCountedItsBlockYet) {
+  {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    file.seekp(4096 + 72).put(6);
+    file.seekp(4096 + 104).write(std::array<char, 8>{}.data(), 8);
+  }
+  const InboxServer server = must(serve());
+  EXPECT_EQ(must(must(Inbox::attach(socket)).receive(kPatience)).id(), 7);
+  EXPECT_EQ(log, "");
+}
+
 TEST_P(ReleasedFile, IsRefusedIfItsRecordsAreGone) {
   wipe(kRecords, 4096);
   EXPECT_THAT(serve(), FailsWith(Errc::invalid_argument, "is damaged"));

@@ -46,7 +46,7 @@ std::vector<Bit> every_bit() {
       bits.push_back({from + bit / 8, static_cast<unsigned>(bit % 8)});
   };
   add(0, 16);
-  add(kHeader, 120);
+  add(kHeader, 128);
   for (std::size_t slot = 0; slot < kSlots; ++slot) {
     add(kRecords + slot * kRecordBytes, 72);
     add(kRecords + (slot + 1) * kRecordBytes - 33, 33);

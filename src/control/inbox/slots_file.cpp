@@ -57,7 +57,7 @@ SlotsFile::SlotsFile(SharedRegion region, std::filesystem::path path, std::size_
       has_checks_(header().has_checks != 0) {}
 
 std::size_t SlotsFile::region_bytes(std::size_t slots, std::size_t block_bytes) {
-  static_assert(sizeof(Header) == 120 && sizeof(Record) == 1056);
+  static_assert(sizeof(Header) == 128 && sizeof(Record) == 1056);
   constexpr std::size_t kPageBytes = Header::kBytes;
   const std::size_t record_pages = (slots * sizeof(Record) + kPageBytes - 1) / kPageBytes;
   return (1 + record_pages) * kPageBytes + slots * block_bytes;
@@ -185,7 +185,7 @@ bool SlotsFile::was_taken(std::uint64_t ordinal) const {
   const Record& record = records()[slot_of(ordinal)];
   const std::uint64_t seen = record.state;
   if (!has_checks_) return record.sender[0] != '\0' && seen != state(Phase::sealed, ordinal);
-  return is_a_taker(seen, header().programs) && record.ordinal == ordinal;
+  return is_a_taker(seen, header().most_programs()) && record.ordinal == ordinal;
 }
 
 Result<Arrival> SlotsFile::take(std::uint64_t program,

@@ -39,7 +39,7 @@ class SlotsKeeper {
 
  private:
   /// The region's label, and then the header.
-  using Frame = std::array<std::uint64_t, 17>;
+  using Frame = std::array<std::uint64_t, 18>;
 
   // These need the lock. Those that touch the file also need os::try_access().
   [[nodiscard]] const handoff::Arrival& block_at(std::uint64_t ordinal) const;

@@ -51,6 +51,11 @@ struct SlotsFile::Header {
   std::uint64_t has_checks;
   std::uint64_t is_sealed;              ///< Unless zero, `taken` is exact.
   std::atomic<std::uint64_t> programs;  ///< How many have attached.
+  std::uint64_t counts_programs;        ///< If zero, `programs` says nothing.
+
+  [[nodiscard]] std::uint64_t most_programs() const {
+    return counts_programs != 0 ? programs.load() : UINT64_MAX;
+  }
 };
 
 struct SlotsFile::Record {

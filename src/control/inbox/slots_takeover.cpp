@@ -92,7 +92,7 @@ SlotsFile::Estate SlotsFile::take_stock(SlotsFile old) {
     // By the counts it waits, so its state is what has been damaged.
     const bool should_wait = old.has_checks_ && record.own_checksum != 0 &&
                              record.ordinal >= first && record.ordinal < arrived &&
-                             !is_a_taker(seen, old.header().programs);
+                             !is_a_taker(seen, old.header().most_programs());
     if (!is_sealed && !should_wait) continue;
     const std::uint64_t ordinal = should_wait ? record.ordinal : number_of(seen);
     Result<Arrival> block = old.label(slot, ordinal);
@@ -220,7 +220,8 @@ Result<SlotsFile> SlotsFile::create(const std::filesystem::path& path, std::size
                               .boot_stamp_ns = boot.stamp_ns,
                               .has_checks = UINT64_MAX,
                               .is_sealed = 0,
-                              .programs = 0};
+                              .programs = 0,
+                              .counts_programs = UINT64_MAX};
   std::ranges::copy(std::as_bytes(std::span(RegionLabel::kLasting)), file.whole().begin());
   file.has_checks_ = true;
   file.inode_ = inode_at(draft);
