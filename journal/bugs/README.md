@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 98 fixed in part and 754 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 98 fixed in part and 756 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -132,6 +132,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [One replaced seed held every fetch of weights until its timeout](replaced-seed-holds-every-fetch-to-its-timeout.md)
+- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
+- [Upgraded programs called the sound file of an agent of 0.4.0 damaged](new-programs-call-an-old-agents-file-damaged.md)
+- [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
 - [A worker on the default lanes is told that no seed has the version, though its seed offers it](weights-worker-on-loopback-is-told-not-found.md)
 - [Two offers of one version give a fleet different weights, and every fetch succeeds](weights-two-offers-split-a-fleet.md)
 - [After a trainer's ranks restart, a fetch succeeds with another rank's shard](weights-seed-leads-to-another-rank.md)
@@ -139,13 +144,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A fetch into tensors of another type or shape succeeds, with other numbers](weights-of-another-type-or-shape-are-accepted.md)
 - [A fetch succeeds with a dead trainer's bytes, though its only seed offers new ones](weights-fetch-takes-an-offer-that-no-seed-has.md)
 - [With a sliding window, vLLM's decode computed over blocks that prefill had dropped](vllm-window-drops-blocks-that-decode-needs.md)
-- [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
 - [`stile transfers` left out transfers that waited for a CUDA event](transfers-omits-those-that-wait-for-a-gpu.md)
 - [Short memory under a pulled get used freed memory](short-memory-under-a-same-host-get-crashes.md)
 - [A moment's shortage of memory at a seed of weights aborts its process](short-memory-at-a-seed-of-weights-aborts.md)
 - [A salvage kept nothing of a short file, and `discard` did not start on an empty one](salvage-refuses-a-truncated-inbox-file.md)
 - [An inbox's file that was removed under its agent lost blocks in silence](removed-inbox-file-loses-blocks.md)
-- [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
 - [A `stile ping` once a second kept an idle node's drain from ending](regular-pings-keep-a-drain-from-ending.md)
 - [In Python, a fetch that nobody waits for is cancelled, or fails, in silence](python-fetch-ends-with-its-node-in-silence.md)
 - [A peer's put into a protected region killed a process that had `faulthandler` on](protected-region-kills-a-process-with-faulthandler.md)
@@ -194,7 +197,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A damaged header made `receive` hang, and then skip confirmed blocks](damaged-inbox-header-skips-blocks-in-silence.md)
 - [With CUDA IPC, a pause was taken for a hung GPU](cuda-ipc-takes-a-pause-for-a-hung-gpu.md)
 - [With CUDA IPC, a handler that revoked never returned](cuda-ipc-handler-that-revokes-deadlocks.md)
-- [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
 - [A copy of a busy agent's file restored with other blocks' bytes](backup-of-a-running-inbox-restores-wrong-bytes.md)
 - [A stream of abandoned transfers starved the peer's others for good](abandons-starve-a-peers-other-transfers.md)
 - [A few simulated runs in a million break a limit on time](four-seeds-in-a-million-are-late.md)

@@ -66,11 +66,13 @@ void SeedPoll::handle_failure(std::size_t index, const Error& error) {
   Seed& seed = seeds_[index];
   seed.asked_at.reset();
   if (error.code() == Errc::try_again || error.code() == Errc::cancelled) return;
+  // The next question goes to its successor. If that fails in the same way, there is none.
+  const bool may_have_successor = error.code() == Errc::peer_restarted &&
+                                  !(seed.failure && seed.failure->code() == Errc::peer_restarted);
   seed.answer.reset();
   seed.failure = error;
   seed.is_of_other_release = false;
-  // Its successor has yet to be asked.
-  if (error.code() != Errc::peer_restarted) settle(seed);
+  if (!may_have_successor) settle(seed);
 }
 
 void SeedPoll::handle_other_release(std::size_t index) {

@@ -56,6 +56,14 @@ TEST_F(ASeedPoll, LetsBytesLandButNoFetchSucceedWhileASeedIsSilent) {
   EXPECT_TRUE(poll.is_settled());
 }
 
+TEST_F(ASeedPoll, DoesNotWaitForASeedWhosePortsAStrangerHasInPart) {
+  answer(0, {1});
+  poll.handle_failure(1, Error(Errc::peer_restarted));
+  ASSERT_THAT(poll.take_questions(false, now), ElementsAre(1));
+  poll.handle_failure(1, Error(Errc::peer_restarted));
+  EXPECT_TRUE(poll.is_settled());
+}
+
 TEST_F(ASeedPoll, TakesPlainBytesToAgreeWithAnyTypes) {
   answer(0, {.content = 1, .types = 3});
   answer(1, {.content = 1});
