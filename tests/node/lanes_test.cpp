@@ -84,7 +84,13 @@ TEST_F(Striping, NoLaneConnectsUntilThereIsWork) {
   EXPECT_EQ(target.origins().connections, 0U);
 }
 
+// A lane whose thread waits for a core rightly leaves its share to the others, so here all have
+// one.
 TEST_F(Striping, OneLargePutIsSpreadOverTheFabricLanes) {
+  Config config = config_for(private_lanes(4));
+  config.io_threads = 1;
+  origin = must(Node::start(config));
+  endpoint = origin.connect(target.address());
   use_lanes();
   const ConstBytes data = block(32 * kMiB, 1);
   const auto before = state().lanes;
