@@ -199,3 +199,12 @@ It was neither. The lateness of failures went by batch, and promise 6 does not c
 
 The test is unchanged, and needs the four cores that the gate gives it. With the final excuse it held in 110 runs of 110. Its figures now say when the split really began and ended.
 The goodput of `FirstContactsAtTwice...` needs its cores too: it fell to 0.4 while they were full.
+
+## Starving them
+
+Those busy loops, four of them beside sixteen copies of a test, show in a minute what hundreds of crowded runs had not.
+
+| Test | Failed | Cause | Mend |
+|---|---|---|---|
+| `Striping.OneLargePut...` | 34 of 174 | Every lane was up, and one took nearly all 32 MiB. Lanes take work as their threads run, and the others' threads were waiting for a core | Its origin has one I/O thread. Side by side with the old test it failed 1 of 175, which was not traced. The other tests that call `use_lanes` still need work to reach every lane from several threads |
+| `Takeover.APutInDoubt...` | 0 of 169 | | None |
