@@ -10,4 +10,4 @@
 | Calls, deadlines, takeovers, forks, exits, short memory, drains, NIXL and Mooncake | They run with movers too, in the release build | All passed but `NixlExitTimed`, which needs its payload to crawl through a relay, and stays on the lanes. Drains ran eight times, and most others once or twice |
 | The history with movers | Under ASan too | Every promise was kept, with time judged, in four runs of four |
 
-**Left out.** The libfabric suite passed once with movers, but took as long as all the others together. A connection with an injected fault still lends nothing, so fault tests with movers mostly move bytes. No order of priority is judged under a sanitizer.
+**Left out.** Python's timed files passed with movers in one whole gate, but join it only once they have had 30 runs. The libfabric suite passed once with movers, but took as long as all the others together. A connection with an injected fault still lends nothing, so fault tests with movers mostly move bytes. No order of priority is judged under a sanitizer.

@@ -64,7 +64,7 @@ if(STILE_BUILD_TESTS)
   # These files run a second time, with movers (tests/conftest.py).
   string(JOIN | with_movers transfers inbox grants buffers manual cuda nixl.* mooncake.* node notifications
     lifetime exit_in_line confirmed_work unfinished_work exhaustion maintenance flush releases waiting
-    borrowing page_faults stopped_receiver_timed)
+    borrowing page_faults)
   foreach(test IN LISTS tests)
     cmake_path(GET test STEM name)
     string(REGEX REPLACE _test$ "" name python.${name})
@@ -74,7 +74,7 @@ if(STILE_BUILD_TESTS)
       set(shards 1/4 2/4 3/4 4/4)
     endif()
     set(choices 0)
-    if(name MATCHES "\\.(${with_movers})$" AND NOT STILE_SANITIZE)
+    if(name MATCHES "\\.(${with_movers})$" AND NOT name MATCHES _timed$ AND NOT STILE_SANITIZE)
       list(APPEND choices 1)
     endif()
     foreach(movers IN LISTS choices)
