@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 21 are open, 98 fixed in part and 756 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 98 fixed in part and 757 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A worker behind a relay times out while the relay fetches the new offer](worker-behind-a-relay-misses-the-new-offer.md)
 - [Three mistakes of a caller's that Stile cannot see](callers-mistakes.md)
 - [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
 - [On a slow link, the admission of trains begins late](admission-of-trains-begins-late.md)
@@ -133,10 +134,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 ## Fixed
 
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
-- [One replaced seed held every fetch of weights until its timeout](replaced-seed-holds-every-fetch-to-its-timeout.md)
+- [A peer's dispute killed a seed whose mapped checkpoint was being rewritten](rewritten-checkpoint-kills-its-seed.md)
 - [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
-- [Upgraded programs called the sound file of an agent of 0.4.0 damaged](new-programs-call-an-old-agents-file-damaged.md)
 - [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
+- [One replaced seed held every fetch of weights until its timeout](replaced-seed-holds-every-fetch-to-its-timeout.md)
+- [Upgraded programs called the sound file of an agent of 0.4.0 damaged](new-programs-call-an-old-agents-file-damaged.md)
 - [A worker on the default lanes is told that no seed has the version, though its seed offers it](weights-worker-on-loopback-is-told-not-found.md)
 - [Two offers of one version give a fleet different weights, and every fetch succeeds](weights-two-offers-split-a-fleet.md)
 - [After a trainer's ranks restart, a fetch succeeds with another rank's shard](weights-seed-leads-to-another-rank.md)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lanes/record.hpp"
+#include "os/page_faults.hpp"
 
 namespace stile::weights {
 namespace {
@@ -21,6 +22,7 @@ Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t fi
   first_ = first;
   digests_ = digests;
   error_.reset();
+  is_memory_lost_ = false;
   std::ranges::fill(digests, 0);
   try {
     walk(layout, shelf);
@@ -32,6 +34,7 @@ Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t fi
   }
   await_copies();
   if (!error_) return {};
+  if (is_memory_lost_) return tl::unexpected(*error_);
   return fail(
       Errc::device_failed,
       fmt::format("a GPU's tensors could not be read to check them: {}", error_->message()));
@@ -47,8 +50,12 @@ void Digester::walk(const Layout& layout, const Shelf& shelf) {
     const Bytes piece = rest.first(std::min(rest.size(), kChunkBytes - position % kChunkBytes));
     if (const std::optional<int> device = shelf.device_of(index)) {
       copy_out(*device, position, piece, position > tensor.position);
-    } else {
-      add(position, piece);
+    } else if (!os::try_access(piece, [&] { add(position, piece); })) {
+      is_memory_lost_ = true;
+      error_ = Error(Errc::invalid_argument,
+                     fmt::format("tensor '{}' cannot be read: its memory has been unmapped, or its "
+                                 "file is too short",
+                                 tensor.name));
     }
     position += piece.size();
   }

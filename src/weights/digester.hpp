@@ -20,7 +20,7 @@ class Digester {
   explicit Digester(Duration timeout) : timeout_(timeout) {}
 
   /// Fills in the digests of the chunks from `first` on, as the tensors are now. It waits for the
-  /// devices, and fails only for them.
+  /// devices, and fails for them, or with `invalid_argument` if host memory has gone.
   [[nodiscard]] Status digest(const Layout& layout, const Shelf& shelf, std::size_t first,
                               std::span<Digest> digests);
   /// Lets go of its threads and its pinned memory.
@@ -59,6 +59,7 @@ class Digester {
   std::optional<Batch> batch_;
   std::map<memory::CopyId, std::vector<Piece>> submitted_;
   std::optional<Error> error_;
+  bool is_memory_lost_ = false;
 };
 
 }  // namespace stile::weights

@@ -20,7 +20,9 @@ Result<std::optional<std::size_t>> Holding::find_changed_chunk(ByteRange range) 
 // The follower's own program may have done it, so its word is not enough.
 void Holding::settle_dispute(Instant now) {
   const std::optional<std::size_t> chunk = member_->take_dispute();
-  if (!chunk || !find_changed_chunk({*chunk * kChunkBytes, 1}).value_or(std::nullopt)) return;
+  if (!chunk) return;
+  const Result<std::optional<std::size_t>> changed = find_changed_chunk({*chunk * kChunkBytes, 1});
+  if (changed ? !*changed : changed.error().code() != Errc::invalid_argument) return;
   const Error error(Errc::invalid_argument,
                     fmt::format("{} was changed while {} was being served from it; no peer took "
                                 "the changed bytes; close an offer, or wait for a fetch, before "

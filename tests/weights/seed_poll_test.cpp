@@ -92,6 +92,14 @@ TEST_F(ASeedPoll, ChoosesAgainThoughASeedHasAPartOfTheLostOffer) {
   EXPECT_EQ(poll.choice()->report.offer, OfferId{2});
 }
 
+// journal/bugs/worker-behind-a-relay-misses-the-new-offer.md
+TEST_F(ASeedPoll, KnownIssueKeepsToALostOfferWhileItsSeedFetchesTheNewOne) {
+  settle_on({1});
+  answer(0, {2}, false);
+  answer(1, {2}, false);
+  EXPECT_FALSE(poll.choose_again(now));
+}
+
 TEST_F(ASeedPoll, DoesNotQuoteASeedThatHasFallenSilent) {
   settle_on({1});
   now += kSourceSilence;

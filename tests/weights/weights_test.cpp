@@ -1,6 +1,10 @@
 // Offers and fetches between real nodes.
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <deque>
 
+#include "os/file.hpp"
 #include "rank.hpp"
 
 namespace stile::test {
@@ -24,6 +28,17 @@ TEST_F(AFetch, FillsEveryRankOfAFleetThatBeganBeforeTheOffer) {
     EXPECT_EQ(fetch.total_bytes(), fetch.landed_bytes());
   }
   for (const Rank& rank : ranks) EXPECT_TRUE(rank.tensors == seed.tensors);
+}
+
+TEST(AnOffer, OfAMappedFileThatHasBeenTruncatedIsRefused) {
+  const os::File file(::memfd_create("checkpoint", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(file.get(), kMiB), 0);
+  void* const start = ::mmap(nullptr, kMiB, PROT_READ, MAP_SHARED, file.get(), 0);
+  ASSERT_EQ(::ftruncate(file.get(), kMiB / 2), 0);
+  const std::vector<OfferedTensor> tensors{{"head", {static_cast<std::byte*>(start), kMiB}}};
+  EXPECT_THAT(Rank().weights.offer("policy", tensors, 1),
+              FailsWith(Errc::invalid_argument, "tensor 'head' cannot be read"));
+  ::munmap(start, kMiB);
 }
 
 TEST_F(AFetch, TakesThousandsOfTensorsThroughAShortQueue) {
