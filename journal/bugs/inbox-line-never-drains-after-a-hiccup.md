@@ -10,4 +10,6 @@
 
 **Fix.** A waiter is told to come back by half of the time to its turn, by its place and the line's pace.
 
+**What failed.** The first fix kept the old wait as a ceiling, so any long line still polled 50,000 times a second. That passed on a virtual clock, but on shared cores the polls crowded out the blocks, and the scene stayed at 80 a second.
+
 **Test.** `Slots.KeepUpWithTheirReceiverHoweverLongTheLineIs` in tests/inbox.

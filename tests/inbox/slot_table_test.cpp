@@ -104,15 +104,19 @@ TEST_F(Slots, KeepUpWithTheirReceiverHoweverLongTheLineIs) {
   std::vector<Sender> senders;
   while (senders.size() < 2000) senders.push_back(open(senders.size(), 1000));
   std::size_t received = 0;
+  std::size_t late_polls = 0;
   for (int tick = 0; tick < 1000; ++tick, now += 1ms) {
     for (Sender& each : senders) {
-      if (now >= each.asks_at) send_all_it_may(each);
+      if (now < each.asks_at) continue;
+      send_all_it_may(each);
+      late_polls += tick >= 500 ? 1 : 0;
     }
     if (roomy.ready() == 0) continue;
     roomy.release(roomy.take().offset, now);
     ++received;
   }
   EXPECT_GE(received, 850U);
+  EXPECT_LT(late_polls / 500, 25U) << "polls for each block";
 }
 
 struct TricklingSenders : Slots {

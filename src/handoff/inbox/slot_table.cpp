@@ -20,8 +20,6 @@ constexpr std::size_t kCrowd = 16;
 constexpr Duration kReclaimEvery = 1ms;
 constexpr Duration kShortestRetry = 50us;
 constexpr Duration kLongestRetry = 20ms;
-/// A long line asks less often, so that asking does not crowd out the blocks.
-constexpr Duration kRetryPerWaiter = 20us;
 
 }  // namespace
 
@@ -377,13 +375,14 @@ bool SlotTable::is_short(const Stream& stream) const {
 }
 
 // A call cannot wait here, so senders poll: the less often, the longer no slot has come free. But a
-// slot lies idle until its sender asks, so each is back by half of the time to its turn.
+// slot lies idle until its sender asks, so each is back by half of the time to its turn. No sooner,
+// or a long line's asking would crowd out the blocks.
 Duration SlotTable::retry_delay(const Stream& stream, Instant now) const {
-  Duration for_line = kRetryPerWaiter * static_cast<Duration::rep>(line_.size());
+  std::int64_t ahead = std::ssize(line_);
   if (stream.Hook<InLine>::is_linked())
-    for_line = std::min(for_line, line_pace_ * (stream.ticket - line_.front().ticket) / 2);
+    ahead = std::min(ahead, stream.ticket - line_.front().ticket);
   return std::max(std::clamp((now - moved_at_) / 4, kShortestRetry, kLongestRetry),
-                  std::min(for_line, kSilenceAllowed / 4));
+                  std::min(line_pace_ * ahead / 2, kSilenceAllowed / 4));
 }
 
 }  // namespace stile::handoff
