@@ -1,7 +1,10 @@
-# The program behind crowds.py. No scene runs under the sanitizers.
+# The programs of the scenarios that launch_keyed.sh runs. None runs under the sanitizers.
 if(STILE_SANITIZE)
   return()
 endif()
 add_executable(rig_crowd crowd/load.cpp crowd/main.cpp)
-target_link_libraries(rig_crowd PRIVATE stile_shared)
-set_target_properties(rig_crowd PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_executable(rig_incast incast.cpp)
+foreach(program rig_crowd rig_incast)
+  target_link_libraries(${program} PRIVATE stile_shared)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # launch_keyed.sh FOLDER BUILD_DIR [control]
-# As launch.sh, for an open bug's scenario that uses crowds.py or slow_host.py. It compiles nothing,
+# As launch.sh, for an open bug's scenario that does not use node.c. It compiles nothing,
 # gives every node a cluster key and default settings, and ends the scenario after 105 s.
 set -u
 

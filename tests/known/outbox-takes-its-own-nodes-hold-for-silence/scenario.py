@@ -47,7 +47,8 @@ for _ in range(12):
         break
 contact(16)
 sleep(0.5)
-print(held(), "endpoints wait for their turn")
+waiting = held()
+print(waiting, "endpoints wait for their turn")
 
 began = now()
 deliveries = [outbox.send(b"a block") for outbox in outboxes]
@@ -65,4 +66,6 @@ figures = (
 )
 if set(others) != {"ok"} or (not failed and set(outcomes) != {"ok"}):
     give_up(f"other errors got in the way: {figures}")
+if not failed and not waiting:
+    give_up(f"the node held nothing: {figures}")
 verdict(failed, figures)
