@@ -14,4 +14,4 @@ The sender dials again, joins as the one that was served last (src/protocol/cred
 
 **What would cure it.** `Target::usage` should count a session with unmet demand as in use. A member should also keep its place while its session lives, so that a lost lane does not cost it that.
 
-**Test.** tests/known/capped-receiver-starves-credit-waiters, which is expected to fail.
+**Test.** tests/known/capped-receiver-starves-credit-waiters, which is expected to fail. It did not show in a run that shared its six cores with eight other scenes.

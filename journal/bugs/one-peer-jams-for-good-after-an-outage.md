@@ -15,4 +15,4 @@ While the peer answers any of them, the rest go on searching for 30 s and not 2 
 
 **What would cure it.** A window for each peer or machine, whose witnesses are that peer's endpoints, so that one slow peer limits only work for itself. Or only a few endpoints could dial a peer at once while its dials are being lost. Neither has been tried.
 
-**Test.** tests/known/one-peer-jams-for-good-after-an-outage, which is expected to fail.
+**Test.** tests/known/one-peer-jams-for-good-after-an-outage, which is expected to fail. It did not show in a run that shared its six cores with eight other scenes.

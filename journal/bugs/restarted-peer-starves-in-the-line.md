@@ -14,4 +14,4 @@ By reading, a peer that shares one of the 256 entries with such a peer waits as 
 
 **What would cure it.** Count the waiters of each entry, and give a newcomer the round after its peer's last one that still waits. Or keep a ring of peers, each with its own queue.
 
-**Test.** tests/known/restarted-peer-starves-in-the-line, which is expected to fail.
+**Test.** tests/known/restarted-peer-starves-in-the-line, which is expected to fail. It did not show in a run that shared its six cores with eight other scenes.

@@ -11,5 +11,6 @@
 **Fix.** The receiver tells how far it lags, and senders wait that long. A dial waits behind older work. See [one dial schedule](../one-dial-schedule.md) for what did not help.
 
 **Test.** `ATargetThatLags.*` in tests/protocol, and `ANodeThatLags.*` in tests/node.
+The scene is tests/known/senders-dial-a-starved-receiver-to-death, which is expected to fail. On dc566761 none failed in two runs, and 198 did in one that shared its six cores with eight other scenes.
 
 **What is left.** With release 0.4 on a busy machine, 7, 20, 76 and 108 blocks and resets failed in four runs, each of which completed some 8,000 in six of its starved seconds. Beside the last two, d1fd20d7 had 2 and 12. So it has probably got worse, and that was not traced.
