@@ -1,10 +1,17 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 98 fixed in part and 757 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 29 are open, 99 fixed in part and 757 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [An overloaded node starves a live peer for which earlier work failed or was given up](restarted-peer-starves-in-the-line.md)
+- [A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely](rare-contacts-jam-a-machine-for-good.md)
+- [Work for one peer jams for good after one short outage, since admission takes three peers](one-peer-jams-for-good-after-an-outage.md)
+- [After a cut, a machine at two thirds of its link never catches up](cut-off-machine-never-catches-up.md)
+- [A receiver that is past `max_connections` hangs up on senders that wait for credit, and they never get any](capped-receiver-starves-credit-waiters.md)
+- [A busy sender's push gives `peer_failed`, though every lane came back before its deadline](busy-senders-push-misses-a-returned-peer.md)
+- [One burst of gets jams a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
 - [A worker behind a relay times out while the relay fetches the new offer](worker-behind-a-relay-misses-the-new-offer.md)
 - [Three mistakes of a caller's that Stile cannot see](callers-mistakes.md)
 - [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
@@ -30,6 +37,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
 - [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
 - [One host with several ranks and a poor link holds up, or fails, the sound receivers behind it](slow-host-with-several-ranks-holds-up-weights.md)
 - [A put gave its sender a copy of the pages that it shared by a fork](same-host-put-copies-pages-shared-by-fork.md)
@@ -134,9 +142,9 @@ The title is of the whole bug. The entry's first lines say what is left.
 ## Fixed
 
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
-- [A peer's dispute killed a seed whose mapped checkpoint was being rewritten](rewritten-checkpoint-kills-its-seed.md)
 - [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
 - [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
+- [A peer's dispute killed a seed whose mapped checkpoint was being rewritten](rewritten-checkpoint-kills-its-seed.md)
 - [One replaced seed held every fetch of weights until its timeout](replaced-seed-holds-every-fetch-to-its-timeout.md)
 - [Upgraded programs called the sound file of an agent of 0.4.0 damaged](new-programs-call-an-old-agents-file-damaged.md)
 - [A worker on the default lanes is told that no seed has the version, though its seed offers it](weights-worker-on-loopback-is-told-not-found.md)

@@ -12,6 +12,8 @@
 
 **Why not 64.** With N tickets that count, N keys in 2^64 match, and a peer can take tickets itself. To carry the ticket beside the key would end that only once the old form is refused, since a guesser can speak as a node of 0.4.0 does. Those must still be served.
 
+**Not built.** An independent model that tested this fix refuted that by reasoning. Let a ticket count only for the process that asked for it, and let a key that was never issued make the target forget that process's tickets. A guess with N tickets then costs N requests, with nothing new on the wire. Revoked keys must be remembered, so that honest writers are spared. Mooncake publishes its keys to every member, so only NIXL gains.
+
 **Not chosen.** To count every ticket that was ever given passes the reproducer, but 2^32 requests bring the bug back. To count only open ones would fail writers of 0.4.0 whenever a standing ticket lapses.
 
 **Cost.** In three alternating runs of `bench/python_nixl_senders.py` on four busy cores, a write of 512 pages of 1 KiB took 626 to 688 µs, against 615 to 663. One of 32 pages of 64 KiB took 517 to 553, against 560 to 603. A ticketed write to memory that has been deregistered is sent twice before it fails. A writer of 0.4.0 whose ticket has lapsed, and is over 2^20 numbers old, gets `bad_key` where it would have tried again.
