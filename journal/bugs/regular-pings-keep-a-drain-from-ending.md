@@ -8,6 +8,8 @@
 
 **Cause.** Each ping's nodes became senders, and each took two seconds to be found gone.
 
-**Fix.** One that first comes during the drain is gone as soon as it has hung up and its ports refuse. The loopback ports of another host's node are no longer dialled.
+**Fix.** One that first comes during the drain is gone as soon as it has hung up by itself, like one that comes just after. The loopback ports of another host's node are no longer dialled.
 
-**Test.** `Maintenance.ADrainEndsThoughNewNodesKeepLookingAtItsDirectory` in tests/operations.
+**What failed.** The first fix also wanted its ports to refuse. An independent model that tested it found that a client every 15 s from behind a firewall then kept the drain from ending.
+
+**Test.** `Maintenance.ADrainEndsThoughNewNodesKeepLookingAtItsDirectory` and `AndThoughNothingAnswersAtTheirPorts` in tests/operations.

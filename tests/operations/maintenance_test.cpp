@@ -6,6 +6,7 @@
 #include <memory>
 #include <thread>
 
+#include "lanes/socket.hpp"
 #include "node/drain/farewells.hpp"
 #include "node/node_core.hpp"
 #include "stile/control.hpp"
@@ -181,6 +182,18 @@ TEST_F(Maintenance, NorOneWhoseConnectionsItHasClosedItself) {
   must(target.drain(kPatience));
 }
 
+TEST_F(Maintenance, ADrainDoesNotWaitForAPeerThatHasBeenRestartedOnItsPorts) {
+  Config fixed;
+  {
+    const Node before = must(Node::start({}));
+    for (const auto& lane : before.address().lanes)
+      fixed.lanes.push_back({.listen = lane.socket.to_string()});
+  }
+  must(must(Node::start(fixed)).published(target.address()));
+  const Node successor = must(Node::start(fixed));
+  EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
 TEST_F(Maintenance, ButAPeerThatHasStoppedIsKnownForThatThoughALaneIsDown) {
   must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
   must(target.set_lane_enabled(1, false));
@@ -194,6 +207,15 @@ TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
   });
   await("the first look", [&] { return !target.snapshot().origins.empty(); });
   EXPECT_THAT(target.drain(kPatience), Succeeds());
+}
+
+TEST_F(Maintenance, AndThoughNothingAnswersAtTheirPorts) {
+  const auto mute = must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
+  const Config hidden{
+      .lanes = {{.listen = "127.0.0.1:0", .advertise = mute.local_address().to_string()}}};
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  must(must(Node::start(hidden)).published(target.address()));
+  EXPECT_THAT(target.drain(10s), Succeeds());
 }
 
 TEST_F(Maintenance, AnEndpointThatKnowsADrainedNodeByItsPortRefusesNotifications) {

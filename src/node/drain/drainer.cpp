@@ -45,14 +45,15 @@ bool can_be_dialled(const Address& address, const Session& session) {
 bool Drainer::Sender::is_done() const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
+  if (is_replaced) return true;
   // It cannot be told, but it hangs up once it has been idle.
   if (answer == Answer::unable || !can_be_dialled)
     return !presence.was_cut_off || presence.sessions == 0;
+  // If each newcomer were waited for, a health check that comes often would never let it end.
+  if (came_late && !presence.was_cut_off) return true;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
-  // A firewall may refuse for a moment. But if each newcomer had its two seconds, a health check
-  // that comes more often would never let the drain end.
-  return has_failed || (came_late && !presence.was_cut_off);
+  return has_failed;  // A firewall may refuse for a moment.
 }
 
 const char* Drainer::Sender::why_awaited() const {
@@ -111,7 +112,11 @@ std::string Drainer::awaited_work(Node& node) {
   std::size_t awaited = 0;
   std::string first;
   for (auto& [process, sender] : senders_) {
-    if (sender.endpoint) sender.is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
+    if (sender.endpoint) {
+      sender.is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
+      const std::uint64_t met = sender.endpoint->peer_incarnation();
+      sender.is_replaced |= met != 0 && met != process;
+    }
     if (sender.is_done()) {
       if (sender.is_asked) sender.endpoint.reset();  // Or its call would be this node's own work.
       continue;
@@ -148,7 +153,7 @@ bool Drainer::survey(Node& node) {
     Presence& presence = found[process];
     ++presence.sessions;
     presence.is_connected |= origin.connections > 0;
-    presence.was_cut_off |= session->may_be_trusted();
+    presence.was_cut_off |= session->was_cut_off();
   }
   for (auto& [process, sender] : senders_) {
     Presence& presence = found[process];

@@ -40,7 +40,7 @@ class Drainer {
   struct Presence {
     std::size_t sessions = 0;
     bool is_connected = false;
-    bool was_cut_off = false;  ///< A connection has ended, and not by its doing.
+    bool was_cut_off = false;  ///< A session's last connection ended, and not by its doing.
   };
 
   /// It is taken for gone only on evidence. Silence is none, and nor is a connection's end: it may
@@ -55,7 +55,8 @@ class Drainer {
     Answer answer = Answer::none;
     bool is_asked = false;
     bool has_failed = false;
-    bool is_absent = false;  ///< Its lanes refuse, or lead to another process.
+    bool is_absent = false;    ///< Its lanes refuse, or lead to another process.
+    bool is_replaced = false;  ///< A reset has gone on to its successor.
 
     [[nodiscard]] bool is_done() const;
     [[nodiscard]] const char* why_awaited() const;

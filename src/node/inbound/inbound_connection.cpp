@@ -453,7 +453,7 @@ void InboundConnection::detach() {
     target->handle_closed(*std::exchange(channel_, nullptr), now);
     target.note_hangup(now);
     if (target->holds_much()) target.watch_origin(now);
-    if (admitted_ && !link_->was_hung_up_on()) target.note_unheard_hangup();
+    if (admitted_) target.note_who_hung_up(/*is_origin=*/link_->was_hung_up_on());
     target.count_if_departed();
   }
   charge_for_output(0);

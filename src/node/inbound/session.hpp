@@ -43,8 +43,11 @@ class Session final : public std::enable_shared_from_this<Session>,
     void note_hangup(Instant at) const {
       session_.last_hangup_ = std::max(session_.last_hangup_, at);
     }
-    /// A connection has ended, and not by its origin, which may think that it is still up.
-    void note_unheard_hangup() const { session_.may_be_trusted_ = true; }
+    /// If not its origin, then that may think that the connection is still up.
+    void note_who_hung_up(bool is_origin) const {
+      if (!is_origin) session_.may_be_trusted_ = true;
+      session_.was_cut_off_ = !is_origin;
+    }
     /// If its welcome has to wait for an earlier era, that counts from now.
     void note_hello(Instant now) const;
     /// Has all its connections watch for the origin's vanishing, for a term.
@@ -76,6 +79,8 @@ class Session final : public std::enable_shared_from_this<Session>,
   /// Its room for answers needs no lock.
   [[nodiscard]] StagingArea::Share& budget() { return staging_; }
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
+  /// The latest of its connections to end was not ended by its origin.
+  [[nodiscard]] bool was_cut_off() const { return was_cut_off_; }
   [[nodiscard]] bool is_watched(Instant now) const {
     return now < watched_until_.load(std::memory_order_relaxed);
   }
@@ -138,6 +143,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   StagingArea::Share staging_;
   [[no_unique_address]] SessionCalls calls_;
   std::atomic<bool> may_be_trusted_{false};
+  std::atomic<bool> was_cut_off_{false};
   // A cutoff that all its node's sessions have met. A race can lower it, which costs another look.
   std::atomic<std::uint32_t> collected_{0};
   protocol::Target target_;
