@@ -81,6 +81,7 @@ std::span<std::byte> SlotsFile::memory() const {
 }
 
 Result<SlotsFile> SlotsFile::open(const std::filesystem::path& path) {
+  os::catch_page_faults();  // An attached program may have no region, or no node.
   auto file = SharedRegion::open(path).and_then(
       [&](SharedRegion&& region) { return check(std::move(region), path); });
   if (!file || file->has_checks_) return file;
