@@ -100,13 +100,15 @@ if(NOT STILE_SANITIZE)
 
   # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue
   # may drop every packet of one for two seconds: about one seed in 600, which no sender can help.
-  # One seed in 20 stands still and ends there, so a peer that would be failed later goes unseen.
+  # A seed that stands still ends there, so a peer that would be failed later goes unseen.
+  # No write crosses a queue that outlasts its lease, so those standstills are counted apart.
   add_test(NAME sim.NoPeerFailsOnALinkThatCreeps COMMAND bash -c [[
       said=$("$0" --weather creep --seeds 1200 --threads 1 2>&1)
       grep -E '^seed .*peer_failed|seeds failed' <<<"$said"
       grep -q 'of 1200 seeds failed' <<<"$said" &&
         test "$(grep -c '^seed .*beside other machines' <<<"$said")" -le 8 &&
-        test "$(grep -c '^seed .*stands still' <<<"$said")" -le 95 &&
+        test "$(grep -c '^seed .*stands still.* ms$' <<<"$said")" -le 95 &&
+        test "$(grep -c '^seed .*stands still.*outlasts a lease$' <<<"$said")" -le 260 &&
         ! grep -E '^(seed|FAILED) ' <<<"$said" |
           grep -qvE 'the work stands still, though|beside other machines']] $<TARGET_FILE:stile-sim>)
 

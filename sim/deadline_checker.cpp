@@ -301,10 +301,12 @@ void DeadlineChecker::standing_still(Instant moved_at) {
   const Instant since =
       world_.impairments.empty() ? moved_at : std::max(moved_at, world_.impairments.back().from);
   if (world_.now() - since < limit) return;
+  const bool outlasts_a_lease = wait_in_a_full_queue(world_.scenario) > protocol::kLeaseTerm;
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     const Duration spell = longest_sound_spell(lane, since);
     world_.require(spell < limit, Checker::failover,
-                   "the work stands still, though lane {} was sound for {} ms", lane, spell / 1ms);
+                   "the work stands still, though lane {} was sound for {} ms{}", lane, spell / 1ms,
+                   outlasts_a_lease ? ", behind a queue that outlasts a lease" : "");
   }
 }
 

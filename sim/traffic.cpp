@@ -150,11 +150,15 @@ void plan_crawl(Scenario& scenario, Random& random) {
   size_buffers(scenario);
 }
 
-// One timeout is about three times the wait in a full queue, and the copy then has that wait too.
-Duration time_to_retransmit(const Scenario& scenario) {
+Duration wait_in_a_full_queue(const Scenario& scenario) {
   if (scenario.weather != Weather::crawl && scenario.weather != Weather::creep) return 0ns;
   const Links& links = *scenario.links;
-  return 4 * (links.queue + protocol::Rate(links.target_bytes_per_second).time_for(kBurstBytes));
+  return links.queue + protocol::Rate(links.target_bytes_per_second).time_for(kBurstBytes);
+}
+
+// One timeout is about three times that wait, and the copy then has it too.
+Duration time_to_retransmit(const Scenario& scenario) {
+  return 4 * wait_in_a_full_queue(scenario);
 }
 
 void plan_uneven_lanes(Scenario& scenario, Random& random) {

@@ -86,6 +86,8 @@ void plan_siege(Scenario& scenario, Random& random);
 void plan_crawl(Scenario& scenario, Random& random);
 /// There TCP alone can stand still for so long, and no lane would do better. Elsewhere it is zero.
 [[nodiscard]] Duration time_to_retransmit(const Scenario& scenario);
+/// Zero but in a crawl or a creep.
+[[nodiscard]] Duration wait_in_a_full_queue(const Scenario& scenario);
 /// One origin sends flat out over a link for each lane, of which one has a handicap.
 void plan_uneven_lanes(Scenario& scenario, Random& random);
 /// One node's part in `stile-bench scenario fleet`: short trains at random times, and lane faults.
