@@ -14,6 +14,7 @@ from stile.nixl import nixl_agent
 from support import StillOpen
 
 CONNECTOR = "vllm.distributed.kv_transfer.kv_connector.v1.nixl_connector"
+MULTI = "vllm.distributed.kv_transfer.kv_connector.v1.multi_connector"
 BACKEND = "lmcache.v1.transfer_channel.nixl_channel"
 SERVER = "lmcache.v1.distributed.transfer_channel.impl.nixl_impl"
 Start = Callable[..., None]
@@ -123,6 +124,34 @@ def test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason(
     made[0] = type("Foreign", (), {"__module__": "their_connector"})()
     with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
         start("vllm.v1.worker.gpu_model_runner", "their_connector")
+
+
+def test_every_part_of_a_multi_connector_counts_and_no_thread_vouches_for_another(
+    start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def connector(module: str, *parts: object) -> object:
+        return type("Connector", (), {"__module__": module, "_connectors": parts})()
+
+    def start_beside(module: str) -> None:
+        with ThreadPoolExecutor() as pool:
+            call_from((module,), lambda: pool.submit(start, "a_client", vllm="0.10.2").result())
+
+    made: list[object] = []
+    state = Record(has_kv_transfer_group=lambda: bool(made), get_kv_transfer_group=lambda: made[0])
+    monkeypatch.setitem(sys.modules, "vllm.distributed.kv_transfer.kv_transfer_state", state)
+    _versions.guarded_connectors.add(CONNECTOR)
+    guarded, foreign = connector(CONNECTOR), connector("theirs", connector(CONNECTOR))
+    for outer, inner in (CONNECTOR, MULTI), (MULTI, CONNECTOR):  # One is still being made.
+        with ThreadPoolExecutor() as pool, pytest.raises(RuntimeError, match="lacks Stile's"):
+            call_from((outer,), lambda: pool.submit(start_beside, inner).result())
+
+    made.append(connector(MULTI, guarded, connector(MULTI, guarded)))
+    start("my_weight_loader")
+    start_beside(MULTI)
+    for parts in (guarded, foreign), (foreign, guarded), (guarded, connector(MULTI, foreign)):
+        made[0] = connector(MULTI, *parts)
+        with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
+            start_beside(CONNECTOR)  # As NixlConnector's listener is, for good.
 
 
 @pytest.mark.xfail(

@@ -22,6 +22,7 @@ LMCACHE_BACKENDS = ("0.4.7", *LMCACHE_COUNTING_BACKENDS)
 LMCACHE_SERVERS = ("0.5.9", "0.6.0", "0.6.1.dev104")
 
 _VLLM_TRANSFERS = "vllm.distributed.kv_transfer."
+_VLLM_MULTI_CONNECTOR = _VLLM_TRANSFERS + "kv_connector.v1.multi_connector"
 # The modules of LMCache that move pages through NIXL or Mooncake.
 _LMCACHE_CHANNELS = (
     "lmcache.v1.transfer_channel.nixl_channel",
@@ -66,24 +67,30 @@ def _check_loaded_engines() -> None:
         if any(module.startswith(channel) for module in loaded):
             _check_lmcache(channel)
     if any(module.startswith(_VLLM_TRANSFERS) for module in loaded):
-        if (modules := _vllm_connector()) is not None:
+        for modules in _vllm_connectors():
             _check_vllm(modules)
 
 
-def _vllm_connector() -> list[str] | None:
-    """The modules that stand for it. None only if vLLM says that it has no connector."""
-    # First, since vLLM tells of one only once it has been made.
-    for frame in sys._current_frames().values():
-        modules = list(_modules_under(frame))
-        if any(module.startswith(_VLLM_TRANSFERS) for module in modules):
-            return modules
+def _vllm_connectors() -> list[list[str]]:
+    """For each, the modules that stand for it."""
     state: Any = sys.modules.get(_VLLM_TRANSFERS + "kv_transfer_state")
     try:
-        if not state.has_kv_transfer_group():
-            return None
-        return [type(state.get_kv_transfer_group()).__module__]
+        if state.has_kv_transfer_group():
+            return [[module] for module in _modules_in(state.get_kv_transfer_group())]
     except AttributeError:  # It is a version that keeps that elsewhere.
-        return []
+        return _connectors_on_stacks() or [[]]
+    return _connectors_on_stacks()  # vLLM tells of one only once it has been made.
+
+
+def _modules_in(connector: Any) -> list[str]:
+    if (module := type(connector).__module__) != _VLLM_MULTI_CONNECTOR:
+        return [module]
+    return [module for part in connector._connectors for module in _modules_in(part)]
+
+
+def _connectors_on_stacks() -> list[list[str]]:
+    stacks = [list(_modules_under(frame)) for frame in sys._current_frames().values()]
+    return [stack for stack in stacks if any(it.startswith(_VLLM_TRANSFERS) for it in stack)]
 
 
 def _refuse_sglang() -> None:
