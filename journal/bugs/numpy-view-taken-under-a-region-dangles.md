@@ -11,6 +11,6 @@
 **Fix.** From its first loan on, the package wraps `torch.Tensor.numpy`, which `numpy.asarray` calls too. After such a call the flag stays off.
 To count the storage's references instead was not built. A slice that outlived the loan would fix the tensor for good, and one that was dropped meanwhile would hide the view.
 
-**Cost.** Each `numpy()` of the process then takes 1.4 µs, not 0.7. A reference to the method from before the first loan, or a call from C++, is not seen. `torch.compile(fullgraph=True)` refuses `torch.Tensor.numpy(x)`, though it takes `x.numpy()`. At first the wrapper could not be pickled either.
+**Cost.** Each `numpy()` of the process then takes 1.4 µs, not 0.7. A reference to the method from before the first loan, or a call from C++, is not seen. At first the wrapper [could be neither pickled nor compiled](wrapped-tensor-numpy-cannot-be-compiled.md).
 
 **Test.** `test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place` in bindings/python/tests/tensors/sharing_test.py.

@@ -74,8 +74,12 @@ def _guard_views() -> None:
     kind, offset = sys.modules["torch"].Tensor, _offset_of_resizable()
     if offset is None or hasattr(to_numpy := kind.numpy, "_heeds_stile"):
         return
+    compiler = getattr(sys.modules["torch"], "compiler", None)
+    is_traced = getattr(compiler, "is_dynamo_compiling", bool)
 
     def numpy(tensor: Any, *arguments: Any, **keywords: Any) -> Any:
+        if is_traced() and type(tensor) is kind:  # torch.compile knows the method by its name.
+            return tensor.numpy(*arguments, **keywords)
         view = to_numpy(tensor, *arguments, **keywords)
         if isinstance(base := getattr(view, "base", None), kind):
             key = base.untyped_storage()._cdata

@@ -54,6 +54,17 @@ def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str)
     run_program(source)
 
 
+def test_a_call_of_numpy_still_compiles_after_a_loan() -> None:
+    pytest.importorskip("torch", minversion="2.3")
+    with stile.Node() as node:
+        node.register(torch.ones(1024)).revoke()
+
+    def double(tensor: Any) -> Any:
+        return torch.from_numpy(torch.Tensor.numpy(tensor) * 2)
+
+    assert torch.compile(double, backend="eager", fullgraph=True)(torch.ones(2)).tolist() == [2, 2]
+
+
 def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> None:
     tensor, queue = torch.full((MIB,), 7, dtype=torch.uint8), torch.multiprocessing.Queue()
     pair.origin.inject(stile.Fault.STALL)
