@@ -281,18 +281,18 @@ void Backend::receive(Messages& messages) {
   }
 }
 
-void Backend::flush() {
-  wait_for_transfers(/*is_last=*/true);
-  messenger_.flush();
+void Backend::flush(const IsInterrupted& is_interrupted) {
+  wait_for_transfers(/*is_last=*/true, is_interrupted);
+  messenger_.flush(is_interrupted);
   log_unheard(running());
 }
 
-void Backend::wait() {
-  wait_for_transfers(/*is_last=*/false);
-  messenger_.wait(TransferOptions::kLeastDeadline);
+void Backend::wait(const IsInterrupted& is_interrupted) {
+  wait_for_transfers(/*is_last=*/false, is_interrupted);
+  messenger_.wait(TransferOptions::kLeastDeadline, is_interrupted);
 }
 
-void Backend::wait_for_transfers(bool is_last) const {
+void Backend::wait_for_transfers(bool is_last, const IsInterrupted& is_interrupted) const {
   const std::vector<Running> all = running();
   std::uint64_t landed_bytes = 0;
   const auto has_moved = [&] {
@@ -307,7 +307,12 @@ void Backend::wait_for_transfers(bool is_last) const {
     return std::exchange(landed_bytes, total) != total || std::ranges::any_of(all, is_moving);
   };
   for (auto each = all.begin(); each != all.end();) {
-    std::ignore = each->transfer.wait(TransferOptions::kLeastDeadline + kTimeToNoticeSilence);
+    const auto until =
+        std::chrono::steady_clock::now() + TransferOptions::kLeastDeadline + kTimeToNoticeSilence;
+    while (!each->transfer.done() && std::chrono::steady_clock::now() < until) {
+      if (is_interrupted && is_interrupted()) return;
+      std::ignore = each->transfer.wait(kInterruptInterval);
+    }
     if (each->transfer.done()) {
       ++each;
     } else if (!has_moved()) {
@@ -336,7 +341,7 @@ void Backend::log_unfinished() {
   messenger_.log_waiting();
 }
 
-Status Backend::close() {
+Status Backend::close(const IsInterrupted& is_interrupted) {
   Status status;
   {
     const std::lock_guard lock(mutex_);
@@ -351,7 +356,7 @@ Status Backend::close() {
     tickets_.reset();
     memory_map_.reset();
   }
-  messenger_.flush();
+  messenger_.flush(is_interrupted);
   // Closing would end a write that can still land, on whatever its receiver puts there next.
   for (const Running& each : running_) {  // Nothing changes the list any more.
     if (each.plan->operation == Operation::write) std::ignore = each.transfer.wait();

@@ -85,18 +85,18 @@ class Backend {
   void receive(Messages& messages);
 
   /// For the end of the process. Waits for what is running, and logs what has not succeeded. A
-  /// silent peer gets the deadline.
-  void flush();
+  /// silent peer gets the deadline, unless that is interrupted.
+  void flush(const IsInterrupted& is_interrupted = {});
   /// For a process that may go on. It waits until nothing has moved for two seconds, gives no
   /// message up, and logs nothing.
-  void wait();
+  void wait(const IsInterrupted& is_interrupted = {});
   /// After wait(): whether work is left for a peer that has yet to be given the deadline.
   [[nodiscard]] bool awaits_a_peer();
   /// For such a process. Logs what has failed unheard, and what its end would cut off.
   void log_unfinished();
   /// Cancels its transfers, deregisters all memory, and waits for messages as flush() does.
   /// It can fail only as Region::revoke() does.
-  Status close();
+  Status close(const IsInterrupted& is_interrupted = {});
   /// The error of any message that was lost, and of which send() has not told. It forgets them.
   [[nodiscard]] Status take_losses() { return messenger_.take_losses(); }
 
@@ -109,7 +109,7 @@ class Backend {
                                                const std::optional<std::string>& notification,
                                                const std::shared_ptr<Messenger::Receipt>& receipt);
   [[nodiscard]] std::vector<Running> running() const;
-  void wait_for_transfers(bool is_last) const;
+  void wait_for_transfers(bool is_last, const IsInterrupted& is_interrupted) const;
 
   Node& node_;
   const std::chrono::nanoseconds deadline_;

@@ -77,17 +77,19 @@ Status Messenger::take_losses() {
   return losses.empty() ? Status() : tl::unexpected(losses.begin()->second);
 }
 
-void Messenger::wait(std::chrono::nanoseconds standstill) {
-  wait(standstill, {});
+void Messenger::wait(std::chrono::nanoseconds standstill, const IsInterrupted& is_interrupted) {
+  wait(standstill, {}, is_interrupted);
 }
 
-void Messenger::wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience) {
+void Messenger::wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience,
+                     const IsInterrupted& is_interrupted) {
   std::unique_lock lock(mutex_);
   // Other threads may never stop sending.
   const auto is_awaited = [last = last_serial_](const Message& each) {
     return each.serial <= last && !each.has_ended;
   };
-  for (const auto began_at = Clock::now();;) {
+  const auto began_at = Clock::now();
+  for (auto ask_at = began_at;;) {
     auto until = std::ranges::any_of(followers_, is_awaited) ? began_at + standstill : began_at;
     for (const auto& [incarnation, queue] : queues_) {
       if (std::ranges::none_of(queue.messages, is_awaited)) continue;
@@ -96,12 +98,17 @@ void Messenger::wait(std::chrono::nanoseconds standstill, std::chrono::nanosecon
           std::max({until, std::max(queue.moved_at, began_at) + standstill, tried_from + patience});
     }
     if (Clock::now() >= until) return;
-    changed_.wait_until(lock, until);
+    changed_.wait_until(lock, std::min(until, ask_at));
+    if (Clock::now() < ask_at) continue;
+    lock.unlock();
+    if (is_interrupted && is_interrupted()) return;
+    lock.lock();
+    ask_at = Clock::now() + kInterruptInterval;
   }
 }
 
-void Messenger::flush() {
-  wait(TransferOptions::kLeastDeadline, deadline_);
+void Messenger::flush(const IsInterrupted& is_interrupted) {
+  wait(TransferOptions::kLeastDeadline, deadline_, is_interrupted);
   std::unique_lock lock(mutex_);
   try {
     for (auto& [incarnation, queue] : queues_) {

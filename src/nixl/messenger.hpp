@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -16,6 +17,10 @@
 #include "stile/transfers.hpp"
 
 namespace stile::nixl {
+
+/// A wait asks it at this interval, with no lock held, and ends if it says true. It may be empty.
+using IsInterrupted = std::function<bool()>;
+inline constexpr std::chrono::milliseconds kInterruptInterval{50};
 
 /// Transfers have no order among themselves. So each peer has one notification in flight, with as
 /// many of its queued messages as fit, and a thread sends the next. Any thread may use it.
@@ -51,10 +56,10 @@ class Messenger {
   [[nodiscard]] Status take_losses();
 
   /// Waits until what was queued before the call has ended, or has stood still for so long.
-  void wait(std::chrono::nanoseconds standstill);
+  void wait(std::chrono::nanoseconds standstill, const IsInterrupted& is_interrupted = {});
   /// For the agent's end. Each message has the deadline, as a transfer would, counted from when it
   /// was sent or its peer last took any. Lone messages that are then left fail.
-  void flush();
+  void flush(const IsInterrupted& is_interrupted = {});
   /// Whether any message is worth waiting for. A lone one is not while it, or one ahead of it,
   /// has been logged: its peer has had the deadline already.
   [[nodiscard]] bool awaits_a_peer();
@@ -112,7 +117,8 @@ class Messenger {
     [[nodiscard]] std::uint64_t end() const { return first + messages.size(); }
   };
 
-  void wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience);
+  void wait(std::chrono::nanoseconds standstill, std::chrono::nanoseconds patience,
+            const IsInterrupted& is_interrupted);
   [[nodiscard]] Queue& queue_for(const std::shared_ptr<const Peer>& peer);
   [[nodiscard]] Status give_up_predecessors(const Peer& peer);
   void run();

@@ -21,6 +21,30 @@ using nixl::PreparedList;
 enum Column : std::uint8_t { address, size, device, stride, count };
 constexpr std::size_t kPlainColumns = 3;
 
+/// Runs signal handlers for a wait that has given up the interpreter's lock. What one raises is
+/// kept, so that the call can finish in order.
+class Interruption {
+ public:
+  [[nodiscard]] nixl::IsInterrupted check() {
+    return [this, thread = PyThreadState_Get()] {
+      if (raised_) return true;
+      park_if_exiting([&] {
+        PyEval_RestoreThread(thread);
+        if (PyErr_CheckSignals() != 0) raised_.emplace();
+      });
+      PyEval_SaveThread();
+      return raised_.has_value();
+    };
+  }
+
+  void rethrow() const {
+    if (raised_) throw py::error_already_set(*raised_);
+  }
+
+ private:
+  std::optional<py::error_already_set> raised_;
+};
+
 /// Each of its calls that can wait gives up the interpreter's lock.
 class OwnedAgent {
  public:
@@ -107,10 +131,12 @@ class OwnedAgent {
 
   void wait() const {
     if (running_.closed()) return;
-    unlocked([](Running& parts) {
+    Interruption interruption;
+    unlocked([check = interruption.check()](Running& parts) {
       parts.exchanger.wait();
-      parts.agent.backend().wait();
+      parts.agent.backend().wait(check);
     });
+    interruption.rethrow();
   }
 
   [[nodiscard]] bool awaits_a_peer() const {
@@ -128,23 +154,27 @@ class OwnedAgent {
 
   void flush() const {
     if (running_.closed()) return;
-    unlocked([](Running& parts) {
+    Interruption interruption;
+    unlocked([check = interruption.check()](Running& parts) {
       parts.exchanger.wait();
       parts.exchanger.close();
-      parts.agent.backend().flush();
+      parts.agent.backend().flush(check);
     });
+    interruption.rethrow();
   }
 
   /// Gives the error of any notification that was lost, unless the caller has been told.
-  [[nodiscard]] Status close(py::dict held) {
+  [[nodiscard]] Status close(py::dict held, bool waits) {
     if (running_.closed()) return {};
-    auto [status, losses] = unlocked([](Running& parts) {
+    Interruption interruption;
+    const nixl::IsInterrupted check = waits ? interruption.check() : [] { return true; };
+    auto [status, losses] = unlocked([&](Running& parts) {
       {
         const std::lock_guard lock(parts.listening);
         parts.listener.reset();
       }
       parts.mailbox.close();
-      const Status closed = parts.agent.backend().close();
+      const Status closed = parts.agent.backend().close(check);
       parts.exchanger.wait();
       parts.exchanger.close();
       return std::pair(closed, parts.agent.backend().take_losses());
@@ -152,6 +182,7 @@ class OwnedAgent {
     if (!status) held.inc_ref();  // A device that hangs may yet write it.
     running_.close();
     if (status) held.clear();
+    interruption.rethrow();
     return losses;
   }
 
@@ -458,8 +489,8 @@ void bind_nixl(py::module_& module) {
       .def("log_unfinished", &OwnedAgent::log_unfinished)
       .def("deadline_s", &OwnedAgent::deadline_s)
       .def("flush", &OwnedAgent::flush)
-      .def("close", [](OwnedAgent& self, const py::dict& held, bool raises) {
-        const Status losses = self.close(held);
+      .def("close", [](OwnedAgent& self, const py::dict& held, bool raises, bool waits) {
+        const Status losses = self.close(held, waits);
         if (raises) must(losses);
       });
 }

@@ -2,6 +2,7 @@
 
 import functools
 import select
+from typing import Any
 
 import pytest
 from engines import Relay
@@ -60,6 +61,47 @@ def test_the_end_rides_out_an_outage_as_a_transfer_would(rank, monkeypatch, work
     """
     run_program(program, stderr=r"(.* lane .*\n)*")
     assert receiver.agent.get_new_notifs() == {"brief": [b"last"]}
+
+
+@pytest.mark.parametrize(
+    "work, end, line",
+    [
+        ("agent.send_notif(peer, b'last')", "pass", "may not have arrived"),
+        ("agent.send_notif(peer, b'last')", "agent.close()", "may not have arrived"),
+        ("agent.send_notif(peer, b'last')", "del agent", "may not have arrived"),
+        ("agent.send_notif(peer, b'last'); other.send_notif(peer, b'')", "pass", "not have arr"),
+        ("agent.transfer(agent.initialize_xfer('WRITE', none, none, peer, b'x'))", "pass", "NIXL"),
+    ],
+    ids=["exit", "close", "drop", "two agents", "transfer"],
+)
+def test_one_signal_ends_the_wait_for_a_silent_peer_and_the_loss_is_logged(
+    rank: Any, monkeypatch: pytest.MonkeyPatch, work: str, end: str, line: str
+) -> None:
+    receiver = rank("receiver")
+    monkeypatch.setenv("STILE_NIXL_DEADLINE_S", "3600")
+    program = f"""
+        import contextlib, signal, stile.nixl
+        agent, other = stile.nixl.nixl_agent("brief"), stile.nixl.nixl_agent("other")
+        for each in agent, other:
+            peer = each.add_remote_agent({receiver.agent.get_agent_metadata()})
+            each.node.inject(stile.Fault.DROP, seconds=3600)
+        none, each, places = agent.get_xfer_descs([], "DRAM"), None, []
+
+        def interrupt_the_wait(_, frame):
+            places.append((frame.f_code.co_name, frame.f_lasti))
+            if places[-1][0] in ("close", "finish") and places[-3:] == places[-1:] * 3:
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                places.clear()
+                print("interrupted", flush=True)
+                raise KeyboardInterrupt
+
+        {work}
+        signal.signal(signal.SIGALRM, interrupt_the_wait)
+        signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+        with contextlib.suppress(KeyboardInterrupt):
+            {end}
+    """
+    assert run_program(program, stderr=f"(?s).*{line}.*") == "interrupted\n"
 
 
 @pytest.mark.parametrize("end", ["pass", "agent.close()"])

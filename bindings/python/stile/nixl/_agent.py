@@ -73,10 +73,10 @@ class _Session(Closing, _work.Work):
         self._core.log_unfinished()
 
     def abandon(self) -> None:
-        self.close()
+        self.close(waits=False)
 
-    def close(self, raises: bool = False) -> None:
-        self._core.close(self.registrations.kept, raises)
+    def close(self, raises: bool = False, waits: bool = True) -> None:
+        self._core.close(self.registrations.kept, raises, waits)
 
 
 class nixl_agent(Metadata, Closing):
