@@ -13,4 +13,4 @@ To count the storage's references instead was not built. A slice that outlived t
 
 **Cost.** Each `numpy()` of the process then takes 1.4 µs, not 0.7. A reference to the method from before the first loan, or a call from C++, is not seen. At first the wrapper [could be neither pickled nor compiled](wrapped-tensor-numpy-cannot-be-compiled.md).
 
-**Test.** `test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place` in bindings/python/tests/tensors/sharing_test.py.
+**Test.** `test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place` in bindings/python/tests/tensors/sharing_test.py. `test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place` shows what is left, and is expected to fail.

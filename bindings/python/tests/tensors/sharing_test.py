@@ -9,7 +9,7 @@ import stile
 import torch
 import torch.multiprocessing
 from stile import nixl
-from support import MIB, PATIENCE_S, run_program
+from support import MIB, PATIENCE_S, StillOpen, run_program
 
 
 @pytest.mark.parametrize("is_the_first_loan", [False, True])
@@ -52,6 +52,23 @@ def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str)
         assert pickle.loads(pickle.dumps(torch.Tensor.numpy)) is torch.Tensor.numpy
     """
     run_program(source)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=StillOpen,
+    reason="journal/bugs/numpy-view-taken-under-a-region-dangles.md",
+)
+def test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place() -> None:
+    source = """
+        import stile, torch
+        to_numpy, node, tensor = torch.Tensor.numpy, stile.Node(), torch.ones(1024)
+        with node.register(tensor):
+            view = to_numpy(tensor)
+        print(tensor.untyped_storage().resizable())
+    """
+    if run_program(source) != "False\n":
+        raise StillOpen
 
 
 def test_a_call_of_numpy_still_compiles_after_a_loan() -> None:
