@@ -53,7 +53,8 @@ stile_layer(operations stile_control stile_memory stile_node spdlog::spdlog PkgC
 file(GLOB sources CONFIGURE_DEPENDS nixl/*.cpp)
 add_library(stile_nixl STATIC ${sources})
 target_include_directories(stile_nixl INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(stile_nixl PUBLIC stile_library PRIVATE stile_os PkgConfig::xxhash)
+target_link_libraries(stile_nixl PUBLIC stile_library
+  PRIVATE stile_os PkgConfig::xxhash ${CMAKE_DL_LIBS})
 
 # The engine behind stile.mooncake.
 file(GLOB sources CONFIGURE_DEPENDS mooncake/*.cpp)

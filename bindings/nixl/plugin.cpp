@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "nixl/request.hpp"
+#include "nixl/unguarded_engines.hpp"
 #include "stile/monitoring.hpp"
 
 namespace stile::nixl {
@@ -238,7 +239,8 @@ class Engine : public nixlBackendEngine {
     return metadata;
   }
 
-  Node node_ = or_throw(Config::from_environment().and_then(&Node::start));
+  Node node_ = or_throw(refuse_unguarded_engine().and_then(
+      [] { return Config::from_environment().and_then(&Node::start); }));
   Monitoring monitoring_ = or_throw(Monitoring::from_environment(node_, LogLevel::warning));
   std::shared_ptr<Backend> backend_ = or_throw(Backend::start(node_, localAgent));
 };
