@@ -8,6 +8,15 @@
 
 **Cause.** The owner only counts its readers, and the P2P adapter unlocks however late it is.
 
-**Fix.** The guard sends no unlock for a lock that has expired by its own clock. If others have kept that lock alive, it then lasts one more TTL. An unlock that is held up on its way until the lock's end can still do this, since it names no lock.
+**Fix.** The guard sends no unlock for a lock that has expired by its own clock. If others have kept that lock alive, it then lasts one more TTL.
 
-**Test.** `test_a_lock_that_has_expired_is_not_ended_again` in bindings/python/tests/lmcache_locks_test.py.
+That left an unlock that is held up on its way, which LMCache's client does for as long as the owner is out of reach. So the owner's guard numbers each lookup by its own clock, from a random origin. An unlock carries the span of that clock in which it counts, as one more key, and is dropped outside it. So is one for an earlier process at that address.
+With whole servers of 70319cd, a TTL of 12 s and an outage of 13.5 s, the late unlock ended another reader's four locks before this, and none after. That is one run of each. 0.5.9 and 0.6.0 have the same hooks, by reading.
+
+**What was not chosen.** To send no unlock keeps every page for 300 s. To have the owner match unlocks to its oldest lock needs no message, but after one lost unlock it would drop every later one for that key.
+
+**Cost.** One more key in an unlock. If its oldest lock has expired, its other locks wait for their TTL.
+
+**What is left.** Both servers need this guard. The owner's check and LMCache's unlock are two steps, with 1% of the TTL to spare, so an owner that is paused just between them is not covered.
+
+**Test.** `test_a_lock_that_has_expired_is_not_ended_again` and the two after it, on stand-ins, in bindings/python/tests/lmcache_locks_test.py.

@@ -8,7 +8,7 @@ from types import SimpleNamespace as Record
 from typing import Any, NamedTuple
 
 import pytest
-from stile.compat import _lmcache, _lmcache_reservations, _patching
+from stile.compat import _lmcache, _lmcache_locks, _lmcache_reservations, _patching
 
 
 class Key(NamedTuple):
@@ -140,13 +140,16 @@ def test_both_ends_are_guarded_when_a_tested_lmcache_is_imported(
     changes: dict[str, Any] = {}
     writers: list[str] = []
     owners: list[str] = []
+    lock_owners: list[str] = []
     monkeypatch.setattr(_patching, "when_imported", changes.__setitem__)
     monkeypatch.setattr(_lmcache_reservations, "guard_writer", writers.append)
     monkeypatch.setattr(_lmcache_reservations, "guard_owner", owners.append)
+    monkeypatch.setattr(_lmcache_locks, "guard_owner", lock_owners.append)
     monkeypatch.setitem(sys.modules, "lmcache", Record(__version__=version))
     runpy.run_path(_lmcache.__file__, run_name=_lmcache.__name__)
     changes["lmcache.v1.distributed.p2p"]("writer")
     changes["lmcache.v1.multiprocess.modules.p2p_controller"]("owner")
+    assert lock_owners == owners
     assert (writers, owners) == ((["writer"], ["owner"]) if is_guarded else ([], []))
 
 

@@ -15,11 +15,18 @@ import time
 from collections.abc import Callable, Collection
 from typing import Any
 
-from . import _lmcache_p2p, _lmcache_pd, _lmcache_pd_async, _lmcache_reservations, _versions
+from . import (
+    _lmcache_locks,
+    _lmcache_p2p,
+    _lmcache_pd,
+    _lmcache_pd_async,
+    _lmcache_reservations,
+    _versions,
+)
+from ._lmcache_locks import TRUSTED_SHARE_OF_TTL
 from ._patching import around, when_imported
 
 _PEERS_TAG, _LOADS_TAGS = "p2p", "prefetch:"
-_TRUSTED_SHARE_OF_TTL = 0.99  # The owner's clock may run faster than ours.
 _Call = Callable[..., Any]
 
 
@@ -82,43 +89,6 @@ def guard(module: Any) -> None:
         return module.L2StoreResult(False, 0)
 
 
-def guard_read_locks(module: Any) -> None:
-    owner = module.P2PL2Adapter
-
-    def lock_ends(adapter: Any) -> Any:
-        """By key, when the owner's lock ends for each lookup that is yet to be unlocked."""
-        return vars(adapter).setdefault("_stile_lock_ends", {})
-
-    @around(owner)
-    def _process_lookup_result(
-        self: Any, old: _Call, keys: Any, addresses: Any, began_at: float
-    ) -> Any:
-        end = began_at + _TRUSTED_SHARE_OF_TTL * self._config.read_ttl_s
-        for key, address in zip(keys, addresses):
-            if address.is_valid():
-                lock_ends(self).setdefault(key, []).append(end)
-        return old(keys, addresses, began_at)
-
-    @around(owner)
-    def submit_load_task(self: Any, old: _Call, keys: Any, objects: Any) -> Any:
-        task = self._load_tasks[task_id := old(keys, objects)]
-        ends = lock_ends(self)
-        task.deadline = min([task.deadline, *(ends[key][-1] for key in keys if key in ends)])
-        return task_id
-
-    @around(module.PeerL2AdapterBase)
-    def submit_unlock(self: Any, old: _Call, keys: Any) -> None:
-        """The owner only counts its readers, so to end a lock that has expired ends another's."""
-        ends, now, held = lock_ends(self), time.monotonic(), []
-        for key in keys:
-            first, *others = sorted(ends.pop(key, [math.inf]))
-            if others:
-                ends[key] = others
-            if now < first:
-                held.append(key)
-        old(held)
-
-
 def guard_sources(module: Any) -> None:
     owner = module.P2PL2Adapter
 
@@ -128,7 +98,7 @@ def guard_sources(module: Any) -> None:
         task_id = old(keys, objects)
         with self._store_lock:
             if (task := self._store_tasks.get(task_id)) is not None:
-                task.stile_source_end = locked_at + self._config.read_ttl_s * _TRUSTED_SHARE_OF_TTL
+                task.stile_source_end = locked_at + self._config.read_ttl_s * TRUSTED_SHARE_OF_TTL
                 task.deadline = min(task.deadline, task.stile_source_end)
         return task_id
 
@@ -260,13 +230,22 @@ def _guard_async_backend(module: Any) -> None:
 
 _SERVERS, _BACKENDS = _versions.LMCACHE_SERVERS, _versions.LMCACHE_BACKENDS
 _guard_in(
-    _SERVERS, "distributed.l2_adapters.p2p_l2_adapter", guard, guard_read_locks, guard_sources
+    _SERVERS,
+    "distributed.l2_adapters.p2p_l2_adapter",
+    guard,
+    _lmcache_locks.guard_reader,
+    guard_sources,
 )
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.nixl_impl", guard_nixl)
 _guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations, guard_read_lock_times)
 _guard_in(_SERVERS, "distributed.p2p", _lmcache_reservations.guard_writer)
-_guard_in(_SERVERS, "multiprocess.modules.p2p_controller", _lmcache_reservations.guard_owner)
+_guard_in(
+    _SERVERS,
+    "multiprocess.modules.p2p_controller",
+    _lmcache_reservations.guard_owner,
+    _lmcache_locks.guard_owner,
+)
 _guard_in(_BACKENDS, "storage_backend.pd_backend", _lmcache_pd.guard)
 _guard_in(_BACKENDS, "storage_backend.pd_backend_async", _guard_async_backend)
 _guard_in(_BACKENDS, "storage_backend.p2p_backend", _lmcache_p2p.guard)
