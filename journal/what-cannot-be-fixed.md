@@ -37,8 +37,8 @@ But then a peer that crashes while it starts, and that nobody had met, is out of
 
 [The entry](bugs/mooncake-stopped-clock-takes-later-registration.md) has two halves. An unseen pause within a first call is the same as one just before it, so that is the late write again.
 
-The other half can be cured, and with no further round trip. Etcd's word on who has a name is good for a lease, and `LeasedNames::may_begin` times that by the sender's clock alone. But each transfer also reads the holder's clock. If that has gone on by more than the sender's since the last reading, the sender has stood still, and can ask etcd again first. That costs a sound program one request after a pause.
-It matters only if etcd is restored in the same pause, since the holder's own last renewal is judged by its own clock. It is the one cure here that is worth building, and has not been built.
+The other half can be cured, and with no further round trip. Etcd's word on who has a name is good for a lease, and `LeasedNames::may_begin` timed that by the sender's clock alone. But each transfer also reads the holder's clock. If that has gone on by more than the sender's since the last reading, the sender has stood still, and can ask etcd again first. That costs a sound program one request after a pause.
+It matters only if etcd is restored in the same pause, since the holder's own last renewal is judged by its own clock. It is the one cure here that is worth building, and [has been built](bugs/stopped-clock-outlasts-a-name-lease.md).
 
 ## Untaken blocks
 

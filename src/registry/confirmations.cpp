@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <new>
 
 #include "os/boot_time.hpp"
@@ -35,14 +36,36 @@ void Confirmations::stop() {
 void Confirmations::add(std::string_view name, const Claim& claim, nanoseconds asked_at) {
   const std::lock_guard lock(mutex_);
   Confirmation& last = by_name_.try_emplace(std::string(name), Confirmation{claim}).first->second;
-  if (last.asked_at < asked_at) last = {claim, asked_at};
+  if (last.asked_at >= asked_at) return;
+  const Lead lead = last.claim.standing == claim.standing ? last.lead : Lead();
+  last = {.claim = claim, .asked_at = asked_at, .lead = lead};
+}
+
+void Confirmations::compare_clocks(std::string_view name, RegionKey standing, nanoseconds reading,
+                                   nanoseconds asked_at) {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_name_.find(name);
+  if (found == by_name_.end() || found->second.claim.standing != standing) return;
+  Lead& lead = found->second.lead;
+  const nanoseconds now = os::boot_time();
+  const nanoseconds least = reading - now;
+  lead.most = std::min(lead.most, std::max(least, reading - asked_at));
+  // Drift adds up unnoticed, or no request to etcd would ever be later than the last gain.
+  if (least - lead.most < interval_ / 10) return;
+  if (found->second.asked_at > lead.noticed_at) lead.gained = {};
+  lead.gained += std::min(least - lead.most, length_ - lead.gained);
+  lead.most = least;
+  lead.noticed_at = now;
 }
 
 bool Confirmations::covers(std::string_view name, RegionKey standing) const {
   const std::lock_guard lock(mutex_);
   const auto found = by_name_.find(name);
-  return found != by_name_.end() && found->second.claim.standing == standing &&
-         os::boot_time() < found->second.asked_at + length_ && !stop_.stop_requested();
+  if (found == by_name_.end() || found->second.claim.standing != standing) return false;
+  const Confirmation& known = found->second;
+  const nanoseconds unseen =
+      known.asked_at > known.lead.noticed_at ? nanoseconds() : known.lead.gained;
+  return os::boot_time() + unseen < known.asked_at + length_ && !stop_.stop_requested();
 }
 
 void Confirmations::run() {

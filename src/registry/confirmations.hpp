@@ -25,15 +25,26 @@ class Confirmations {
 
   /// Etcd has shown this claim to a request that was sent at `asked_at`, by os::boot_time().
   void add(std::string_view name, const Claim& claim, std::chrono::nanoseconds asked_at);
+  /// The holder's clock showed `reading` at some time since `asked_at`. If it has gained on ours,
+  /// ours may have stood still, as a paused virtual machine's does. That counts as time gone by.
+  void compare_clocks(std::string_view name, RegionKey standing, std::chrono::nanoseconds reading,
+                      std::chrono::nanoseconds asked_at);
   [[nodiscard]] bool covers(std::string_view name, RegionKey standing) const;
   void stop();
 
  private:
+  /// The holder's clock against ours.
+  struct Lead {
+    std::chrono::nanoseconds most = std::chrono::nanoseconds::max();
+    std::chrono::nanoseconds noticed_at{};  ///< Of its latest gain.
+    std::chrono::nanoseconds gained{};      ///< It counts against a confirmation from before that.
+  };
   struct Confirmation {
     Claim claim;
     std::chrono::nanoseconds asked_at{};
     std::string edition{};  ///< As it was before the thread last read the name's keys, if it has.
     bool is_held = true;    ///< By the claim, in that edition.
+    Lead lead{};
   };
 
   void run();

@@ -36,14 +36,16 @@ bool has_renewed_within(nanoseconds length, const Reading& reading, nanoseconds 
   return age_then < length - (os::boot_time() - asked_at);
 }
 
-Status ask_whether_renewed(Node& node, const Holding& holding, milliseconds length,
-                           const std::stop_token& stop) {
+/// Gives the holder's clock.
+Result<nanoseconds> ask_whether_renewed(Node& node, const Holding& holding, milliseconds length,
+                                        const std::stop_token& stop) {
   const nanoseconds asked_at = os::boot_time();
   const auto reading = registry::ask_holder(node, holding.with_last_entry(), {stop});
   if (!reading) return tl::unexpected(reading.error());
   if (holding.is_vacant())
     return fail(Errc::try_again, "its node has yet to write its entry again");
-  if (has_renewed_within(length, reading->value_or(Reading{}), asked_at)) return {};
+  const Reading told = reading->value_or(Reading{});
+  if (has_renewed_within(length, told, asked_at)) return told.now;
   return fail(Errc::try_again, fmt::format("its node has been out of touch with etcd for longer "
                                            "than the name lease of {} ms",
                                            length.count()));
@@ -155,12 +157,13 @@ Result<LeasedNames::Holder> LeasedNames::connect(Node& node, std::string_view na
     } else if (!renewed && (renewed.error().code() != Errc::try_again || asked_at >= give_up_at)) {
       return but(renewed.error());
     }
-    renewed = ask_whether_renewed(node, *holding, length_, stop);
-    if (renewed) {
-      renewed = registry::admit_holder(*registry_.etcd_, node, *holding, asked_at, {stop});
-    }
+    const auto clock = ask_whether_renewed(node, *holding, length_, stop);
+    renewed = clock.and_then([&](nanoseconds /*reading*/) {
+      return registry::admit_holder(*registry_.etcd_, node, *holding, asked_at, {stop});
+    });
     if (renewed) {
       confirmations_->add(name, claim, asked_at);
+      confirmations_->compare_clocks(name, claim.standing, *clock, asked_at);
       return holding->connect(node, completions).map([&](Endpoint endpoint) {
         return Holder{std::move(endpoint), claim.standing};
       });
@@ -173,8 +176,9 @@ bool LeasedNames::may_begin(std::string_view name, RegionKey standing, nanosecon
                             Answer answer) const {
   Reading reading;
   std::ranges::copy(answer, std::as_writable_bytes(std::span(&reading, 1)).begin());
-  return confirmations_.usable() && has_renewed_within(length_, reading, asked_at) &&
-         confirmations_->covers(name, standing);
+  if (!confirmations_.usable() || !has_renewed_within(length_, reading, asked_at)) return false;
+  confirmations_->compare_clocks(name, standing, reading.now, asked_at);
+  return confirmations_->covers(name, standing);
 }
 
 void LeasedNames::release() {

@@ -5,11 +5,13 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <thread>
 
 #include "os/boot_time.hpp"
 #include "registry/confirmations.hpp"
 #include "registry/names.hpp"
+#include "registry/standing.hpp"
 
 namespace stile::test {
 namespace {
@@ -41,8 +43,8 @@ class Way {
 
 class Leases : public Names {
  protected:
-  /// As a transfer asks it.
-  bool may_begin() {
+  /// As a transfer asks it, if the holder's clock has gone on by `unseen` more than ours.
+  bool may_begin(std::chrono::nanoseconds unseen = {}) {
     std::this_thread::sleep_for(20ms);
     std::array<std::byte, LeasedNames::Answer::extent> answer{};
     const std::array gets{
@@ -51,6 +53,9 @@ class Leases : public Names {
     const auto asked_at = os::boot_time();
     must(holder_.endpoint.get(gets, Tag{}));
     EXPECT_EQ(next_completion(other_.completions()).code, Errc::ok);
+    auto reading = std::bit_cast<registry::Reading>(answer);
+    reading = {reading.sure_at + unseen, reading.sure_until + unseen, reading.now + unseen};
+    answer = std::bit_cast<decltype(answer)>(reading);
     return sender_.may_begin("a", holder_.standing, asked_at, answer);
   }
 
@@ -72,6 +77,13 @@ class Leases : public Names {
 TEST_F(Leases, AreRenewedWithNoCallOfTheSenders) {
   must(sender_.outlast_predecessor());
   await("a renewed lease", [&] { return may_begin(); });
+}
+
+TEST_F(Leases, EndWhileTheSendersClockStandsStillUntilEtcdIsAskedAgain) {
+  EXPECT_FALSE(may_begin(1h));
+  await("a renewed lease", [&] { return may_begin(1h); });
+  senders_way_.cut();
+  for (int round = 0; round < 3; ++round) EXPECT_FALSE(may_begin(2h));
 }
 
 TEST_F(Leases, EndIfTheSenderAloneIsCutOffFromEtcd) {
