@@ -17,4 +17,6 @@ A debt already did what was needed: the next hello has the process close the nod
 At first a debt was made even while the failed feeder's own reset was under way. An independent model then starved a sibling endpoint with a stream of abandoned pushes, each followed by a push by another address.
 So pages now wait up to half a second for such a reset, and only work that began after the failure counts.
 
+A `Transfers` that is closed has no reset to wait for, so its debt is made at once, [unless nothing had left](bugs/dropped-transfers-debts-starve-siblings.md).
+
 A debt goes by the node's key, so it cannot reach across nodes. Each of libfabric's domains is a node, and there [the close waits](bugs/fabric-closed-domains-write-lands-on-the-next.md).

@@ -260,6 +260,9 @@ void Feeder::fail_all(const Error& error) noexcept {
 void Feeder::close() noexcept {
   if (!jobs_.empty()) fail_all(explain(Errc::cancelled, ": its sender has been closed"));
   report_expiring();
+  // A debt has the node's other endpoints dial again, so none is made for pushes that never left.
+  if (node::FailureReport::of(endpoint_).writes_expire_at == Instant{})
+    failed_writes_.handle_settled();
   failed_writes_.give_up();
 }
 

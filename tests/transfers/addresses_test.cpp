@@ -72,6 +72,23 @@ TEST_F(AFailedPush, NorIfItsOwnHaveBeenClosed) {
   expect_that_a_later_push_stays(others);
 }
 
+TEST_F(AFailedPush, CostsOtherEndpointsNothingIfItIsDroppedBeforeItHasLeft) {
+  must(receiver.inject({.action = FaultAction::drop}));
+  Transfers others(sender);
+  const Transfer dropped =
+      must(others.push(receiver.address(), Pages(part(0, 8)), {at(0), 8}, {.deadline = 600s}));
+  others.close();
+  EXPECT_EQ(outcome_of(dropped), Errc::cancelled);
+  EXPECT_EQ(node::NodeCore::of(sender).context->debts.count(), 0U);
+}
+
+TEST_F(AFailedPush, KnownIssueEachThatIsDroppedOnItsWayHasOtherEndpointsDialAgain) {
+  Transfers others(sender);
+  const Transfer dropped = strand(others);
+  others.close();
+  EXPECT_EQ(node::NodeCore::of(sender).context->debts.count(), 1U);
+}
+
 using AFailedPushTimed = SenderAndReceiver;
 
 TEST_F(AFailedPushTimed, CostsOtherEndpointsNothingIfItsOwnResetIsAnswered) {
