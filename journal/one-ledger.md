@@ -37,7 +37,13 @@ To refuse the second registration would break programs that work today. So a byt
 That holds from the first mapping on, so nothing has to be moved when a second comes. Two files that collide only cause a refusal, which is repeated. Each registration asks the kernel once more about its mappings: 40,000 take 0.31 s of CPU against 0.28 in private memory, and 0.52 against 0.26 in shared, in one run.
 The table was first a vector that each registration copied, so that copies needed no lock. An independent model registered 40,000 buffers in one shared mapping, which took 13 s of CPU against 0.26 before. It is now a tree, and a copy remembers the stretch that it last looked up.
 An entry of about 64 bytes stays after its deregistration, until those addresses are registered again.
-Two processes that map one file have two ledgers, and are not ordered.
+Two processes that map one file have two ledgers, and are not ordered. Three cures were weighed, by reading, and none was built.
+
+| Cure | Why not |
+|---|---|
+| Lock the file's range at registration, and refuse a second process | Ranks that share a pool each register all of it, and write different ranges. They are sound, and would stop |
+| Lock a range while it is written | The late write comes after the good one has ended and unlocked. And a page that one rank filled may rightly go to another next |
+| One ledger for the host, in shared memory | It is the real cure, for processes that can share one. Tickets need one counter, the ledger's trees and locks must survive a process that dies in them, and Stile may not write into the user's file. There was no time for that |
 
 ## Earlier agents
 
