@@ -222,7 +222,7 @@ TEST_F(Sessions, KnownIssueAMemberWithManyKeysOrAddressesHasAnIdleNodesForgotten
   const auto leave = [&](const OriginId& origin, std::uint8_t host) {
     const Session::Access target(*roster.session(context, origin, {}, {.ip = {host}}));
     target.note_hangup(clock_now());
-    target.note_unheard_hangup();
+    target.note_who_hung_up(/*is_origin=*/false);
     target.count_if_departed();
   };
   const std::array honest{OriginId{EndpointId{1}}, OriginId{EndpointId{2}}};
@@ -246,7 +246,7 @@ TEST_F(Sessions, ANodeThatOpensAndClosesEndpointsLosesNoneThatItMayStillTrust) {
     {
       const Session::Access target(*session(endpoint));
       target.note_hangup(clock_now() - (endpoint == 0 ? 20s : 0s));
-      if (endpoint == 0) target.note_unheard_hangup();
+      if (endpoint == 0) target.note_who_hung_up(/*is_origin=*/false);
       target.count_if_departed();
     }
     while (sweeper.run(0).again) continue;
