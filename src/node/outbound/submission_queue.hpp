@@ -313,7 +313,6 @@ class SubmissionQueue {
     std::uint64_t end = 0;
   } oversized_;  // The latest.
   std::uint64_t resets_ = 0;
-  std::uint64_t reset_end_ = 0;  // So many retired include the latest.
   Instant first_at_ = kNever;
   std::optional<Error> error_;
   bool soft_ = false;
@@ -326,7 +325,8 @@ class SubmissionQueue {
   std::unique_ptr<RequestCopies> copies_;  // Under the lock. Whoever uses it reads that too.
   std::atomic<std::uint64_t> repay_at_{UINT64_MAX};  // So many retired may free a share.
   QueueBudget& budget_;
-  std::size_t borrowed_ = 0;  // Shares of it. Under the lock.
+  std::size_t borrowed_ = 0;     // Shares of it. Under the lock.
+  std::uint64_t reset_end_ = 0;  // Likewise. So many retired include the latest reset.
 };
 
 }  // namespace stile::node
