@@ -184,6 +184,26 @@ TEST_F(ANode, LetsPeersTakeTurns) {
   EXPECT_EQ(other.woken, 1);
 }
 
+TEST_F(ANode, DoesNotHoldItAgainstAPeerThatEarlierWorkForItLeftWithoutATurn) {
+  overload();
+  for (int count = 0; count < 100; ++count) ask(1);
+  for (int count = 0; count < 1000; ++count) admission.leave(ask(2), now);
+  const Claim& later = ask(2);
+  admission.leave(claims[0], now);
+  admission.leave(claims[1], now);
+  EXPECT_EQ(later.state(), State::placed);
+}
+
+TEST_F(ANode, LetsTheNextForAPeerKeepItsTurnIfTheFirstGivesUp) {
+  overload();
+  for (int count = 0; count < 100; ++count) ask(1);
+  Claim* first = &ask(2);
+  for (int count = 0; count < 1000; ++count) admission.leave(*std::exchange(first, &ask(2)), now);
+  admission.leave(claims[0], now);
+  admission.leave(claims[1], now);
+  EXPECT_EQ(first->state(), State::placed);
+}
+
 TEST_F(ANode, GetsPastAThousandDeadPeersInAFewSeconds) {
   overload();
   const Instant began = now;
