@@ -189,7 +189,9 @@ Usage Target::usage() const {
     const bool in_mid_frame = channel->in_bundle() || channel->blocked || awaits_device(*channel) ||
                               (channel->references && channel->references->uses_regions());
     const Duration trip = heard ? channel->round_trip : channel->handshake;
-    const Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
+    Duration wait = in_mid_frame ? kPeerDeadline : std::min(2 * trip, kStableAfter);
+    // One that waits for credit speaks only after each kLapse, and has its place in line by this.
+    if (metered_) wait += kLapse + kHeartbeat;
     const Instant used_at = std::max(channel->delivered_at, channel->acknowledged_at) + wait;
     usage.used_at = std::max(usage.used_at, channel->is_open() ? used_at : kNever);
     // On a slow link, turns that were too short for a piece would get nothing done.
