@@ -127,6 +127,7 @@ void Feeder::reset_for_abandoned(Instant now) noexcept {
   if (std::ranges::none_of(issued_, is_unwanted)) return;
   cut_weight_ = 0;
   for (const Issued& each : issued_) cut_weight_ += is_unwanted(each) ? 0 : each.batch.weight;
+  cut_weight_ = std::min(cut_weight_, kBatchWeight);  // A whole window could take minutes.
   // The reset has two seconds of its own, but the other transfers' have begun.
   const Duration silence = std::min<Duration>(report.silence, TransferOptions::kLeastDeadline);
   if (silence > Recovery::kLongestTick)
@@ -234,7 +235,7 @@ void Feeder::report_expiring() noexcept {
 void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
   if (job.error && job.is_push() && (job.in_doubt || job.in_flight > 0) && job.process != 0)
-    failed_writes_.handle_failure(protocol::Incarnation{job.process});
+    failed_writes_.handle_failure(protocol::Incarnation{job.process}, state_ == State::resetting);
   // Any other outcome would let the caller take the pages for free.
   if (job.device_failed) job.error = explain(Errc::device_failed);
   job.MemberHook::unlink();
