@@ -36,6 +36,11 @@ class Line {
     leave(first);
     return first;
   }
+  /// Each peer's in order. `visit` may make the waiter leave.
+  template <typename Visit>
+  void for_each(const Visit& visit) {
+    for (auto at = waiters_.begin(); at != waiters_.end();) visit(*at++);
+  }
   [[nodiscard]] bool empty() const { return waiters_.empty(); }
 
  private:
