@@ -9,10 +9,11 @@ Its next block was held until the load ended, 28 s later, while 6,000 later bloc
 
 **Cause.** Each waiter took its peer's next round number, and did not give that back if it left without a turn.
 
-**Fix.** The line has no numbers. It is a ring of peers, each with its own queue, and one that leaves hands its peer's place to the next. Peers no longer share any of 256 entries.
+**Fix.** The line has no numbers. It is a ring of queues, one for each of the 256 hashes of a peer, and a queue keeps its place while anybody waits in it.
 
-**Cost.** 16 bytes more for each endpoint, and 2 KiB less for each window.
+**Cost.** 18 KiB more for each node. As before, peers with the same hash share their turns.
 
 **Not taken.** Giving a newcomer the round after its peer's last waiter. If the oldest give up while more arrive, those numbers still run away.
+A queue for each peer, with no hash, cost each endpoint 16 bytes, and an idle peer's memory is at its bound.
 
 **Test.** `ANode.DoesNotHoldItAgainstAPeerThatEarlierWorkForItLeftWithoutATurn` and `ANode.LetsTheNextForAPeerKeepItsTurnIfTheFirstGivesUp` in tests/protocol/admission_test.cpp.

@@ -3,61 +3,59 @@
 // without a turn cost their peer nothing.
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set.hpp>
-#include <iterator>
+#include <cstdint>
 
-#include "protocol/admission/witnesses.hpp"
+#include "protocol/admission/window.hpp"
 
 namespace stile::protocol {
 
 /// It carries its own links, so that neither waiting nor leaving takes memory.
-class Waiter : public boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>>,
-               public boost::intrusive::list_base_hook<> {
+class Waiter : public boost::intrusive::list_base_hook<> {
  private:
   friend class Line;
-  PeerKey peer_{};
+  std::uint8_t queue_ = 0;
 };
 
 class Line {
  public:
   void join(Waiter& waiter, PeerKey peer) {
-    waiter.peer_ = peer;
-    const auto at = waiters_.insert(waiter);
-    if (at == waiters_.begin() || std::prev(at)->peer_ != peer) firsts_.push_back(waiter);
+    waiter.queue_ = static_cast<std::uint8_t>(peer);
+    Queue& queue = queues_[waiter.queue_];
+    if (queue.waiters.empty()) turns_.push_back(queue);
+    queue.waiters.push_back(waiter);
   }
   void leave(Waiter& waiter) {
-    if (waiter.list_base_hook::is_linked()) hand_on(waiter, firsts_.iterator_to(waiter));
-    waiters_.erase(waiters_.iterator_to(waiter));
+    Queue& queue = queues_[waiter.queue_];
+    queue.waiters.erase(queue.waiters.iterator_to(waiter));
+    if (queue.waiters.empty()) turns_.erase(turns_.iterator_to(queue));
   }
   [[nodiscard]] Waiter& take_first() {
-    Waiter& first = firsts_.front();
-    hand_on(first, firsts_.end());
+    Waiter& first = turns_.front().waiters.front();
+    turns_.splice(turns_.end(), turns_, turns_.begin());
     leave(first);
     return first;
   }
   /// Each peer's in order. `visit` may make the waiter leave.
   template <typename Visit>
   void for_each(const Visit& visit) {
-    for (auto at = waiters_.begin(); at != waiters_.end();) visit(*at++);
+    for (auto turn = turns_.begin(); turn != turns_.end();) {
+      List<Waiter>& waiters = turn++->waiters;
+      for (auto at = waiters.begin(); at != waiters.end();) visit(*at++);
+    }
   }
-  [[nodiscard]] bool empty() const { return waiters_.empty(); }
+  [[nodiscard]] bool empty() const { return turns_.empty(); }
 
  private:
-  struct ByPeer {
-    bool operator()(const Waiter& a, const Waiter& b) const { return a.peer_ < b.peer_; }
+  template <typename T>
+  using List = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+  struct Queue : boost::intrusive::list_base_hook<> {
+    List<Waiter> waiters;
   };
-  using Firsts = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
 
-  /// The next for that peer becomes its first, and stands ahead of `place`.
-  void hand_on(Waiter& first, Firsts::iterator place) {
-    const auto next = std::next(waiters_.iterator_to(first));
-    if (next != waiters_.end() && next->peer_ == first.peer_) firsts_.insert(place, *next);
-    firsts_.erase(firsts_.iterator_to(first));
-  }
-
-  boost::intrusive::multiset<Waiter, boost::intrusive::compare<ByPeer>> waiters_;
-  Firsts firsts_;  // One for each peer, in the order of their turns.
+  std::array<Queue, 256> queues_;  // By a hash of the peer.
+  List<Queue> turns_;              // Those in which any wait.
 };
 
 }  // namespace stile::protocol
