@@ -1,10 +1,10 @@
 // Those who wait for a place. Peers take turns, and each peer's endpoints go in order. So a flood
-// for one peer, which may be dead, keeps nobody else waiting for more than a round.
+// for one peer, which may be dead, keeps nobody else waiting for more than a round. Those who leave
+// without a turn cost their peer nothing.
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 
 #include "protocol/admission/window.hpp"
@@ -12,45 +12,50 @@
 namespace stile::protocol {
 
 /// It carries its own links, so that neither waiting nor leaving takes memory.
-class Waiter : public boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>> {
+class Waiter : public boost::intrusive::list_base_hook<> {
  private:
   friend class Line;
-  std::uint64_t round_ = 0;
+  std::uint8_t queue_ = 0;
 };
 
 class Line {
  public:
   void join(Waiter& waiter, PeerKey peer) {
-    std::uint64_t& next = next_rounds_[static_cast<std::uint64_t>(peer) % next_rounds_.size()];
-    // Those who have left without a turn must not cost their peer its next ones for ever.
-    if (waiters_.empty()) round_ = last_round_;
-    waiter.round_ = next = std::max(next, round_) + 1;
-    last_round_ = std::max(last_round_, next);
-    waiters_.insert(waiter);
+    waiter.queue_ = static_cast<std::uint8_t>(peer);
+    Queue& queue = queues_[waiter.queue_];
+    if (queue.waiters.empty()) turns_.push_back(queue);
+    queue.waiters.push_back(waiter);
   }
-  void leave(Waiter& waiter) { waiters_.erase(waiters_.iterator_to(waiter)); }
+  void leave(Waiter& waiter) {
+    Queue& queue = queues_[waiter.queue_];
+    queue.waiters.erase(queue.waiters.iterator_to(waiter));
+    if (queue.waiters.empty()) turns_.erase(turns_.iterator_to(queue));
+  }
   [[nodiscard]] Waiter& take_first() {
-    Waiter& first = *waiters_.begin();
-    round_ = first.round_;
+    Waiter& first = turns_.front().waiters.front();
+    turns_.splice(turns_.end(), turns_, turns_.begin());
     leave(first);
     return first;
   }
-  /// In order. `visit` may make the waiter leave.
+  /// Each peer's in order. `visit` may make the waiter leave.
   template <typename Visit>
   void for_each(const Visit& visit) {
-    for (auto at = waiters_.begin(); at != waiters_.end();) visit(*at++);
+    for (auto turn = turns_.begin(); turn != turns_.end();) {
+      List<Waiter>& waiters = turn++->waiters;
+      for (auto at = waiters.begin(); at != waiters.end();) visit(*at++);
+    }
   }
-  [[nodiscard]] bool empty() const { return waiters_.empty(); }
+  [[nodiscard]] bool empty() const { return turns_.empty(); }
 
  private:
-  struct ByRound {
-    bool operator()(const Waiter& a, const Waiter& b) const { return a.round_ < b.round_; }
+  template <typename T>
+  using List = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+  struct Queue : boost::intrusive::list_base_hook<> {
+    List<Waiter> waiters;
   };
 
-  boost::intrusive::multiset<Waiter, boost::intrusive::compare<ByRound>> waiters_;
-  std::array<std::uint64_t, 256> next_rounds_{};  // By a hash of the peer.
-  std::uint64_t round_ = 0;                       // Of the last to get a place.
-  std::uint64_t last_round_ = 0;
+  std::array<Queue, 256> queues_;  // By a hash of the peer.
+  List<Queue> turns_;              // Those in which any wait.
 };
 
 }  // namespace stile::protocol
