@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 98 fixed in part and 757 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 22 are open, 99 fixed in part and 758 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -30,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
 - [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
 - [One host with several ranks and a poor link holds up, or fails, the sound receivers behind it](slow-host-with-several-ranks-holds-up-weights.md)
 - [A put gave its sender a copy of the pages that it shared by a fork](same-host-put-copies-pages-shared-by-fork.md)
@@ -171,7 +172,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Each waiting Mooncake transfer read its own copy of the peer's table](mooncake-waiting-transfers-each-copy-the-table.md)
 - [A Mooncake buffer that was not for peers was readable by their cards](mooncake-local-buffers-are-open-to-cards.md)
 - [A later probe let a Mooncake write for a dead process land in its successor](mooncake-later-probe-admits-earlier-write.md)
-- [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
+- [While Mooncake's HTTP server was away, every transfer stopped, and then failed](mooncake-http-outage-fails-known-peers.md)
+- [A Mooncake write waited while a successor had the name, and then landed in the replaced engine](mooncake-waiting-write-lands-in-the-replaced-engine.md)
 - [Clusters that `MC_METADATA_CLUSTER_ID` keeps apart wrote into each other's engines](mooncake-cluster-id-is-ignored.md)
 - [LMCache committed a write that had outlasted the lock on its source](lmcache-write-outlasts-its-source-lock.md)
 - [After a server's restart, LMCache freed pages under a running read](lmcache-restart-frees-pages-under-a-read.md)

@@ -20,6 +20,8 @@ class Directory {
     bool has_server = false;  ///< Otherwise a name is a host and a port.
     bool is_remote = false;   ///< The server is on another machine.
     bool has_leases = false;  ///< Transfers fail once the server has been away for long.
+    /// For a holder that can be unsure: no successor is ready so soon after a look that missed it.
+    Duration look_lasts{};
   };
 
   struct Entry {
@@ -60,7 +62,7 @@ class Directory {
     return true;
   }
 
-  /// Whether no transfer may begin only because the holder has yet to hear from the server.
+  /// Whether may_begin() is false only because the holder has yet to hear from the server.
   [[nodiscard]] virtual bool is_unsure(LeasedNames::Answer /*answer*/) const { return false; }
 
   const Traits traits;

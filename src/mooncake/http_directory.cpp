@@ -113,7 +113,9 @@ Status require_dead(Node& node, std::string_view name, std::string_view key,
 class HttpDirectory final : public Directory {
  public:
   HttpDirectory(HttpStore store, std::string cluster, Duration look_every)
-      : Directory({.has_server = true, .is_remote = store.is_remote()}),
+      : Directory({.has_server = true,
+                   .is_remote = store.is_remote(),
+                   .look_lasts = kLooksToBeSure * look_every - look_every / 2}),
         store_(std::move(store)),
         cluster_(std::move(cluster)),
         look_every_(look_every) {}
@@ -247,7 +249,7 @@ class HttpDirectory final : public Directory {
         if (is_lost_) return publish({.has_name = 0});
         if (!ours_since) ours_since = os::boot_time();
         if (asked_at - *ours_since < wait) continue;
-        const Duration until = asked_at + wait - look_every_ / 2;
+        const Duration until = asked_at + traits.look_lasts;
         publish({.sure_until = until.count()});
         sure_until_ = until;
       } catch (const std::bad_alloc&) {

@@ -20,6 +20,8 @@ constexpr Duration kLongestPause = 20ms;
 /// A server can say at once that nobody has a name.
 constexpr Pause kBetweenSearches{5ms};
 constexpr Pause kWhileUnsure{50ms};
+/// A holder may need this long to write its entry into a server that has come back empty.
+constexpr Duration kToWriteEntry = 4s;
 
 /// The known process cannot serve a call, but whichever has its name now might.
 bool may_suit_successor(Errc code) {
@@ -88,11 +90,27 @@ Steps<Result<Peer::Asked>> Peer::ask_holder(SharedProcess known, SharedQuestion 
 }
 
 Steps<Result<Peer::Asked>> Peer::outwait_doubt(Asked asked) {
-  for (const Instant give_up_at = after(transport_.timeout); is_unsure(asked);) {
+  using Verdict = ServersWord::Verdict;
+  const Instant give_up_at = after(std::max(transport_.timeout, kToWriteEntry));
+  for (Duration pause = kShortestPause; is_unsure(asked);
+       pause = std::min(2 * pause, kLongestPause)) {
+    const std::shared_ptr<Search> search = renew_word();
+    const Verdict verdict = word_on(asked);
+    if (verdict == Verdict::may_go_on || verdict == Verdict::replaced) break;
+    if (verdict == Verdict::too_old) {
+      if (search->is_finished() && !search->result()) {
+        const Error& error = search->result().error();
+        if (error.code() == Errc::closed || error.code() == Errc::origin_failed)
+          co_return tl::unexpected(error);
+      }
+      const Pause until_next_look{pause};
+      co_yield until_next_look;
+      continue;
+    }
     if (steady_now() >= give_up_at) {
       co_return fail(Errc::peer_failed,
-                     fmt::format("peer {} cannot reach the metadata server, and so another engine "
-                                 "may have its name",
+                     fmt::format("peer {} cannot reach the metadata server, which has lost its "
+                                 "entry, and so another engine may have its name",
                                  name_));
     }
     for (const Instant ask_at = after(kWhileUnsure.longest); steady_now() < ask_at;)
@@ -168,7 +186,7 @@ Steps<Result<Peer::SharedProcess>> Peer::search_once(Asked known, Preference pre
     is_holder = is_done && has_its_name(known);
     awaits_answer = !is_done;
   }
-  // The server may be away, or have lost its entry. The caller waits for that to be mended.
+  // The server may be away, or have lost its entry. The caller goes by its word.
   if (is_holder || (known.process && !awaits_answer && is_unsure(known))) co_return known.process;
   co_return tl::unexpected(found.error());
 }
@@ -176,19 +194,37 @@ Steps<Result<Peer::SharedProcess>> Peer::search_once(Asked known, Preference pre
 std::shared_ptr<Search> Peer::share_search() {
   std::unique_lock lock(mutex_);
   if (search_ && search_->can_be_shared()) return search_;
-  auto search = std::make_shared<Search>(name_);
+  auto search = std::make_shared<Search>(name_, word_, boot_time(transport_.tuning));
   std::shared_ptr<Search> previous = std::exchange(search_, search);
   lock.unlock();
   searches_.start(search, std::move(previous));
   return search;
 }
 
+// A server that hangs takes most of a word's life to time out, so searches then overlap.
+std::shared_ptr<Search> Peer::renew_word() {
+  {
+    const std::lock_guard lock(mutex_);
+    const bool has_answered = search_->is_finished() && search_->result();
+    const Duration every = directory_.traits.look_lasts / (has_answered ? 2 : 6);
+    if (search_->began_at() > steady_now() - every) return search_;
+  }
+  return share_search();
+}
+
+ServersWord::Verdict Peer::word_on(const Asked& asked) const {
+  return word_->on(asked.process->found.table.owner,
+                   asked.question->asked_at - directory_.traits.look_lasts);
+}
+
 bool Peer::has_its_name(const Asked& asked) const {
   const std::optional<RegionKey>& standing = asked.process->found.standing;
   if (!standing) return !asked.question->request.error();  // Its name is a socket.
   const Result<Process::Answer> answer = asked.process->hear(*asked.question);
-  return answer && directory_.may_begin(name_, *standing, asked.question->asked_at,
-                                        LeasedNames::Answer(answer->standing_and_clock));
+  if (!answer) return false;
+  const LeasedNames::Answer words(answer->standing_and_clock);
+  if (directory_.is_unsure(words)) return word_on(asked) == ServersWord::Verdict::may_go_on;
+  return directory_.may_begin(name_, *standing, asked.question->asked_at, words);
 }
 
 bool Peer::is_unsure(const Asked& asked) const {

@@ -49,12 +49,16 @@ class Peer {
 
   /// Gives a process that has the name, and the answer that shows it.
   Steps<Result<Asked>> ask_holder(SharedProcess known, SharedQuestion slow, bool for_write);
-  /// Once the question is done. Asks again for as long as the process is unsure of its name.
+  /// Once the question is done. If the process is unsure of its name, waits until the server's word
+  /// settles that, either way.
   Steps<Result<Asked>> outwait_doubt(Asked asked);
   Steps<Result<SharedProcess>> reach(SharedProcess known, SharedQuestion slow);
   Steps<Result<SharedProcess>> search_once(Asked known, Preference preference);
 
   [[nodiscard]] std::shared_ptr<Search> share_search();
+  /// Begins a search if the server's word would otherwise grow too old. Gives the latest.
+  std::shared_ptr<Search> renew_word();
+  [[nodiscard]] ServersWord::Verdict word_on(const Asked& asked) const;
   /// Once the question is done: whether it answered, and may be sent a transfer now.
   [[nodiscard]] bool has_its_name(const Asked& asked) const;
   [[nodiscard]] bool is_unsure(const Asked& asked) const;
@@ -67,6 +71,7 @@ class Peer {
   Transport& transport_;
   Directory& directory_;
   Searches& searches_;
+  const std::shared_ptr<ServersWord> word_ = std::make_shared<ServersWord>();
   mutable std::mutex mutex_;
   SharedProcess process_;
   std::shared_ptr<Search> search_;

@@ -60,17 +60,19 @@ void Searches::run(Search& search, Search* previous) noexcept {
   }
   search.began_at_ = steady_now();
   try {
-    search.result_ = look(search.name_);
+    search.result_ = look(search);
   } catch (const std::bad_alloc&) {
     search.result_ = fail(Errc::origin_failed);
   }
   search.finished_.ring();
 }
 
-Result<Found> Searches::look(const std::string& name) {
+Result<Found> Searches::look(const Search& search) {
+  const std::string& name = search.name_;
   if (stop_.stop_requested()) return fail(Errc::closed);
   const Result<Directory::Entry> entry = directory_.find(node_, name, stop_);
   if (stop_.stop_requested()) return fail(Errc::closed);
+  if (search.word_) search.word_->note(search.made_at_, entry);
   if (!entry) return tl::unexpected(entry.error());
   const Result<Publications> published = node_.published(entry->address);
   if (!published) return tl::unexpected(published.error());

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "mooncake/directory.hpp"
+#include "mooncake/servers_word.hpp"
 #include "mooncake/steps.hpp"
 
 namespace stile::mooncake {
@@ -25,7 +26,9 @@ struct Found {
 /// Callers share one until it begins. What it finds is then no older than their calls.
 class Search {
  public:
-  explicit Search(std::string name) : name_(std::move(name)) {}
+  /// It tells `word`, if any, what the server says. `now` is by that one's clock.
+  explicit Search(std::string name, std::shared_ptr<ServersWord> word = nullptr, Duration now = {})
+      : name_(std::move(name)), word_(std::move(word)), made_at_(now) {}
 
   [[nodiscard]] bool can_be_shared() const { return began_at() == kNever; }
   [[nodiscard]] Instant began_at() const { return began_at_; }
@@ -38,6 +41,8 @@ class Search {
   friend class Searches;
 
   const std::string name_;
+  const std::shared_ptr<ServersWord> word_;
+  const Duration made_at_;
   std::atomic<Instant> began_at_{kNever};
   Result<Found> result_ = fail(Errc::origin_failed);  // Unless there is the memory for another.
   Doorbell finished_;
@@ -71,7 +76,7 @@ class Searches {
   [[nodiscard]] bool start_runner(const std::shared_ptr<Search>& search,
                                   std::shared_ptr<Search> previous) noexcept;
   void run(Search& search, Search* previous) noexcept;
-  [[nodiscard]] Result<Found> look(const std::string& name);
+  [[nodiscard]] Result<Found> look(const Search& search);
 
   Node& node_;
   Directory& directory_;

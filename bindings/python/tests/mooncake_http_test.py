@@ -5,7 +5,6 @@ import json
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
@@ -145,26 +144,86 @@ def test_of_two_that_claim_a_name_at_once_the_second_fails(server, caplog) -> No
     assert server.entries == {KEY: b"the first's"}
 
 
-def test_transfers_wait_for_a_server_that_restarts_and_gets_its_entries_back(
-    server, near, spawn, monkeypatch
-) -> None:
+def test_known_peers_need_no_server_and_return_to_one_that_restarts(server, near, spawn) -> None:
     far = holder(spawn, server)
     assert near.write(far) == 0
-    monkeypatch.setattr(_batches, "_PROMPT_S", 0)
     with server.lock:
         server.is_failing = True
         entries, server.entries = server.entries, {}
     far.unregister()
-    far.register()
-    time.sleep(HTTP_LEASE_S)
-    newcomer = near.submit(far, PAGE)
-    with ThreadPoolExecutor() as pool:
-        probe = pool.submit(near.engine.send_probe, NAME)
-        time.sleep(HTTP_LEASE_S)  # For them to fail, if they are going to.
-        server.is_failing = False
-        assert probe.result() == near.status(newcomer) == 0
-    assert far.read(PAGE, PAGE) == near.read(PAGE, PAGE)
+    assert near.engine.send_probe(NAME) == near.write(far.register(), PAGE) == 0
+    server.is_failing = False
     eventually(lambda: server.entries == entries)
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_known_peers_need_no_server_when_their_leases_have_run_out(
+    server, near, spawn, hangs
+) -> None:
+    far = holder(spawn, server)
+    assert near.write(far) == 0
+    with server.lock if hangs else contextlib.nullcontext():
+        server.is_failing = True
+        time.sleep(HTTP_LEASE_S)
+        assert near.write(far, PAGE) == near.engine.send_probe(NAME) == 0
+    assert far.read(PAGE, PAGE) == near.read(PAGE, PAGE)
+
+
+@pytest.fixture
+def cut_off(server: Server, near: Near, spawn: Any) -> Iterator[tuple[Far, Relay]]:
+    """A holder that `near` knows, and its way to the server, which has just closed."""
+    with Relay(f"127.0.0.1:{server.server_port}") as relay:
+        far = Far(spawn, NAME, f"http://{relay.address}/metadata", kind=Patient).register()
+        far.name = NAME
+        assert near.write(far) == 0
+        relay.refuse()
+        time.sleep(HTTP_LEASE_S)
+        yield far, relay
+
+
+def test_a_holder_that_is_cut_off_gets_writes_while_the_server_names_it(near, cut_off) -> None:
+    far, _ = cut_off
+    assert near.write(far, PAGE) == 0 and far.read(PAGE, PAGE) == near.read(PAGE, PAGE)
+
+
+def test_a_write_waits_for_a_holder_to_write_its_entry_again(
+    server, near, cut_off, monkeypatch
+) -> None:
+    far, relay = cut_off
+    monkeypatch.setattr(_batches, "_PROMPT_S", 0)
+    del server.entries[KEY]
+    write = near.submit(far, PAGE)
+    time.sleep(HTTP_LEASE_S)  # For it to land, if it is going to.
+    assert far.read(PAGE, PAGE) == bytes(PAGE)
+    relay.refuse(False)
+    assert near.status(write) == 0 and far.read(PAGE, PAGE) == near.read(PAGE, PAGE)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_sender_asks_the_server_who_has_succeeded_an_unsure_holder(
+    server, near, spawn, cut_off, is_killed, caplog
+) -> None:
+    old, _ = cut_off
+    del server.entries[KEY]
+    new = Far(spawn, NAME, server.url, kind=Patient).register()
+    if is_killed:
+        new.process.kill()
+    assert near.write(old, PAGE) == -1 and "cannot reach the metadata server" not in caplog.text
+    server.is_failing = True  # The sender remembers.
+    time.sleep(HTTP_LEASE_S)
+    assert near.write(old, PAGE) == -1 and old.read(PAGE, PAGE) == bytes(PAGE)
+
+
+@pytest.mark.xfail(strict=True, reason="neither end can learn of the successor")
+def test_a_replaced_holder_gets_no_write_from_a_sender_that_is_cut_off_too(
+    server, near, spawn, cut_off
+) -> None:
+    old, _ = cut_off
+    del server.entries[KEY]
+    Far(spawn, NAME, server.url, kind=Patient).register()
+    server.is_failing = True
+    near.write(old, PAGE)
+    assert old.read(PAGE, PAGE) == bytes(PAGE)
 
 
 def test_a_holder_that_is_cut_off_from_the_server_gets_no_write_once_it_has_a_successor(
