@@ -1,15 +1,21 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 29 are open, 99 fixed in part and 757 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 101 fixed in part and 768 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
-- [An overloaded node starves a live peer for which earlier work failed or was given up](restarted-peer-starves-in-the-line.md)
+- [A put is rejected if its region is protected by the program's own write barrier](write-barriers-reject-puts.md)
+- [`Outbox::unreleased()` lags by more than 64 MiB or 256 blocks](unreleased-lags-beyond-its-bound.md)
+- [No metric counts the bytes that peers read from a node](served-gets-count-no-bytes.md)
+- [To await a release slows a backlogged outbox thirty times](released-flush-is-quadratic-in-its-backlog.md)
+- [An outbox whose blocks are rejected fires no alert](outbox-rejection-fires-no-alert.md)
+- [An inbox's totals fall when its node opens another](inbox-totals-fall-when-it-is-reopened.md)
+- [One block for an inbox on a frozen disk makes the agent fail its other peers](frozen-inbox-disk-stalls-every-peer.md)
+- [A drain does not end beside an idle sender whose firewall rejects connections](firewall-blocks-a-drain.md)
 - [A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely](rare-contacts-jam-a-machine-for-good.md)
 - [Work for one peer jams for good after one short outage, since admission takes three peers](one-peer-jams-for-good-after-an-outage.md)
 - [After a cut, a machine at two thirds of its link never catches up](cut-off-machine-never-catches-up.md)
-- [A receiver that is past `max_connections` hangs up on senders that wait for credit, and they never get any](capped-receiver-starves-credit-waiters.md)
 - [A busy sender's push gives `peer_failed`, though every lane came back before its deadline](busy-senders-push-misses-a-returned-peer.md)
 - [One burst of gets jams a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
 - [A worker behind a relay times out while the relay fetches the new offer](worker-behind-a-relay-misses-the-new-offer.md)
@@ -32,11 +38,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With LMCache's synchronous PD backend, a restarted decode loses slots to a living prefill](lmcache-sync-restarted-decode-loses-its-slots.md)
 - [Under NIXL 4d7fb52 the plugin cannot cancel on release, or run an empty transfer](nixl-plugin-cannot-release-or-send-nothing.md)
 - [A paused virtual machine can apply old writes after a reset](paused-machine-applies-old-writes.md)
-- [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [An endpoint that cannot get through where its siblings do fails after 30 s](x19-lagging-endpoint-fails-after-30-s.md)
 
 ## Fixed in part
 
+- [Dropping `Transfers` with pushes in flight starved the node's other endpoints](dropped-transfers-debts-starve-siblings.md)
 - [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
 - [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
 - [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
@@ -142,9 +148,19 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After the first loan of a tensor, `torch.Tensor.numpy` could be neither pickled nor compiled](wrapped-tensor-numpy-cannot-be-compiled.md)
+- [An overloaded node starved a live peer for which earlier work had failed or been given up](work-that-gave-up-starves-its-peer.md)
+- [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)
 - [Two restores of etcd can let writes reach a replaced Mooncake engine](two-restores-hide-a-successor.md)
+- [A sender whose clock stood still went on trusting etcd's old word on a name](stopped-clock-outlasts-a-name-lease.md)
 - [A released WRITE lands over a later one that was DONE and announced](released-write-lands-over-later-after-re-add.md)
+- [A release into a truncated file killed an attached program](release-into-a-truncated-file-kills-its-program.md)
+- [A NIXL program with work for a dead peer ignored Ctrl-C for the whole deadline](nixl-exit-ignores-ctrl-c-for-the-deadline.md)
+- [A loader of weights was refused beside a MultiConnector whose parts were all guarded](guarded-multiconnector-refuses-a-weight-loader.md)
+- [An unguarded connector that followed NixlConnector in a MultiConnector was not refused](foreign-connector-behind-nixl-passes-the-refusal.md)
+- [A drain waited for a sender that had been restarted, or had once lost a connection](drain-waits-for-senders-that-have-gone.md)
 - [After etcd's clock had been fast, a registry misjudged which claim was the later](corrected-clock-misleads-reached-claims.md)
+- [A receiver past `max_connections` hung up on senders that waited for credit, and they never got any](cap-starves-credit-waiters.md)
 - [A peer's dispute killed a seed whose mapped checkpoint was being rewritten](rewritten-checkpoint-kills-its-seed.md)
 - [One replaced seed held every fetch of weights until its timeout](replaced-seed-holds-every-fetch-to-its-timeout.md)
 - [Upgraded programs called the sound file of an agent of 0.4.0 damaged](new-programs-call-an-old-agents-file-damaged.md)
