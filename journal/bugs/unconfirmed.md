@@ -23,3 +23,9 @@ These were seen on older code, or inferred from the design. None has a test.
 - In the simulator, with `--weather calls --holds`, seed 20905 has work wait with nothing but the timer to move it, before any hold. That is one seed in 180,000.
 - `Takeover.APutInDoubtNeverLands...` timed out once in its setup, on crowded cores. It seems to wait for a probe that can leave before the put does.
 - The weights' history [failed once in 24 runs of 0.4.0](../weights-by-content.md#the-historys-one-failure), and not in 120 more. Its longer form once stood still for 90 s when the seed was killed, and not in about 50 more.
+- Before Linux 6.11, a same-host read from a sender that has forked parses its maps for each slice. With that emulated, it ran about four times slower in two noisy runs.
+- A later fetch's questions may hold up a seed's drain, if the round trip is 100 ms or more.
+- With one typed and one untyped seed of weights, a refusal may depend on which answers first.
+- An agent takes a change of inode number for a removed file, which may misfire on FUSE or CIFS.
+- LMCache's NIXL client may race between `close` and a poll on another thread.
+- With 512 outboxes and 8 slots on overloaded cores, an inbox passed 1,340 of 1,500 blocks a second after a pause, and its line did not drain.
