@@ -423,7 +423,8 @@ void Outbound::Access::wake(protocol::OriginChannel& channel, Signals& signals) 
 // In this order, so that whoever sees a completion also finds its error, and the
 // room that it has made in the queue.
 void Outbound::publish_outcomes() noexcept {
-  if (origin_.failure() && !std::exchange(failure_published_, true)) {
+  if (origin_.failure() && !failure_published_) {
+    failure_published_ = true;
     health_.note_failure(origin_.failure()->code);
     identity_.note_failure(origin_.failure()->code, situation());
     if (!closed_) submissions_.set_error(explain(*origin_.failure()), resets_);

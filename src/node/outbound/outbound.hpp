@@ -248,7 +248,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     std::uint8_t hang_ups = 0;  // In the present silence.
   };
   CompactVector<LaneError> lane_errors_;  // By LaneId, up to the last that has had one.
-  std::uint64_t resets_ = 0;
 
   alignas(64) [[no_unique_address]] mutable Mutex mutex_;
   bool attending_ : 1 = false;  // Lanes look at the submissions, and nobody is woken for them.
@@ -256,7 +255,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   bool completed_ : 1 = false;  // Since the lock was taken.
   bool flooded_ : 1 = false;    // Its buffers have grown large since they were last freed.
   bool had_work_at_close_ : 1 = false;
-  bool failure_published_ = false;
+  bool failure_published_ : 1 = false;
+  std::atomic<bool> has_dropped_work_{false};
   bool closed_ = false;
   bool closing_ = false;  // It counts in Context::closing_endpoints.
   bool among_trains_ = false;
@@ -266,6 +266,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   protocol::Seeker::Part part_;
   std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;
+  std::uint64_t resets_ = 0;
   std::unique_ptr<EndpointTurn> turn_;  // Apart, since most endpoints are idle.
   std::unique_ptr<LaneMeter> meter_;    // If it is for transfers.
   std::unique_ptr<Stager> stager_;      // From the first request that has a device.
@@ -281,7 +282,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   Partners partners_;
   [[no_unique_address]] OutboundHealth health_;
   std::atomic<Buffers> buffers_{Buffers::anywhere};
-  std::atomic<bool> has_dropped_work_{false};
   std::uint16_t starved_lanes_ = 0;  // A bit for each whose error there was no memory to note.
   std::atomic<std::uint16_t> announcing_{0};  // Threads that are about to ring the doorbell.
   std::uint16_t knocked_in_ = 0;              // Which half minute of the clock, plus one.
