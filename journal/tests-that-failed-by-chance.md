@@ -206,5 +206,5 @@ Those busy loops, four of them beside sixteen copies of a test, show in a minute
 
 | Test | Failed | Cause | Mend |
 |---|---|---|---|
-| `Striping.OneLargePut...` | 34 of 174 | Every lane was up, and one took nearly all 32 MiB. Lanes take work as their threads run, and the others' threads were waiting for a core | Its origin has one I/O thread. Side by side with the old test it failed 1 of 175, which was not traced. The other tests that call `use_lanes` still need work to reach every lane from several threads |
+| `Striping.OneLargePut...` | 34 of 174 | Every lane was up, and one took nearly all 32 MiB. Lanes take work as their threads run, and the others' threads were waiting for a core | Its origin has one I/O thread. Side by side with the old test it failed 1 of 175, which was not traced. The other tests that call `use_lanes` still need work to reach every lane from several threads. An independent model judged it slightly weaker, since no test now spreads one put over several threads |
 | `Takeover.APutInDoubt...` | 0 of 169 | | None |

@@ -99,6 +99,22 @@ TEST_F(Maintenance, ADrainWaitsForAPeersTransferThatIsInNoEndpoint) {
   EXPECT_EQ(code_of(held->wait(0s)), Errc::ok);
 }
 
+TEST_F(Maintenance, AndForALatecomersThoughItHangsUp) {
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  std::optional<Transfer> held;
+  do {
+    held = must(transfers.push(target.address(), {}, {}, {.notify = note, .deadline = kPatience}));
+    while (held->state() == TransferState::moving) std::ignore = held->wait(1ms);
+  } while (held->done());
+  drain_until_busy();
+  must(origin.inject({.action = FaultAction::kill}));
+  EXPECT_EQ(code_of(target.drain(500ms)), Errc::try_again);
+  origin.clear_faults();
+  take_notifications();
+  must(target.drain(kPatience));
+  EXPECT_EQ(code_of(held->wait(0s)), Errc::ok);
+}
+
 TEST_F(Maintenance, ADrainWaitsForAPeersOperations) {
   while (origin.snapshot().endpoints.at(0).held != Held::by_target) {
     for (int count = 0; count < 64; ++count) std::ignore = endpoint.notify(note);

@@ -50,7 +50,7 @@ bool Drainer::Sender::is_done() const {
   if (answer == Answer::unable || !can_be_dialled)
     return !presence.was_cut_off || presence.sessions == 0;
   // If each newcomer were waited for, a health check that comes often would never let it end.
-  if (came_late && !presence.was_cut_off) return true;
+  if (came_late && !has_been_busy && !presence.was_cut_off) return true;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
   return has_failed;  // A firewall may refuse for a moment.
@@ -175,6 +175,7 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
+    sender.has_been_busy |= sender.answer == Answer::busy;
   }
 }
 

@@ -55,6 +55,7 @@ class Drainer {
     Answer answer = Answer::none;
     bool is_asked = false;
     bool has_failed = false;
+    bool has_been_busy = false;
     bool is_absent = false;    ///< Its lanes refuse, or lead to another process.
     bool is_replaced = false;  ///< A reset has gone on to its successor.
 
