@@ -14,3 +14,5 @@
 The scene is tests/known/senders-dial-a-starved-receiver-to-death, which is expected to fail. On dc566761 none failed in two runs, and 198 did in one that shared its six cores with eight other scenes.
 
 **What is left.** With release 0.4 on a busy machine, 7, 20, 76 and 108 blocks and resets failed in four runs, each of which completed some 8,000 in six of its starved seconds. Beside the last two, d1fd20d7 had 2 and 12. So it has probably got worse, and that was not traced.
+
+Under TSan, 16,384 endpoints that all begin at once fail a live peer in 2 runs of 30. That may be this bug, and was not traced. `BothWithTheUsualDescriptorsRateTimed` gives TSan 512 at a time until it is fixed.
