@@ -1,16 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 101 fixed in part and 768 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 30 are open, 101 fixed in part and 772 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
 - [A put is rejected if its region is protected by the program's own write barrier](write-barriers-reject-puts.md)
 - [`Outbox::unreleased()` lags by more than 64 MiB or 256 blocks](unreleased-lags-beyond-its-bound.md)
-- [No metric counts the bytes that peers read from a node](served-gets-count-no-bytes.md)
-- [To await a release slows a backlogged outbox thirty times](released-flush-is-quadratic-in-its-backlog.md)
-- [An outbox whose blocks are rejected fires no alert](outbox-rejection-fires-no-alert.md)
-- [An inbox's totals fall when its node opens another](inbox-totals-fall-when-it-is-reopened.md)
 - [One block for an inbox on a frozen disk makes the agent fail its other peers](frozen-inbox-disk-stalls-every-peer.md)
 - [A drain does not end beside an idle sender whose firewall rejects connections](firewall-blocks-a-drain.md)
 - [A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely](rare-contacts-jam-a-machine-for-good.md)
@@ -148,6 +144,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [No metric counts the bytes that peers read from a node](served-gets-count-no-bytes.md)
+- [To await a release slows a backlogged outbox thirty times](released-flush-is-quadratic-in-its-backlog.md)
+- [An outbox whose blocks are rejected fires no alert](outbox-rejection-fires-no-alert.md)
+- [An inbox's totals fall when its node opens another](inbox-totals-fall-when-it-is-reopened.md)
 - [After the first loan of a tensor, `torch.Tensor.numpy` could be neither pickled nor compiled](wrapped-tensor-numpy-cannot-be-compiled.md)
 - [An overloaded node starved a live peer for which earlier work had failed or been given up](work-that-gave-up-starves-its-peer.md)
 - [An engine that lacks Stile's guards can serve another request's cache](unguarded-engines-serve-wrong-cache.md)

@@ -1,6 +1,6 @@
 # An inbox's totals fall when its node opens another
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Tally::inbox` gives the present inbox's own counts.
 
-**Fix.** None was tried. `InboxStatus` promises counts since the inbox was opened, so the metrics need totals of their own in the snapshot.
+**Fix.** The node's tally keeps the totals of the inboxes that have closed, and the metrics add them. `InboxStatus` still counts from its own inbox's opening.
 
-**Test.** `test_a_nodes_total_of_blocks_outlasts_its_inbox` in bindings/python/tests/known_counts_test.py, which is expected to fail.
+**Test.** `test_a_nodes_total_of_blocks_outlasts_its_inbox` in bindings/python/tests/counts_test.py.

@@ -1,6 +1,6 @@
 # An outbox whose blocks are rejected fires no alert
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Cause.** An outbox's endpoint has soft refusals. Transfers count theirs in that series, and `BlockSender::handle_refusal` does not.
 
-**Fix.** None was tried. It should count a rejection where it makes one the verdict.
+**Fix.** An outbox counts each rejection as it arrives, but for `bad_key`, which only says that a slot was taken back.
 
-**Test.** [tests/known/outbox-rejection-fires-no-alert](../../tests/known/outbox-rejection-fires-no-alert), which is expected to fail.
+**Test.** `test_a_rejected_block_is_counted_for_the_alert` in bindings/python/tests/counts_test.py.

@@ -1,6 +1,6 @@
 # To await a release slows a backlogged outbox thirty times
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested the core under load.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each try that times out lists and sorts every pending block, under the outbox's lock, and `flush_async` tries at every ring of the bell.
 
-**Fix.** None was tried. The binding needs a way to poll without the list, which `Outbox::flush` does not have. Meanwhile, await the arrival first.
+**Fix.** The binding lists the blocks when the flush begins, ends or times out. In between it polls with a flush of the same end and an empty range, which lists nothing.
+To await the blocks' arrival first would have been simpler. But a dead peer would then have taken two deadlines to fail the flush: one for the pending blocks, and one for the held ones.
+A caller in C++ or C that polls with a short timeout still pays for the list each time.
 
-**Test.** [tests/known/released-flush-is-quadratic-in-its-backlog](../../tests/known/released-flush-is-quadratic-in-its-backlog), which is expected to fail.
+**Test.** `test_to_await_a_release_does_not_list_the_backlog_at_each_ring` in bindings/python/tests/releases_test.py.

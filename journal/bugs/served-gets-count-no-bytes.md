@@ -1,6 +1,6 @@
 # No metric counts the bytes that peers read from a node
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested the manual as a newcomer.
 
@@ -8,6 +8,7 @@
 
 **Cause.** A target counts only puts, and a lane's sent bytes are only those of the node's own operations.
 
-**Fix.** None was tried. The payload of replies should be counted for each lane.
+**Fix.** A lane's sent bytes include the payload of its replies, whether that is copied or lent to a mover. The node keeps one counter for each lane, so a peer costs no more memory. Replies on a fallback count in `stile_fallback_sent_bytes_total` too, or they would have diluted `StileOnFallback`.
+`stile top` shows them for each lane, but not for each peer.
 
-**Test.** `test_the_bytes_that_a_peer_reads_count_as_sent` in bindings/python/tests/known_counts_test.py, which is expected to fail.
+**Test.** `test_the_bytes_that_a_peer_reads_count_as_sent` in bindings/python/tests/counts_test.py.

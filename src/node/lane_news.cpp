@@ -91,6 +91,7 @@ void LaneNews::describe(Snapshot& snapshot) const {
   const std::lock_guard lock(*mutex_);
   for (std::size_t lane = 0; lane < snapshot.lanes.size(); ++lane) {
     std::ranges::copy(changes_[lane], snapshot.lanes[lane].changes.begin());
+    snapshot.lanes[lane].sent_bytes += served_bytes(lane);
   }
 }
 

@@ -49,6 +49,12 @@ class LaneNews {
   void tell(LaneChange change, std::string_view reason) noexcept;
   void count_endpoint_error(Errc code);
 
+  /// Payload of replies to peers' gets, whether it is sent or lent.
+  void count_served(unsigned lane, std::size_t bytes) {
+    served_bytes_[lane].fetch_add(bytes, std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::uint64_t served_bytes(std::size_t lane) const { return served_bytes_[lane]; }
+
   /// `troubles` is all that is wrong with the ports now, which whoever subscribes later is told.
   void tell_of_ports(std::vector<LaneChange> changes, std::vector<LaneChange> troubles);
 
@@ -58,6 +64,7 @@ class LaneNews {
   void spread(const LaneChange& change, std::string_view reason) noexcept;
 
   std::array<std::atomic<std::uint64_t>, kErrorCodes> endpoint_errors_{};
+  std::array<std::atomic<std::uint64_t>, kMaxLanes + 1> served_bytes_{};
   /// For the rest, and for the subscriptions, which may outlive us. So a change that shows in the
   /// counts or in one watch has reached them all.
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();

@@ -31,10 +31,6 @@ class NodeCore {
   [[nodiscard]] static const NodeCore& of(const Node& node) { return *node.core_; }
   [[nodiscard]] static KeyKeeper& keys_of(Node& node) { return node.core_->keys; }
   [[nodiscard]] static Birth birth_of(const Node& node) { return node.core_.birth(); }
-  /// Like a snapshot, it counts nothing in a forked child.
-  [[nodiscard]] static std::uint64_t fallback_bytes_of(const Node& node) {
-    return node.core_.inherited() ? 0 : of(node).context->roster.fallback_bytes();
-  }
 
   NodeCore();
   NodeCore(const NodeCore&) = delete;

@@ -5,6 +5,15 @@
 #include "node/node_core.hpp"
 
 namespace stile::node {
+namespace {
+
+void add_totals(InboxStatus& to, const InboxStatus& more) {
+  to.arrived_blocks += more.arrived_blocks;
+  to.arrived_bytes += more.arrived_bytes;
+  to.revoked_slots += more.revoked_slots;
+}
+
+}  // namespace
 
 TransferCounts Tally::Work::read() const {
   const auto count = [this](TransferState state) -> std::uint64_t {
@@ -22,6 +31,7 @@ void Tally::watch(const void* inbox, std::function<InboxStatus()> status,
                   bool outlives_the_process) {
   const std::lock_guard lock(mutex_);
   if (!status && inbox != inbox_) return;  // Its successor is open already.
+  if (inbox_status_) add_totals(earlier_inboxes_, inbox_status_());
   inbox_ = inbox;
   inbox_outlives_the_process_ = outlives_the_process;
   inbox_status_ = std::move(status);
@@ -30,6 +40,13 @@ void Tally::watch(const void* inbox, std::function<InboxStatus()> status,
 InboxStatus Tally::inbox() {
   const std::lock_guard lock(mutex_);
   return inbox_status_ ? inbox_status_() : InboxStatus();
+}
+
+InboxStatus Tally::inbox_with_predecessors() {
+  const std::lock_guard lock(mutex_);
+  InboxStatus status = inbox_status_ ? inbox_status_() : InboxStatus();
+  add_totals(status, earlier_inboxes_);
+  return status;
 }
 
 std::uint64_t Tally::blocks_that_die_with_the_process() {

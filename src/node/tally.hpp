@@ -51,6 +51,8 @@ class Tally {
              bool outlives_the_process = false);
   /// All zeros if there is none.
   [[nodiscard]] InboxStatus inbox();
+  /// The same, but its totals include those of the node's earlier inboxes.
+  [[nodiscard]] InboxStatus inbox_with_predecessors();
   /// Those that wait in its inbox, unless a file keeps them.
   [[nodiscard]] std::uint64_t blocks_that_die_with_the_process();
   /// Keeps what the node's first inbox has made, for its successors and until the node has gone.
@@ -72,6 +74,7 @@ class Tally {
   const void* inbox_ = nullptr;
   std::function<InboxStatus()> inbox_status_;
   bool inbox_outlives_the_process_ = false;
+  InboxStatus earlier_inboxes_;  // Only the totals.
   std::mutex making_;
   std::shared_ptr<void> release_book_;
 };

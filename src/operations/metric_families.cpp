@@ -80,7 +80,7 @@ void add_counters(Families& all, const Snapshot& snapshot) {
         snapshot.counters.*kCounterFields[at].member);
   }
   auto& errors = family(all, MetricType::Counter, "endpoint_errors",
-                        "Errors that stuck to an endpoint, and transfers that were rejected.");
+                        "Errors that stuck to an endpoint, and rejected transfers and blocks.");
   // The codes before it are for calls that were refused.
   for (auto at = static_cast<std::size_t>(Errc::bad_key); at < kErrorCodes; ++at) {
     const auto code = static_cast<Errc>(at);
@@ -304,7 +304,7 @@ void add_lane_totals(Families& all, const Ports& ports, const std::vector<LaneTo
       add(total, lanes[lane].*member, lane_labels(ports, lane));
     }
   };
-  bytes("lane_sent_bytes", "Payload of operations issued on a lane, reissues included.",
+  bytes("lane_sent_bytes", "Payload of operations and of replies, reissues included.",
         &LaneTotals::sent_bytes);
   bytes("lane_received_bytes", "Frames and payload from origins on a lane.",
         &LaneTotals::received_bytes);
@@ -327,7 +327,7 @@ Families metric_families(const Snapshot& snapshot, std::uint64_t fallback_bytes,
   Families all;
   add_counters(all, snapshot);
   add(family(all, MetricType::Counter, "fallback_sent_bytes",
-             "Payload sent to lanes that the peer lists as fallbacks, reissues included."),
+             "Payload sent where the dialled end is a fallback, reissues included."),
       fallback_bytes);
   add_histogram(all, "fence_wait_seconds",
                 "From taking a fence or release until all before it was known to be applied.",

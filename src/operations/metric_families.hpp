@@ -10,7 +10,7 @@
 
 namespace stile::operations {
 
-/// `fallback_bytes` is Roster's. A Snapshot cannot take another member without a new ABI.
+/// A Snapshot cannot take the other two as members without a new ABI.
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
     const Snapshot& snapshot, std::uint64_t fallback_bytes = 0,
     const WaitHistogram& transfer_times = {});

@@ -40,6 +40,19 @@ std::string head(std::string_view status, std::size_t body_bytes = 0) {
       status, body_bytes);
 }
 
+std::vector<prometheus::MetricFamily> families_of(const Node& node) {
+  Snapshot snapshot = node.snapshot();
+  // Like a snapshot, they count nothing in a forked child.
+  if (node::NodeCore::birth_of(node).inherited()) return metric_families(snapshot);
+  const node::NodeCore& core = node::NodeCore::of(node);
+  snapshot.inbox = core.tally->inbox_with_predecessors();
+  std::uint64_t fallback_bytes = core.context->roster.fallback_bytes();
+  for (std::size_t lane = 0; lane < snapshot.ports.size(); ++lane) {
+    if (snapshot.ports[lane].fallback) fallback_bytes += core.context->news.served_bytes(lane);
+  }
+  return metric_families(snapshot, fallback_bytes, core.tally->history.times());
+}
+
 std::string answer(const Node& node, std::string_view request) {
   request.remove_prefix(find_start(request));
   const std::string_view line = request.substr(0, request.find_first_of("\r\n"));
@@ -94,9 +107,7 @@ Result<MetricsServer> MetricsServer::start(const Node& node, std::string_view li
 std::string MetricsServer::text(const Node& node) {
   std::ostringstream text;
   text.exceptions(std::ios::badbit);  // Or it would swallow std::bad_alloc, and give a part.
-  const auto families =
-      operations::metric_families(node.snapshot(), node::NodeCore::fallback_bytes_of(node),
-                                  node::NodeCore::of(node).tally->history.times());
+  const auto families = operations::families_of(node);
   prometheus::TextSerializer().Serialize(text, families);
   return text.str();
 }

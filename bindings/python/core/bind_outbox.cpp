@@ -112,17 +112,26 @@ class OwnedOutbox {
     if (flush.error) throw Failure(*flush.error);
   }
 
-  /// False if the time ran out.
-  bool flush_released(UntilReleased& until, double seconds) {
+  /// False if it has yet to end.
+  bool flush_released(UntilReleased& until) {
     UntilReleased own = until;  // Python's may be read only with its lock.
     const Status outcome = [&] {
       const Unlocked unlocked;
-      return outbox_.flush(own, from_seconds(seconds));
+      return outbox_.flush(own, {});
     }();
     until = std::move(own);
     if (!outcome && outcome.error().code() == Errc::try_again) return false;
     must(outcome);
     return true;
+  }
+
+  /// Whether a flush that has begun has come to its end in that time. Its list is left as it is,
+  /// since to make it anew at each ring would take longer than to send the blocks.
+  bool await_releases(const UntilReleased& begun, double seconds) {
+    UntilReleased unlisted{.from = begun.to.value(), .to = begun.to};
+    const Unlocked unlocked;
+    const Status outcome = outbox_.flush(unlisted, from_seconds(seconds));
+    return outcome || outcome.error().code() != Errc::try_again;
   }
 
   [[nodiscard]] auto unreleased() const { return as_pairs(outbox_.unreleased()); }
@@ -194,6 +203,7 @@ void bind_outbox(py::module_& module) {
       .def("begin_flush", &OwnedOutbox::begin_flush)
       .def("raise_loss", &OwnedOutbox::raise_loss)
       .def("flush_released", &OwnedOutbox::flush_released)
+      .def("await_releases", &OwnedOutbox::await_releases)
       .def("unreleased", &OwnedOutbox::unreleased)
       .def("loss_to_log", &OwnedOutbox::loss_to_log)
       .def("has_orphaned_loss", &OwnedOutbox::has_orphaned_loss)

@@ -65,8 +65,13 @@ class _ReleaseFlush:
         self._plain, self._until = work.core.begin_flush(), _core.UntilReleased()
 
     def wait(self, seconds: float = 0) -> bool:
+        """After `has_ended()`, which begins the flush."""
+        return self._work.core.await_releases(self._until, seconds) and self.has_ended()
+
+    def has_ended(self) -> bool:
+        """It lists the unreleased blocks, which takes long if there are many."""
         try:
-            if not self._work.core.flush_released(self._until, seconds):
+            if not self._work.core.flush_released(self._until):
                 return False
         except Error as error:
             self._end()
@@ -195,7 +200,9 @@ class Outbox(Closing):
         if _awaits_releases(until):
             released = _ReleaseFlush(self._work, self._kept)
             try:
-                if _waiting.block(released.wait, timeout):
+                if released.has_ended() or _waiting.block(released.wait, timeout):
+                    return
+                if released.has_ended():  # So that the error's list is up to date.
                     return
             finally:
                 self._let_go_of_released()
@@ -211,7 +218,9 @@ class Outbox(Closing):
         if _awaits_releases(until):
             released, bell = _ReleaseFlush(self._work, self._kept), self._work.node._bell
             try:
-                return await _waiting.suspend(bell, released.wait, id(released), 0, polls=True)
+                if not released.has_ended():
+                    await _waiting.suspend(bell, released.wait, id(released), 0, polls=True)
+                return
             finally:
                 self._let_go_of_released()
         work, flush = self._work, self._work.core.begin_flush()

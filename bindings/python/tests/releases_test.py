@@ -63,6 +63,31 @@ def test_a_timeout_names_the_blocks_and_a_task_can_wait_for_them(boxes: Boxes) -
     assert not outbox._kept
 
 
+def test_to_await_a_release_does_not_list_the_backlog_at_each_ring(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    outbox, inbox = boxes
+    lists, flush_released = [], stile._core.Outbox.flush_released
+
+    def listing(*arguments: object) -> bool:
+        lists.append(outbox.pending)
+        return flush_released(*arguments)
+
+    monkeypatch.setattr(stile._core.Outbox, "flush_released", listing)
+    for _ in range(200):
+        outbox.send(b"x")
+
+    async def both() -> None:
+        flush = asyncio.create_task(outbox.flush_async(until="released"))
+        for _ in range(200):
+            await asyncio.sleep(0)
+            inbox.receive(PATIENCE_S).release()
+        await asyncio.wait_for(flush, PATIENCE_S)
+
+    asyncio.run(both())
+    assert len(lists) == 2 and lists[0] > 0 == lists[1]
+
+
 def test_kept_buffers_do_not_pile_up_with_no_flush(boxes: Boxes) -> None:
     outbox, inbox = boxes
     kept = []

@@ -3,6 +3,7 @@
 #include "handoff/inbox/sleep.hpp"
 #include "node/node_core.hpp"
 #include "os/uncancellable.hpp"
+#include "protocol/wire.hpp"
 
 namespace stile::handoff {
 
@@ -20,6 +21,7 @@ OutboxDriver::OutboxDriver(const std::shared_ptr<OutboxThread>& thread, Node& no
                            const Address& peer, const OutboxOptions& options)
     : tally_(node::Tally::of(node)),
       leaving_(node::NodeCore::of(node).context->leaving),
+      news_(node::NodeCore::of(node).context->news),
       named_process_(peer.incarnation),
       blocks_(tally_->blocks, options.doorbell),
       sender_(*this, blocks_, peer, options.deadline),
@@ -160,7 +162,13 @@ void OutboxDriver::handle_completions(std::span<const Completion> completions) n
   const std::lock_guard lock(mutex_);
   if (!link_) return;
   const Instant now = Instant::clock::now();
-  for (const Completion& completion : completions) sender_.handle_completion(completion, now);
+  for (const Completion& completion : completions) {
+    // A stale key is routine: its slot was taken back, and the block is sent again.
+    const auto refusal = static_cast<Errc>(completion.value);
+    if (protocol::wire::is_rejection(refusal) && refusal != Errc::bad_key)
+      news_.count_endpoint_error(refusal);
+    sender_.handle_completion(completion, now);
+  }
   feed(now);
 }
 

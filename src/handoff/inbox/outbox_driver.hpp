@@ -7,6 +7,7 @@
 #include "handoff/inbox/block_sender.hpp"
 #include "handoff/inbox/outbox_thread.hpp"
 #include "node/drain/leaving.hpp"
+#include "node/lane_news.hpp"
 #include "stile/node.hpp"
 
 namespace stile::handoff {
@@ -62,7 +63,8 @@ class OutboxDriver final : private InboxEndpoint, public node::Worker {
   std::mutex closing_;  // Held for all of close(), so that a second caller waits too.
   std::mutex mutex_;
   const std::shared_ptr<node::Tally> tally_;
-  const node::Leaving& leaving_;  // The link keeps it.
+  const node::Leaving& leaving_;  // The link keeps these two.
+  node::LaneNews& news_;
   const std::uint64_t named_process_;
   std::pair<TransferState, std::int64_t> tallied_{};
   OutgoingBlocks blocks_;

@@ -122,6 +122,7 @@ class OutgoingBlocks {
   [[nodiscard]] std::vector<UnreleasedBlock> unreleased(std::uint64_t from,
                                                         std::uint64_t to) const {
     std::vector<UnreleasedBlock> blocks;
+    if (from >= to) return blocks;
     releases_.list(from, to, blocks);
     for (const OutgoingBlockList* list : {&sent_, &waiting_}) {
       for (const auto& block : *list) {

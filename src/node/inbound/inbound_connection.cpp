@@ -355,13 +355,16 @@ void InboundConnection::note_channel(const Session::Access& target) {
 }
 
 void InboundConnection::fill_replies(std::span<protocol::Copy> copies) {
+  std::size_t served_bytes = 0;
   for (std::size_t at = 0; at < copies.size(); ++at) {
     const std::size_t ahead = at + lanes::pages_ahead(copies[at].from.size());
     const Bytes later = ahead < copies.size() ? copies[ahead].from : Bytes();
     protocol::Copy& copy = copies[at];
     copy.faulted =
         !os::try_access(copy.from, [&] { lanes::copy_cold_page(copy.from, copy.to, later); });
+    if (!copy.faulted) served_bytes += copy.from.size();
   }
+  context_.news.count_served(lane_, served_bytes);
   channel_->pins.release();
   untold_ = Untold::copy;
 }

@@ -59,6 +59,8 @@ std::optional<Reference> MoverDriver::lend(const Place& source) {
   has_lent_.store(true, std::memory_order_release);
   gathering_.note_lending();
   context_.movers.count_referenced(source.size());
+  if (role_ == Role::listener)
+    context_.news.count_served(link_.stream().path().lane, source.size());
   return reference;
 }
 
