@@ -43,8 +43,8 @@ class Tickets {
   ~Tickets() = default;
 
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
-  /// A put's key has its ticket in it, so a guess is right for any ticket that is open or among the
-  /// last million. That leaves 43 of a key's 64 bits at the least.
+  /// A put's key has its ticket in it. So that a guess costs a request for each key that it tries, a
+  /// ticket counts only for the node that asked for it, and until that sends a wrong key.
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory) const;
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory,
                                                const RegionOptions& options) const;
@@ -81,7 +81,8 @@ class Ticket {
 
   /// As Endpoint::put(). The ticket is spent once that succeeds. If the endpoint's error is
   /// `access_denied`, the ticket was overtaken or has lapsed: reset, and ask for another.
-  /// One that lapsed a million tickets ago gives `bad_key`.
+  /// It may give `bad_key` if it lapsed a million tickets ago, or if this node has since sent that
+  /// process a key that no region has or lately had.
   [[nodiscard]] Status write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
   /// The same, for a batch that more will follow. It does not spend the ticket.
   [[nodiscard]] Status write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;

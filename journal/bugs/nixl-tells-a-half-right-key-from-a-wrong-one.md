@@ -1,6 +1,6 @@
 # A NIXL agent told whether half of a key was right
 
-**Status:** fixed in part: a key has at least 43 bits to guess, and not 64.
+**Status:** fixed.
 
 **Found by** an independent model that tested what the documents admit but the known issues do not list.
 
@@ -8,14 +8,22 @@
 
 **Cause.** A ticket is xored into the lower half. Any value there was taken for a ticket that had been closed.
 
-**Fix.** A key matches only if its ticket was given, and is open or among the last 2^20 numbers. Any other is a wrong key, for every operation. A writer that gets `bad_key` under a ticket tries once more under a new one, since its own may have been forgotten while it was held up.
+**The first fix** let a key match only if its ticket was open or among the last 2^20 numbers. With N such tickets one guess tries N keys, and a peer can take tickets itself. That left 43 bits.
 
-**Why not 64.** With N tickets that count, N keys in 2^64 match, and a peer can take tickets itself. To carry the ticket beside the key would end that only once the old form is refused, since a guesser can speak as a node of 0.4.0 does. Those must still be served.
+**Fix.** A ticket counts only for the process that asked for it, and a wrong key makes the target forget that process's tickets. A guess with N tickets then costs N requests. Nothing on the wire has changed. An independent model suggested it.
+Sound writers are spared in three ways. The keys of the last 32,768 revoked regions are no guesses, and their upper halves are not drawn again. A session keeps the last four regions that it has found. And a writer that gets `bad_key` under a ticket tries once more under a new one.
 
-**Not built.** An independent model that tested this fix refuted that by reasoning. Let a ticket count only for the process that asked for it, and let a key that was never issued make the target forget that process's tickets. A guess with N tickets then costs N requests, with nothing new on the wire. Revoked keys must be remembered, so that honest writers are spared. Mooncake publishes its keys to every member, so only NIXL gains.
+| Not chosen | Why |
+|---|---|
+| To carry the ticket beside the key | A guesser can speak as a node of 0.4.0 does, and those must be served |
+| To count only open tickets | It would fail writers of 0.4.0 whenever a standing ticket lapses |
+| To let any wrong key end everybody's tickets | It needs no table, but one mistaken peer would starve the others |
+| To tie a ticket to its endpoint | A program may ask by one endpoint and write by another |
+| To know revoked keys by the filters behind `Service::keys` | A peer can search those for false positives, and each would be a free guess with all its tickets |
 
-**Not chosen.** To count every ticket that was ever given passes the reproducer, but 2^32 requests bring the bug back. To count only open ones would fail writers of 0.4.0 whenever a standing ticket lapses.
+**Cost.** A process that gives tickets keeps up to 4 MiB for who has asked, and about 2 MiB for revoked keys. A put to a region that its session has not lately used takes the ledger's lock once more: two senders that each wrote 4 KiB to 64 regions at a time took 376 to 467 µs, against 372 to 418, in three alternating runs on three cores.
+A node that sends such a process a wrong key, or a revoked grant's, may get `bad_key` for a ticketed write that is under way. If it is of 0.4.0, that write fails. NIXL and Mooncake send no such keys, but for a region that was revoked over 32,768 revocations ago.
 
-**Cost.** In three alternating runs of `bench/python_nixl_senders.py` on four busy cores, a write of 512 pages of 1 KiB took 626 to 688 µs, against 615 to 663. One of 32 pages of 64 KiB took 517 to 553, against 560 to 603. A ticketed write to memory that has been deregistered is sent twice before it fails. A writer of 0.4.0 whose ticket has lapsed, and is over 2^20 numbers old, gets `bad_key` where it would have tried again.
+With 0.4.0 at either end, two senders raced for the same pages of 64 regions, and wrote to a revoked one each time. None of 4,300 sound writes failed.
 
-**Test.** `TicketedWrites.AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne`, `LedgersNumbers.AreKnownOnlyIfTheyHaveBeenGivenAndAreOpenOrRecent` and `TwoWriters.APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne`. What is left would take 2^43 puts to show.
+**Test.** `TicketedWrites.AGuessGainsNothing…` and the three after it, `TicketedWrites.AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne`, `LedgersNumbers` and `TwoWriters.APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne`.

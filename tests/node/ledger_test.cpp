@@ -64,6 +64,35 @@ TEST(LedgersNumbers, AreKnownOnlyIfTheyHaveBeenGivenAndAreOpenOrRecent) {
   EXPECT_FALSE(knows(closed) || knows(newest + 1));
 }
 
+TEST(LedgersNumbers, AreHeldByTheProcessThatAskedWhileTheyAreKnownAndItIsNotForgotten) {
+  Ledger ledger(UINT32_MAX - 100);
+  const auto give = [&](std::uint64_t process) {
+    const TicketCall call{.subject = process};
+    const Address address{{}, process};
+    return ledger.handle({address}, std::as_bytes(std::span(&call, 1))).as<std::uint64_t>().value();
+  };
+  const auto holds = [&](std::uint64_t process, std::uint64_t ticket) {
+    return ledger.is_held_by(static_cast<std::uint32_t>(ticket), process);
+  };
+  const std::uint64_t kept = give(kAlice);
+  const std::uint64_t closed = give(kAlice);
+  ledger.close(closed);
+  EXPECT_TRUE(holds(kAlice, kept) && holds(kAlice, closed));
+  EXPECT_FALSE(holds(kAlice, kept - 1) || holds(kAlice, closed + 1) || holds(kBob, kept));
+  std::uint64_t newest = 0;
+  while (newest < closed + Ledger::kRememberedNumbers) ledger.close(newest = give(kBob));
+  EXPECT_TRUE(holds(kAlice, kept) && holds(kBob, closed + 1) && holds(kBob, newest));
+  EXPECT_FALSE(holds(kAlice, closed) || holds(kBob, closed) || holds(kBob, kept));
+  ledger.forget_holder(kAlice);
+  newest = give(kAlice);
+  EXPECT_FALSE(holds(kAlice, kept));
+  for (std::uint64_t other = 0; other < 2 * TicketHolders::kRememberedProcesses; ++other) {
+    EXPECT_TRUE(other > TicketHolders::kRememberedProcesses || holds(kAlice, newest));
+    ledger.close(give(100 + other));
+  }
+  EXPECT_FALSE(holds(kAlice, newest));
+}
+
 TEST_F(Ledgers, AnOlderTicketIsRefusedJustWhereAnotherWritersNewerOneHasWritten) {
   const std::uint64_t older = open(kAlice);
   const std::uint64_t newer = open(kBob);

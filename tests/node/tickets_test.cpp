@@ -80,6 +80,50 @@ TEST_F(TicketedWrites, AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne) {
   }
 }
 
+// Otherwise one guess would try as many keys as there are tickets.
+TEST_F(TicketedWrites, AGuessGainsNothingByOthersTicketsNorByThoseFromBeforeTheLastGuess) {
+  const Put put{blocks_[0], start()};
+  const Ticket honest = second_.ticket();
+  EXPECT_EQ(first_.write(honest, put), Errc::bad_key);
+  for (const std::uint64_t mistake : {0x5A5A'5A5AULL, 0x5A5A'5A5A'0000'0000ULL}) {
+    const Ticket spare = first_.ticket();
+    Put guess = put;
+    guess.to.key = RegionKey{static_cast<std::uint64_t>(put.to.key) ^ mistake};
+    EXPECT_EQ(first_.write(first_.ticket(), guess), Errc::bad_key);
+    first_.endpoint = first_.node.connect(target_.address());
+    std::ignore = first_.ticket();
+    EXPECT_EQ(first_.write(spare, put), Errc::bad_key);
+  }
+  EXPECT_EQ(second_.write(honest, put), Errc::ok);
+  EXPECT_EQ(first_.write(first_.ticket(), put), Errc::ok);
+}
+
+TEST_F(TicketedWrites, NeitherARevokedKeyNorTheClocksCostsAWriterItsOtherTickets) {
+  const Ticket spare = first_.ticket();
+  Region other = must(tickets_.register_region(target_, blocks_[1]));
+  const RemoteAddress revoked = other.handle().at(0);
+  other.revoke();
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[0], revoked}), Errc::bad_key);
+  std::array<std::byte, 8> word{};
+  EXPECT_EQ(first_.outcome(first_.endpoint.get(word, revoked, Tag{})), Errc::bad_key);
+  EXPECT_EQ(first_.outcome(first_.endpoint.get(word, kNodeClock, Tag{})), Errc::ok);
+  first_.endpoint = first_.node.connect(target_.address());
+  EXPECT_EQ(first_.write(spare, {blocks_[0], start()}), Errc::ok);
+}
+
+TEST_F(TicketedWrites, AWriterOfARegionThatIsNewToItLearnsThatItsTicketHasBeenClosed) {
+  const Ticket ticket = first_.ticket();
+  EXPECT_EQ(first_.write(ticket, {blocks_[0], start()}), Errc::ok);
+  const Region other = must(tickets_.register_region(target_, blocks_[1]));
+  EXPECT_EQ(first_.write(ticket, {blocks_[0], other.handle().at(0)}), Errc::access_denied);
+}
+
+TEST_F(TicketedWrites, ARegionOutlastsAnyNumberOfRevocationsOfOthers) {
+  for (int round = 0; round < 40'000; ++round)
+    must(tickets_.register_region(target_, std::span(blocks_[1]).first(1)));
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[0], start()}), Errc::ok);
+}
+
 // Only a sanitizer sees a call that is handled by a ledger which has been freed.
 TEST_F(TicketedWrites, TheyMayBeAssignedToWhilePeersAsk) {
   Node busy = must(Node::start({}));

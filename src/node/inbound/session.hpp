@@ -20,7 +20,7 @@ namespace stile::node {
 class Session final : public std::enable_shared_from_this<Session>,
                       private protocol::Sockets,
                       private protocol::BootClock,
-                      private CopyClient {
+                      private RegionsUser {
  public:
   /// The Target, locked. Letting go of it wakes the channels that it has asked for.
   /// Letting go by an exception closes them all.
@@ -126,6 +126,9 @@ class Session final : public std::enable_shared_from_this<Session>,
   std::size_t copy_before(Duration deadline, Bytes from, std::byte* to) override;
   std::optional<std::uint64_t> update_before(Duration deadline, MutableBytes word,
                                              const os::Update& change) override;
+  [[nodiscard]] std::uint64_t origin_process() const override {
+    return calls_.caller().incarnation;
+  }
   std::shared_ptr<CopyClient> share() override;
   void handle_copy(memory::EndedCopy& ended) override;
   void handle_free_buffer() override;

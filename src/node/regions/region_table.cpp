@@ -21,6 +21,10 @@ std::uint64_t stem_of(RegionKey key) {
   return bits < RegionTable::kReservedKeys ? bits : bits | UINT32_MAX;
 }
 
+std::uint32_t ticket_in(RegionKey key, const Registration& region) {
+  return static_cast<std::uint32_t>(protocol::raw(key) ^ protocol::raw(region.key));
+}
+
 protocol::RegionView* pin_as(RegionKey key, const std::shared_ptr<Registration>& region) {
   if (key != region->key) return TicketedView::pin(region, key);
   return region->pin() ? region.get() : nullptr;
@@ -34,8 +38,7 @@ Registration& registration_of(protocol::RegionView& view) {
 }
 
 bool Registration::is_ticketed_as(RegionKey other) const {
-  return ledger_ && stem_of(other) == stem_of(key) &&
-         ledger_->knows(static_cast<std::uint32_t>(protocol::raw(other) ^ protocol::raw(key)));
+  return ledger_ && stem_of(other) == stem_of(key) && ledger_->knows(ticket_in(other, *this));
 }
 
 Status Registration::is_quiet() const {
@@ -84,16 +87,31 @@ void RegionTable::replace(Registration& region) {
 
 void RegionTable::require_tickets(Registration& region, std::shared_ptr<Ledger> ledger) {
   const std::lock_guard lock(mutex_);
+  marks_.reserve(kRememberedRevocations);
+  ledger_ = ledger;
   region.rights = Rights::read;
   region.ledger_ = std::move(ledger);
+}
+
+void RegionTable::leave_a_mark(std::uint64_t stem) {
+  regions_.at(stem) = nullptr;
+  const std::size_t at = marked_++ % kRememberedRevocations;
+  if (at == marks_.size()) return marks_.push_back(stem);
+  const auto oldest = regions_.find(std::exchange(marks_[at], stem));
+  if (oldest != regions_.end() && oldest->second == nullptr) regions_.erase(oldest);
 }
 
 void RegionTable::revoke(Registration& region) {
   std::unique_lock lock(mutex_);
   const auto found = regions_.find(stem_of(region.key));
   if (found != regions_.end() && found->second == &region) {
-    regions_.erase(found);
-    if (protocol::raw(region.key) >= kReservedKeys) --size_;
+    const bool was_drawn = protocol::raw(region.key) >= kReservedKeys;
+    if (was_drawn) --size_;
+    if (was_drawn && !ledger_.expired()) {
+      leave_a_mark(found->first);
+    } else {
+      regions_.erase(found);
+    }
   }
   if (region.among_listeners_.is_linked()) listeners_.erase(listeners_.iterator_to(region));
   // The doorbell may be in a slow page. The pin keeps another revocation from returning meanwhile.
@@ -109,6 +127,7 @@ void RegionTable::revoke(Registration& region) {
 // sleeper gives up its pin without it.
 void RegionTable::clear() {
   const std::lock_guard lock(mutex_);
+  std::erase_if(regions_, [](const auto& each) { return each.second == nullptr; });
   for (const auto& [key, region] : regions_) region->announce_revocation();
   for (const auto& each : regions_) {
     each.second->pins_.await_unpinned([&] { recalls_.recall(*each.second); });
@@ -179,13 +198,23 @@ void RegionTable::ring_others(Registration& region, const std::byte* word) {
   while (any_listener_in({word, sizeof(std::uint32_t)}, ring_and_lose_place)) continue;
 }
 
-std::shared_ptr<Registration> RegionTable::find(RegionKey key) const {
+std::shared_ptr<Registration> RegionTable::find(RegionKey key, std::uint64_t sender) const {
+  std::shared_ptr<Ledger> ledger;  // If it is the last, it goes once the locks are free.
   const std::lock_guard turn(io_turn_);
   const std::lock_guard lock(mutex_);
   const auto found = regions_.find(stem_of(key));
-  if (found == regions_.end()) return nullptr;
-  Registration& region = *found->second;
-  return region.key == key || region.is_ticketed_as(key) ? region.shared_from_this() : nullptr;
+  if (found != regions_.end()) {
+    Registration* const region = found->second;
+    if (region == nullptr) return nullptr;
+    if (region->key == key ||
+        (region->ledger_ && region->ledger_->is_held_by(ticket_in(key, *region), sender))) {
+      return region->shared_from_this();
+    }
+  }
+  // Under the lock, or each of several sessions would get a guess.
+  if (protocol::raw(key) >= kReservedKeys) ledger = ledger_.lock();
+  if (ledger) ledger->forget_holder(sender);
+  return nullptr;
 }
 
 template <typename Test>
@@ -206,8 +235,9 @@ protocol::RegionView* SessionRegions::pin(RegionKey key) {
   if (protocol::RegionView* const view = pin_recent(key, is_plain)) return view;
   if (protocol::RegionView* const view = pin_grant(key)) return view;
   if (protocol::RegionView* const view = pin_recent(key, is_ticketed)) return view;
+  const std::uint64_t sender = session_ != nullptr ? session_->origin_process() : 0;
   // What is found may be revoked before it is pinned, and have a successor by then.
-  while (std::shared_ptr<Registration> region = table_.find(key)) {
+  while (std::shared_ptr<Registration> region = table_.find(key, sender)) {
     protocol::RegionView* const view = pin_as(key, region);
     if (view == nullptr) continue;
     std::shift_right(recent_.begin(), recent_.end(), 1);

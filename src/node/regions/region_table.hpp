@@ -8,8 +8,10 @@
 #include <mutex>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "node/calls/issued_keys.hpp"
+#include "node/devices/copy_client.hpp"
 #include "node/grants/grant_table.hpp"
 #include "node/regions/mover_pins.hpp"
 #include "node/regions/pins.hpp"
@@ -19,7 +21,6 @@
 
 namespace stile::node {
 
-class CopyClient;
 class CopyPump;
 class Ledger;
 class RegionTable;
@@ -134,8 +135,9 @@ class RegionTable {
   /// only if one may overlap the region.
   void ring_others(Registration& region, const std::byte* word);
 
-  /// The key may have a ticket in it.
-  [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key) const;
+  /// The key may have in it a ticket of `sender`, which is a process. A key that seems a guess ends
+  /// the use of that process's tickets here, though not where its sessions have found a region.
+  [[nodiscard]] std::shared_ptr<Registration> find(RegionKey key, std::uint64_t sender = 0) const;
   [[nodiscard]] Recalls& recalls() { return recalls_; }
   [[nodiscard]] GrantTable& grants() { return grants_; }
   [[nodiscard]] const GrantTable& grants() const { return grants_; }
@@ -151,6 +153,11 @@ class RegionTable {
     type operator()(const Registration& region) const;
   };
 
+  /// A sound writer may use the key of so many regions after their revocation, at no cost to its
+  /// other writes.
+  static constexpr std::size_t kRememberedRevocations = 1 << 15;
+
+  void leave_a_mark(std::uint64_t stem);
   void enlist(Registration& region);
   /// Asks of each listener that overlaps `memory`, until the answer is yes. The list may change
   /// during a question, if that listener stays in it or the answer is yes.
@@ -162,7 +169,11 @@ class RegionTable {
   mutable std::mutex mutex_;
   // I/O threads take this first, so that an application's thread has to get past only one of them.
   mutable std::mutex io_turn_;
-  std::unordered_map<std::uint64_t, Registration*> regions_;  // By what a ticket leaves of the key.
+  // By what a ticket leaves of the key. Null marks one that was revoked, and is not drawn again.
+  std::unordered_map<std::uint64_t, Registration*> regions_;
+  std::vector<std::uint64_t> marks_;  // A ring of those. It has no room before the first ledger.
+  std::size_t marked_ = 0;            // Ever.
+  std::weak_ptr<Ledger> ledger_;
   boost::intrusive::multiset<
       Registration, boost::intrusive::key_of_value<Place>,
       boost::intrusive::member_hook<Registration, decltype(Registration::among_listeners_),
@@ -175,12 +186,21 @@ class RegionTable {
   Recalls recalls_;
 };
 
+class RegionsUser : public CopyClient {
+ public:
+  /// The incarnation that its origin has proved.
+  [[nodiscard]] virtual std::uint64_t origin_process() const = 0;
+
+ protected:
+  ~RegionsUser() = default;
+};
+
 /// One session's way to the regions, under that session's lock. To unpin with nothing signalled
 /// needs none.
 class SessionRegions final : public protocol::Regions {
  public:
-  /// With no `session`, no region may be on a device.
-  explicit SessionRegions(const RegionTable& table, CopyClient* session = nullptr)
+  /// With no `session`, no region may be on a device, or be written by tickets.
+  explicit SessionRegions(const RegionTable& table, RegionsUser* session = nullptr)
       : table_(table), session_(session) {}
 
   protocol::RegionView* pin(RegionKey key) override;
@@ -202,7 +222,7 @@ class SessionRegions final : public protocol::Regions {
   [[nodiscard]] protocol::RegionView* pin_grant(RegionKey key);
 
   const RegionTable& table_;
-  CopyClient* const session_;
+  RegionsUser* const session_;
   // A counter's and a few blocks', so that a stream of handoffs never takes the table's lock.
   std::array<std::shared_ptr<Registration>, 4> recent_;
   std::shared_ptr<GrantedRanges> recent_grant_;

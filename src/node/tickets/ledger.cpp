@@ -48,7 +48,7 @@ std::shared_ptr<Ledger> Ledger::of_this_process_if_any() {
   return holder->ledger.lock();
 }
 
-CallResult Ledger::handle(const Caller& /*caller*/, std::span<const std::byte> request) noexcept {
+CallResult Ledger::handle(const Caller& caller, std::span<const std::byte> request) noexcept {
   using Verb = TicketCall::Verb;
   const auto call = protocol::wire::exactly<TicketCall>(request);
   if (!call || call->verb > Verb::open_standing) return {.status = Errc::invalid_argument};
@@ -60,7 +60,9 @@ CallResult Ledger::handle(const Caller& /*caller*/, std::span<const std::byte> r
     const auto ticket = call->verb == Verb::open_standing
                             ? open_standing(call->subject, clock_now())
                             : open(call->subject, call->verb == Verb::open_exclusive, clock_now());
-    return ticket ? CallResult::of(*ticket) : CallResult{.status = Errc::try_again};
+    if (!ticket) return {.status = Errc::try_again};
+    note_holder(*ticket, caller.address.incarnation);
+    return CallResult::of(*ticket);
   } catch (const std::bad_alloc&) {
     return {.status = Errc::try_again};
   }
@@ -147,6 +149,33 @@ bool Ledger::knows(std::uint32_t low_bits) const {
   if (age < kRememberedNumbers) return true;
   const std::lock_guard lock(mutex_);
   return open_.contains(newest - age);
+}
+
+void Ledger::note_holder(std::uint64_t ticket, std::uint64_t process) {
+  const std::lock_guard lock(mutex_);
+  try {
+    const TicketHolders::Term term = holders_.note(ticket - began_after_, process);
+    if (const auto found = open_.find(ticket); found != open_.end()) found->second.holder = term;
+  } catch (const std::bad_alloc&) {  // Nobody is told of it, so nobody would close it.
+    close(open_.lower_bound(ticket), open_.upper_bound(ticket));
+    throw;
+  }
+}
+
+bool Ledger::is_held_by(std::uint32_t low_bits, std::uint64_t process) const {
+  const std::lock_guard lock(mutex_);
+  const TicketHolders::Term term = holders_.term_of_process(process);
+  const std::uint32_t age = static_cast<std::uint32_t>(newest_given_) - low_bits;
+  if (term == 0 || age >= newest_given_ - began_after_) return false;
+  const std::uint64_t number = newest_given_ - age;
+  if (age < kRememberedNumbers) return holders_.term_of_number(number - began_after_) == term;
+  const auto found = open_.find(number);
+  return found != open_.end() && found->second.holder == term;
+}
+
+void Ledger::forget_holder(std::uint64_t process) {
+  const std::lock_guard lock(mutex_);
+  holders_.forget(process);
 }
 
 void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {

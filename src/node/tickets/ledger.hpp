@@ -21,6 +21,7 @@
 
 #include "node/mutex.hpp"
 #include "node/tickets/file_places.hpp"
+#include "node/tickets/ticket_holders.hpp"
 #include "node/tickets/written_ranges.hpp"
 #include "stile/calls.hpp"
 #include "values/time.hpp"
@@ -58,8 +59,7 @@ class Ledger final : public CallHandler {
   /// In each of two generations. To stay within it, the oldest tickets are closed.
   static constexpr std::size_t kMaxRanges = 1 << 20;
 
-  /// A closed ticket is told from a wrong key only while it is among so many of the latest numbers.
-  static constexpr std::uint32_t kRememberedNumbers = 1 << 20;
+  static constexpr std::uint32_t kRememberedNumbers = TicketHolders::kRememberedNumbers;
 
   /// A copy knows which of so many of the latest numbers are its own writer's.
   static constexpr std::size_t kRecent = 64;
@@ -117,6 +117,9 @@ class Ledger final : public CallHandler {
   /// one that is open or recent, its key is as wrong as any other. Otherwise a peer could try the
   /// two halves of a key apart.
   [[nodiscard]] bool knows(std::uint32_t low_bits) const;
+  /// Whether it knows that ticket, and gave it to that process since it last forgot the process.
+  [[nodiscard]] bool is_held_by(std::uint32_t low_bits, std::uint64_t process) const;
+  void forget_holder(std::uint64_t process);
   void begin(Copy& copy, std::uint32_t low_bits, Instant now);
   /// For bytes that this process is about to write itself. No ticket given so far writes on what
   /// admit() allows, even after end(). False, with nothing begun, if none can write anywhere.
@@ -137,6 +140,7 @@ class Ledger final : public CallHandler {
     std::uint64_t writer = 0;
     Instant used_at;
     std::uint64_t stamp = 0;  ///< Only a standing one has any. At first it is its own number.
+    TicketHolders::Term holder = 0;
   };
 
   struct Generation {
@@ -150,6 +154,7 @@ class Ledger final : public CallHandler {
   };
   using OpenTickets = std::map<std::uint64_t, Open>;
 
+  void note_holder(std::uint64_t ticket, std::uint64_t process);
   [[nodiscard]] bool is_held_back(std::uint64_t writer, Instant now) const;
   [[nodiscard]] OpenTickets::iterator add_ticket(std::uint64_t writer, Instant now);
   [[nodiscard]] std::uint64_t take_number(std::uint64_t writer);
@@ -179,6 +184,7 @@ class Ledger final : public CallHandler {
   std::array<Author, kRecent> recent_{};          // Those, by their numbers' remainders.
   std::atomic<std::uint64_t> newest_given_{0};    // A ticket. It changes under the lock.
   FilePlaces files_;                              // It has a lock of its own.
+  TicketHolders holders_;
   std::uint64_t exclusive_ = 0;
   std::uint64_t run_start_ = 0;  // Every number from this one on is of one writer.
   // Both are null unless an earlier ticket than that is open or copying: a lone writer pays
