@@ -37,13 +37,22 @@ To refuse the second registration would break programs that work today. So a byt
 That holds from the first mapping on, so nothing has to be moved when a second comes. Two files that collide only cause a refusal, which is repeated. Each registration asks the kernel once more about its mappings: 40,000 take 0.31 s of CPU against 0.28 in private memory, and 0.52 against 0.26 in shared, in one run.
 The table was first a vector that each registration copied, so that copies needed no lock. An independent model registered 40,000 buffers in one shared mapping, which took 13 s of CPU against 0.26 before. It is now a tree, and a copy remembers the stretch that it last looked up.
 An entry of about 64 bytes stays after its deregistration, until those addresses are registered again.
-Two processes that map one file have two ledgers, and are not ordered. Three cures were weighed, by reading, and none was built.
+
+### Between processes
+
+Two processes that map one file have two ledgers, and [are not ordered](bugs/two-mappings-of-one-file.md). The one that gets the late write sees just what it would if the other had written nothing. So any cure needs state that they share.
 
 | Cure | Why not |
 |---|---|
 | Lock the file's range at registration, and refuse a second process | Ranks that share a pool each register all of it, and write different ranges. They are sound, and would stop |
 | Lock a range while it is written | The late write comes after the good one has ended and unlocked. And a page that one rank filled may rightly go to another next |
-| One ledger for the host, in shared memory | It is the real cure, for processes that can share one. Tickets need one counter, the ledger's trees and locks must survive a process that dies in them, and Stile may not write into the user's file. There was no time for that |
+| Keep that lock for a whole lease | Right, while its process lives. But the kernel keeps a file's locks in a list: to take 512, 4,096 and 16,384 on shuffled pages took 3, 25 and 307 µs each, and a lease sees many more. A page that goes to another rank would wait 2 s, and for ever behind a paused one |
+| One ledger for the host, in shared memory | Its trees and locks would have to survive a process that dies in them, and one that is paused there would stop the others' I/O threads |
+| A shared table of when each 4 KiB was last written | It needs no lock. But ranks that write neighbouring slices would keep refusing each other, and it does not show a copy that is under way |
+| A shared log for each process, which the others enter in their ledgers under a stamp | The best, and designed but not built. Each logs a range before it reads the others' logs, so of two at once one sees the other. A reader that has been lapped closes its tickets, which is always safe |
+
+The log still has three gaps. A neighbour that laps it within a round trip, as tiny pages can, starves a distant sender. No ticket can be exclusive across processes, so writers that race for the same bytes can starve too. And processes of different users or containers have no place to meet.
+The first two would fail programs that are sound today.
 
 ## Earlier agents
 

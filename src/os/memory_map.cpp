@@ -15,6 +15,7 @@
 #include <optional>
 #include <sstream>
 #include <string>
+#include <utility>
 
 namespace stile::os {
 namespace {
@@ -31,10 +32,23 @@ struct Mapping {
   std::uint64_t inode = 0;
   std::string path{};
 
+  [[nodiscard]] bool is_of_a_segment() const { return path.starts_with("/SYSV"); }
+
   [[nodiscard]] bool is_of_a_file() const {
     std::error_code deleted;
-    return path.starts_with('/') && !path.starts_with("/SYSV") &&
+    return path.starts_with('/') && !is_of_a_segment() &&
            !std::filesystem::is_character_file(path, deleted);
+  }
+
+  /// Its `device` and `inode`. A segment's number may also be the inode of a memfd, on one mount.
+  /// A device may have several nodes.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> identity() const {
+    constexpr std::uint64_t kOfSegments = UINT64_MAX;
+    constexpr std::uint64_t kOfDevices = UINT64_MAX - 1;
+    if (is_of_a_segment()) return {kOfSegments, inode};
+    struct stat node {};
+    const bool is_a_device = ::stat(path.c_str(), &node) == 0 && S_ISCHR(node.st_mode);
+    return is_a_device ? std::pair(kOfDevices, node.st_rdev) : std::pair(device, inode);
   }
 
   // The kernel's own files are on mounts that have no name. One that was deleted has its folder.
@@ -122,8 +136,9 @@ class MemoryMap::Survey {
     if (mapping.start > next) weakest = Protection::unmapped;
     if (!mapping.readable) weakest = std::min(weakest, Protection::unreadable);
     if (!mapping.writable) weakest = std::min(weakest, Protection::read_only);
-    if (files != nullptr && mapping.start <= next && mapping.is_of_a_file()) {
-      files->push_back({next, std::min(end, mapping.end), mapping.device, mapping.inode,
+    if (files != nullptr && mapping.start <= next && mapping.path.starts_with('/')) {
+      const auto [device, inode] = mapping.identity();
+      files->push_back({next, std::min(end, mapping.end), device, inode,
                         mapping.offset + (next - mapping.start)});
     }
     if (backing != nullptr && mapping.start <= next) {

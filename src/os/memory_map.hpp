@@ -39,7 +39,8 @@ class MemoryMap {
   /// That of the page which allows least. Without /proc only holes can be found, and
   /// whatever is mapped is taken to be writable.
   [[nodiscard]] Protection weakest(Bytes memory) const;
-  /// Not devices or System V segments, whose numbers do not tell their bytes. None without /proc.
+  /// Devices and System V segments too. So equal numbers do not prove the same bytes: a driver may
+  /// ignore offsets, and namespaces number their segments alike. None without /proc.
   [[nodiscard]] std::vector<SharedFile> shared_files(Bytes memory) const;
   /// Without /proc, both are taken to hold.
   [[nodiscard]] Backing backing(Bytes memory) const;

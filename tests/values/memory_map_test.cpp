@@ -52,6 +52,24 @@ TEST_F(MemoryMaps, OnlyASharedMappingNamesItsFileWhetherQueriedOrRead) {
   check(as_text());
 }
 
+// No device that can be mapped is at hand, so the lines are made up.
+TEST_F(MemoryMaps, ADeviceIsKnownByItsNumberAndASegmentIsNoFileWithTheSameInode) {
+  std::filesystem::create_symlink("/dev/null", directory_ / "node");
+  std::ofstream(directory_ / "maps")
+      << "1000-2000 rw-s 00003000 00:05 7 /dev/null\n2000-3000 rw-s 00003000 00:09 8 "
+      << (directory_ / "node").string() << "\n3000-4000 rw-s 00003000 00:05 9 /dev/full\n"
+      << "4000-5000 rw-s 00000000 00:01 7 /SYSV00000000 (deleted)\n"
+      << "5000-6000 rw-s 00000000 00:01 7 /memfd:pool (deleted)\n";
+  const auto files =
+      MemoryMap(directory_ / "maps").shared_files({reinterpret_cast<std::byte*>(0x1000), 0x5000});
+  ASSERT_EQ(files.size(), 5U);
+  const auto name_of = [&](int at) { return std::pair(files[at].device, files[at].inode); };
+  EXPECT_EQ(name_of(0), name_of(1));
+  EXPECT_EQ(files[1].offset, 0x3000U);
+  EXPECT_NE(name_of(0), name_of(2));
+  EXPECT_NE(name_of(3), name_of(4));
+}
+
 TEST_F(MemoryMaps, ARangeIsAsWeakAsItsWeakestPageWhetherQueriedOrRead) {
   using enum Protection;
   constexpr std::array kLayout = {writable, read_only, writable,  writable, unreadable,

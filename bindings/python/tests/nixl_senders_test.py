@@ -1,6 +1,7 @@
 """A dead sender's write never lands on a later transfer that has succeeded, by either API."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 
@@ -10,7 +11,7 @@ from agents import PAGE, Rank
 from engines import Far, Near
 from mooncake_senders_test import ONES, DeliveringRelay
 from stile.nixl import nixlBackendError
-from support import eventually, private_host
+from support import StillOpen, eventually, private_host
 
 
 class Doomed(Rank):
@@ -69,12 +70,28 @@ def test_a_write_to_an_agent_that_is_closing_is_a_backend_error(rank):
         sender.move("WRITE", [0], [0])
 
 
-def test_by_nixl_through_another_mapping_of_the_same_file(behind_a_relay, rank, spawn):
-    receiver, relay = behind_a_relay(rank, "receiver")
-    other, doomed = rank("other", seed=1), spawn(Doomed, "doomed")
+def map_a_file_twice():
     with open(os.memfd_create("pool"), "r+b") as file:
         file.truncate(PAGE)
-        views = [np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8) for _ in range(2)]
+        return [np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8) for _ in range(2)]
+
+
+def attach_a_segment_twice():
+    """They last as long as this process."""
+    ipc_private, ipc_rmid, libc = 0, 0, ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.POINTER(ctypes.c_uint8)
+    segment = libc.shmget(ipc_private, ctypes.c_size_t(PAGE), 0o600)
+    assert segment >= 0
+    views = [np.ctypeslib.as_array(libc.shmat(segment, None, 0), [PAGE]) for _ in range(2)]
+    assert libc.shmctl(segment, ipc_rmid, None) == 0
+    return views
+
+
+@pytest.mark.parametrize("map_twice", [map_a_file_twice, attach_a_segment_twice])
+def test_by_nixl_through_another_mapping_of_the_same_file(behind_a_relay, rank, spawn, map_twice):
+    receiver, relay = behind_a_relay(rank, "receiver")
+    other, doomed = rank("other", seed=1), spawn(Doomed, "doomed")
+    views = map_twice()
     receiver.pages = [(view.ctypes.data, PAGE, 0) for view in views]
     receiver.views = views  # For as long as its agent lasts.
     receiver.agent.register_memory(receiver.pages, "DRAM")
@@ -83,6 +100,36 @@ def test_by_nixl_through_another_mapping_of_the_same_file(behind_a_relay, rank, 
     other.move("WRITE", [0], [1])
     relay.deliver()
     assert (views[0] == other.pool[0]).all()
+
+
+class Sharer(Rank):
+    """It registers the whole of a file, as its only page."""
+
+    def __init__(self, name, path):
+        super().__init__(name)
+        self.view = np.memmap(path, np.uint8)
+        self.pages = [(self.view.ctypes.data, PAGE, 0)]
+        self.agent.register_memory(self.pages, "DRAM")
+
+    def introduce(self):
+        return self.agent.get_agent_metadata(), self.pages
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="journal/bugs/two-mappings-of-one-file.md")
+def test_by_nixl_through_another_process_that_maps_the_file(behind_a_relay, rank, spawn, tmp_path):
+    (path := tmp_path / "pool").write_bytes(bytes(PAGE))
+    receiver, relay = behind_a_relay(Sharer, "receiver", path)
+    other, doomed = rank("other", seed=1), spawn(Doomed, "doomed")
+    metadata, pages = spawn(Sharer, "neighbour", str(path)).introduce()
+    other.there = other.agent.prep_xfer_dlist(other.agent.add_remote_agent(metadata), pages, "DRAM")
+    with receiver.agent:
+        doomed.write(receiver.agent.get_agent_metadata(), receiver.pages[0], 1, False)
+        eventually(lambda: relay.holds)
+        doomed.kill()
+        other.move("WRITE", [0], [0])
+        relay.deliver()
+    if (receiver.view != other.pool[0]).any():
+        raise StillOpen
 
 
 def test_by_mooncake_on_the_receivers_own_read(behind_a_relay, spawn):
