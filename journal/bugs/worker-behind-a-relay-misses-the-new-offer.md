@@ -1,13 +1,16 @@
-# A worker behind a relay times out while the relay fetches the new offer
+# A worker behind a relay timed out while the relay fetched the new offer
 
-**Status:** open. It was caused by [a fix](fetch-with-two-offers-never-times-out.md).
+**Status:** fixed. It was caused by [a fix](fetch-with-two-offers-never-times-out.md), and no release had it.
 
 **Found by** an independent model that tested that fix.
 
-**How it shows.** A trainer restarts in mid-fetch, and offers other bytes under the same version. Its relay begins again. A worker whose only seed is that relay gives `peer_failed`, if the set takes longer than its timeout less 3 s. 0.4.0 succeeded.
+**How it showed.** A trainer restarted in mid-fetch, and offered other bytes under the same version. Its relay began again. A worker whose only seed was that relay gave `peer_failed`, if the set took longer than its timeout less 3 s. 0.4.0 succeeded.
 
-**Cause.** A fetch begins again only from an offer that a seed has whole, so that two partial offers cannot take turns for ever. Its timeout runs on meanwhile.
+**Cause.** A fetch began again only from an offer that a seed had whole, so that two partial offers could not take turns for ever. Its timeout ran on meanwhile.
 
-**What would cure it.** A report could say that its seed is advancing, and that could put off the timeout. To switch to a growing offer at once needs an argument that such switches end.
+**Fix.** A report says whether its seed's part is growing. A fetch whose offer is lost, and grows at no seed, takes one that does. It never goes back to a part of an offer that it has left, so such changes end.
+Only to put off the timeout was not chosen: each relay in a chain would then wait for the whole of the one before it.
 
-**Test.** `ASeedPoll.KnownIssueKeepsToALostOfferWhileItsSeedFetchesTheNewOne`.
+**Cost.** None.
+
+**Test.** `test_a_worker_follows_its_relay_to_a_new_offer_before_that_has_it_all` in bindings/python/tests/weights_test.py. `ASeedPoll.TakesANewOffer…` and the two after it replace the test of the known issue.

@@ -49,8 +49,12 @@ Stock Holding::stock_of(const OfferId& offer) const {
 }
 
 Report Holding::report() const {
+  const bool is_whole = member_ && member_->stock().is_whole();
+  const bool is_growing = member_ && !is_whole && member_->stock().have_bytes > 0 &&
+                          advanced_at_ - member_->progressed_at() < kReadStall;
   return {.has_name = 1,
-          .is_whole = member_ && member_->stock().is_whole() ? std::uint8_t{1} : std::uint8_t{0},
+          .is_whole = static_cast<std::uint8_t>(is_whole),
+          .is_growing = static_cast<std::uint8_t>(is_growing),
           .version = request_.version,
           .layout = request_.layout.digest(),
           .offer = member_ ? member_->stock().offer : OfferId(),

@@ -17,7 +17,8 @@ struct Report {
   std::uint8_t format = kFormat;
   std::uint8_t has_name = 0;
   std::uint8_t is_whole = 0;
-  std::array<std::uint8_t, 5> reserved{};
+  std::uint8_t is_growing = 0;  ///< It has a part, and has lately come nearer to the whole.
+  std::array<std::uint8_t, 4> reserved{};
   std::uint64_t version = 0;
   Digest layout = 0;
   OfferId offer{};  ///< All zero while a fetch has none.

@@ -55,8 +55,8 @@ void SeedPoll::handle_report(std::size_t index, std::uint64_t process, const Rep
   }
   if (!choice_) choose(answer, now);
   const OfferId& chosen = choice_->report.offer;
-  // One that has a part of the lost offer is about to begin again too, or to fail.
-  const bool is_stranded = report.offer == lost_ && report.is_whole == 0;
+  // One that has a part of a lost offer is about to begin again too, or to fail.
+  const bool is_stranded = is_a_lost_part(report);
   if (report.offer == chosen) holders_.push_back(answer.address);
   if (!seed.is_settled && !is_stranded && !agree(report.offer, chosen)) dissenter_ = answer;
   if (!dissenter_) settle(seed);
@@ -96,18 +96,33 @@ void SeedPoll::settle(Seed& seed) {
   if (choice_ && !std::exchange(seed.is_settled, true)) --unsettled_;
 }
 
-bool SeedPoll::choose_again(Instant now) {
-  const Report ours = choice_->report;
-  Seed* other = nullptr;
-  for (Seed& seed : seeds_) {
-    if (!has_version(seed) || seed.answer->report.is_whole == 0) continue;
-    if (has_choice(seed) && !seed.is_silent(now)) return false;
+bool SeedPoll::is_choice_reported(std::uint8_t Report::*quality, Instant now) const {
+  return std::ranges::any_of(seeds_, [&](const Seed& seed) {
+    return has_choice(seed) && seed.answer->report.*quality != 0 && !seed.is_silent(now);
+  });
+}
+
+SeedPoll::Seed* SeedPoll::find_other_offer(std::uint8_t Report::*quality, Instant now) {
+  const auto found = std::ranges::find_if(seeds_, [&](const Seed& seed) {
+    if (!has_version(seed) || has_choice(seed)) return false;
     const Report& theirs = seed.answer->report;
-    const bool is_fresh = now - seed.answered_at < kSourceSilence;
-    if (is_fresh && theirs.offer != ours.offer && theirs.layout == ours.layout) other = &seed;
-  }
+    return theirs.*quality != 0 && now - seed.answered_at < kSourceSilence &&
+           theirs.layout == choice_->report.layout && !is_a_lost_part(theirs);
+  });
+  return found == seeds_.end() ? nullptr : &*found;
+}
+
+bool SeedPoll::is_a_lost_part(const Report& report) const {
+  return report.is_whole == 0 && std::ranges::find(lost_, report.offer) != lost_.end();
+}
+
+bool SeedPoll::choose_again(Instant now) {
+  if (is_choice_reported(&Report::is_whole, now)) return false;
+  Seed* other = find_other_offer(&Report::is_whole, now);
+  if (other == nullptr && !is_choice_reported(&Report::is_growing, now))
+    other = find_other_offer(&Report::is_growing, now);
   if (other == nullptr) return false;
-  lost_ = ours.offer;
+  lost_.push_back(choice_->report.offer);
   choose(*other->answer, now);
   holders_.push_back(choice_->address);
   settle(*other);

@@ -41,7 +41,9 @@ class SeedPoll {
   /// The processes that have reported the chosen offer since the last call.
   [[nodiscard]] std::vector<Address> take_holders() { return std::exchange(holders_, {}); }
 
-  /// Takes another offer of the same tensors, if a seed has that whole and none has this one so.
+  /// Takes another offer of the same tensors, if a seed has that whole and none has this one so. Or
+  /// else if that is growing at a seed and this one at none, but only once for each offer, so that
+  /// parts cannot take turns for ever.
   [[nodiscard]] bool choose_again(Instant now);
 
   [[nodiscard]] bool are_all_of_other_releases() const;
@@ -69,6 +71,9 @@ class SeedPoll {
 
   void choose(const Holder& holder, Instant now);
   void settle(Seed& seed);
+  [[nodiscard]] Seed* find_other_offer(std::uint8_t Report::*quality, Instant now);
+  [[nodiscard]] bool is_choice_reported(std::uint8_t Report::*quality, Instant now) const;
+  [[nodiscard]] bool is_a_lost_part(const Report& report) const;
   [[nodiscard]] bool has_version(const Seed& seed) const;
   [[nodiscard]] bool has_choice(const Seed& seed) const;
   [[nodiscard]] std::string describe(const Seed& seed, Instant now) const;
@@ -79,7 +84,7 @@ class SeedPoll {
   std::size_t unsettled_ = 0;
   std::optional<Holder> choice_;
   Instant chosen_at_{};
-  OfferId lost_{};  // The choice before this one.
+  std::vector<OfferId> lost_;  // The choices before this one.
   std::optional<Holder> dissenter_;
   std::vector<Address> holders_;
 };

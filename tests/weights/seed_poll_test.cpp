@@ -21,6 +21,10 @@ class ASeedPoll : public testing::Test {
                         .offer = offer},
                        now);
   }
+  void answer_growing(std::size_t seed, const OfferId& offer) {
+    poll.handle_report(seed, seed + 1,
+                       {.has_name = 1, .is_growing = 1, .version = kVersion, .offer = offer}, now);
+  }
   /// Both have answered their first question.
   void settle_on(const OfferId& offer) {
     answer(0, offer);
@@ -92,12 +96,37 @@ TEST_F(ASeedPoll, ChoosesAgainThoughASeedHasAPartOfTheLostOffer) {
   EXPECT_EQ(poll.choice()->report.offer, OfferId{2});
 }
 
-// journal/bugs/worker-behind-a-relay-misses-the-new-offer.md
-TEST_F(ASeedPoll, KnownIssueKeepsToALostOfferWhileItsSeedFetchesTheNewOne) {
+TEST_F(ASeedPoll, TakesANewOfferThatASeedIsFetchingButNotAPartThatStandsStill) {
   settle_on({1});
   answer(0, {2}, false);
-  answer(1, {2}, false);
+  answer(1, {1}, false);
   EXPECT_FALSE(poll.choose_again(now));
+  answer_growing(0, {2});
+  ASSERT_TRUE(poll.choose_again(now));
+  EXPECT_EQ(poll.choice()->report.offer, OfferId{2});
+}
+
+TEST_F(ASeedPoll, LeavesAnOfferThatStillGrowsOnlyForAWholeOne) {
+  settle_on({1});
+  answer_growing(0, {2});
+  answer_growing(1, {1});
+  EXPECT_FALSE(poll.choose_again(now));
+  answer(0, {2});
+  EXPECT_TRUE(poll.choose_again(now));
+}
+
+TEST_F(ASeedPoll, DoesNotLetPartsTakeTurns) {
+  settle_on({1});
+  for (const Digest content : {2, 3}) {
+    answer_growing(0, {content});
+    answer(1, {1}, false);
+    ASSERT_TRUE(poll.choose_again(now));
+  }
+  answer_growing(0, {2});
+  answer_growing(1, {1});
+  EXPECT_FALSE(poll.choose_again(now));
+  answer(1, {1});
+  EXPECT_TRUE(poll.choose_again(now));
 }
 
 TEST_F(ASeedPoll, DoesNotQuoteASeedThatHasFallenSilent) {

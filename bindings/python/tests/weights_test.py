@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 import pytest
 import stile
-from support import MIB, PATIENCE_S, ROOT, noise, run_program
+from support import MIB, PATIENCE_S, ROOT, eventually, noise, run_program
 
 Model = dict[str, Any]
 
@@ -227,3 +227,22 @@ def test_the_benchmark_runs_and_checks_its_bytes() -> None:
 def test_the_code_in_the_document_runs() -> None:
     page = (ROOT / "docs/weights.md").read_text()
     assert run_program(page.split("```python\n")[1].split("```")[0]) == ""
+
+
+def test_a_worker_follows_its_relay_to_a_new_offer_before_that_has_it_all(isolated: bool) -> None:
+    if not isolated:
+        return
+    subprocess.check_call("tc qdisc add dev lo root tbf rate 40mbit burst 256k limit 1m".split())
+    relays, workers = np.zeros((2, 96 * MIB), np.uint8)
+    with stile.Node() as trainer, stile.Node() as relay, stile.Node() as worker:
+        offer = trainer.offer("policy", {"all": np.full_like(relays, 1)}, version=1)
+        relay.fetch("policy", trainer.address, into={"all": relays}, version=1)
+        behind = worker.fetch("policy", relay.address, into={"all": workers}, version=1)
+        eventually(lambda: (workers[:1] == 1).all())
+        offer.close()
+        trainer.offer("policy", {"all": np.full_like(relays, 2)}, version=1)
+        eventually(lambda: (workers[:1] == 2).all())
+        assert not relays[-1:].any()
+        subprocess.check_call("tc qdisc del dev lo root".split())
+        behind.wait(PATIENCE_S)
+        assert (workers == 2).all()
