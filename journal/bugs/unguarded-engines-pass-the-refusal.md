@@ -1,6 +1,6 @@
 # An unguarded engine started if it made its agent late, or on another thread
 
-**Status:** fixed, for an agent that is made once its engine is loaded.
+**Status:** fixed.
 
 **Found by** an independent model that tested what the documents admit but the known issues do not list.
 
@@ -12,6 +12,7 @@
 
 **Cost.** A program that has imported SGLang, and uses Stile for something else, needs the override. So does a loader of weights in a vLLM with an unguarded connector.
 
-**What is left.** An agent that is made before the engine is loaded, and handed to it later, is not judged. That is an expected failure beside the tests.
+**An agent that came first,** and was handed to the engine later, still passed. So one that no engine has made is judged again as it registers or transfers, if the process has since loaded a module or vLLM has made its connector. One that a guarded engine has made is not, since LMCache inside any vLLM must go on.
+An engine that only waits for writes, into memory that was registered before it was loaded, makes no such call. Its peers' agents are judged by their own processes.
 
-**Test.** `test_an_unguarded_engine_is_refused_though_the_stack_does_not_show_it` and `test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason` in bindings/python/tests/engine_versions_test.py, on stand-ins.
+**Test.** `test_an_unguarded_engine_is_refused_though_the_stack_does_not_show_it`, `test_an_agent_that_is_handed_…` with the two after it, and `test_in_vllm_it_is_the_connector_that_counts_and_having_none_is_no_reason` in bindings/python/tests/engine_versions_test.py, on stand-ins.

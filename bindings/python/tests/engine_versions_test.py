@@ -8,10 +8,10 @@ from types import SimpleNamespace as Record
 from typing import Any
 
 import pytest
+from engines import Near
 from stile.compat import _versions
 from stile.mooncake import TransferEngine
 from stile.nixl import nixl_agent
-from support import StillOpen
 
 CONNECTOR = "vllm.distributed.kv_transfer.kv_connector.v1.nixl_connector"
 MULTI = "vllm.distributed.kv_transfer.kv_connector.v1.multi_connector"
@@ -154,20 +154,60 @@ def test_every_part_of_a_multi_connector_counts_and_no_thread_vouches_for_anothe
             start_beside(CONNECTOR)  # As NixlConnector's listener is, for good.
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillOpen, reason="journal/bugs/unguarded-engines-pass-the-refusal.md"
-)
+@pytest.fixture(params=["nixl registers", "nixl moves", "moon registers", "moon moves"])
+def use_early_agent(request: Any, rank: Any, monkeypatch: pytest.MonkeyPatch) -> Callable[[], Any]:
+    """No engine has been loaded when the agent is made."""
+    monkeypatch.delenv(_versions.OVERRIDE, raising=False)
+    monkeypatch.setattr(_versions, "guarded_connectors", set())
+    if request.param.startswith("nixl"):
+        early = rank("early")
+        early.meet(rank("peer"))
+        if request.param.endswith("moves"):
+            return lambda: early.move("READ", [0], [0])
+        return lambda: early.agent.register_memory([], "DRAM")
+    near, peer = Near(), Near()
+    if request.param.endswith("moves"):
+        return lambda: near.write(peer)
+    return lambda: near.engine.batch_register_memory([], [])
+
+
 def test_an_agent_that_is_handed_to_an_unguarded_engine_later_is_refused(
+    use_early_agent: Callable[[], Any], monkeypatch: pytest.MonkeyPatch, caplog: Any
+) -> None:
+    monkeypatch.setitem(sys.modules, "my_library", Record())
+    use_early_agent()
+    monkeypatch.setitem(sys.modules, "sglang.srt", Record())
+    for callers in ("sglang.srt",), ():
+        with pytest.raises(RuntimeError, match="no guard for SGLang"):
+            call_from(callers, use_early_agent)
+    monkeypatch.setenv(_versions.OVERRIDE, "1")
+    use_early_agent()
+    use_early_agent()
+    assert caplog.text.count("another's cache") == 1
+
+
+def test_so_it_is_if_vllm_then_makes_an_unguarded_connector_and_loads_nothing_for_it(
+    use_early_agent: Callable[[], Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    made: list[object] = []
+    state = Record(has_kv_transfer_group=lambda: bool(made), get_kv_transfer_group=lambda: made[0])
+    monkeypatch.setitem(sys.modules, "vllm.distributed.kv_transfer.kv_transfer_state", state)
+    monkeypatch.setitem(sys.modules, "vllm", Record(__version__="0.10.2"))
+    use_early_agent()
+    made.append(type("Foreign", (), {"__module__": "their_connector"})())
+    with pytest.raises(RuntimeError, match="lacks Stile's plugin"):
+        use_early_agent()
+
+
+def test_the_agent_of_a_guarded_engine_goes_on_whatever_else_is_loaded(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.delenv(_versions.OVERRIDE, raising=False)
-    with nixl_agent("early") as agent:
+    monkeypatch.setitem(sys.modules, "lmcache", Record(__version__="0.4.7"))
+    agent: Any = call_from((BACKEND,), lambda: nixl_agent("cache"))
+    with agent:
         monkeypatch.setitem(sys.modules, "sglang.srt", Record())
-        try:
-            call_from(("sglang.srt",), lambda: agent.register_memory([], "DRAM"))
-        except RuntimeError:
-            return
-    raise StillOpen
+        assert agent.register_memory([], "DRAM").descCount() == 0
 
 
 def test_lmcache_gets_its_guards_even_without_stiles_folder() -> None:
@@ -176,7 +216,7 @@ import sys, types
 from stile.mooncake import TransferEngine
 
 class Manager:
-    _put_staging = reserve_read = print
+    _put_staging = reserve_read = finish_read = print
 
 sys.modules["lmcache"] = types.SimpleNamespace(__version__="0.6.0")
 base = sys.modules["lmcache.v1.distributed.l1_manager.base"] = types.ModuleType("base")

@@ -22,6 +22,7 @@ LMCACHE_BACKENDS = ("0.4.7", *LMCACHE_COUNTING_BACKENDS)
 LMCACHE_SERVERS = ("0.5.9", "0.6.0", "0.6.1.dev104")
 
 _VLLM_TRANSFERS = "vllm.distributed.kv_transfer."
+_VLLM_STATE = _VLLM_TRANSFERS + "kv_transfer_state"
 _VLLM_MULTI_CONNECTOR = _VLLM_TRANSFERS + "kv_connector.v1.multi_connector"
 # The modules of LMCache that move pages through NIXL or Mooncake.
 _LMCACHE_CHANNELS = (
@@ -45,17 +46,43 @@ def refuse(reason: str) -> None:
     logging.getLogger("stile.compat").warning("%s It runs because of %s.", message, OVERRIDE)
 
 
-def refuse_unguarded_caller() -> None:
-    """For the constructors that no engine can do without. The innermost engine owns the pages."""
+class EngineCheck:
+    """For the constructors that no engine can do without. It refuses an unguarded one.
+
+    An agent that no engine has made may be handed to one later, so that is judged again.
+    """
+
+    def __init__(self) -> None:
+        self._judged = _what_is_loaded()
+        self._has_owner = _check_caller()
+
+    def repeat(self) -> None:
+        """Before memory is registered or moved. It costs little until more has been loaded."""
+        if not self._has_owner and (loaded := _what_is_loaded()) != self._judged:
+            _check_caller()
+            self._judged = loaded
+
+
+def _what_is_loaded() -> tuple[int, bool]:
+    state = sys.modules.get(_VLLM_STATE)
+    return len(sys.modules), bool(getattr(state, "has_kv_transfer_group", bool)())
+
+
+def _check_caller() -> bool:
+    """Whether it is an engine. The innermost one owns the pages."""
     callers = list(_modules_under(sys._getframe()))
     for module in callers:
         if module.startswith("lmcache."):
-            return _check_lmcache(module)
-        if module.startswith("sglang."):
-            return _refuse_sglang()
-        if module.startswith(_VLLM_TRANSFERS):
-            return _check_vllm(callers)
+            _check_lmcache(module)
+        elif module.startswith("sglang."):
+            _refuse_sglang()
+        elif module.startswith(_VLLM_TRANSFERS):
+            _check_vllm(callers)
+        else:
+            continue
+        return True
     _check_loaded_engines()
+    return False
 
 
 def _check_loaded_engines() -> None:
@@ -73,7 +100,7 @@ def _check_loaded_engines() -> None:
 
 def _vllm_connectors() -> list[list[str]]:
     """For each, the modules that stand for it."""
-    state: Any = sys.modules.get(_VLLM_TRANSFERS + "kv_transfer_state")
+    state: Any = sys.modules.get(_VLLM_STATE)
     try:
         if state.has_kv_transfer_group():
             return [[module] for module in _modules_in(state.get_kv_transfer_group())]

@@ -8,7 +8,7 @@ from typing import NoReturn
 from .. import Closed, InvalidArgument, NotFound, _core
 from .._closing import Owner
 from .._values import encodable, expect
-from ..compat._versions import refuse_unguarded_caller
+from ..compat._versions import EngineCheck
 from ._codes import on_error
 from ._running import Running
 from ._types import InnerTransferEngine, TransferNotify, unpack
@@ -16,7 +16,7 @@ from ._types import InnerTransferEngine, TransferNotify, unpack
 
 class EngineBase(Owner):
     def __init__(self) -> None:
-        refuse_unguarded_caller()
+        self._engine_check = EngineCheck()
         self._state: Running | None = None
         self._inner = InnerTransferEngine()
         self._put_back: list[bytes] = []
@@ -138,7 +138,7 @@ class EngineBase(Owner):
     ) -> int:
         """Opens memory to this engine's transfers, and to peers. -7 if it overlaps any."""
         expect(str, location)  # The address itself tells where the memory is.
-        self._running().register([buffer_addr], [capacity], bool(remote_accessible))
+        self._guarded().register([buffer_addr], [capacity], bool(remote_accessible))
         return 0
 
     @on_error(-1)
@@ -147,7 +147,7 @@ class EngineBase(Owner):
     ) -> int:
         """Registers all of them, or none. They must stay allocated until they are unregistered."""
         expect(str, location)
-        self._running().register(buffer_addresses, capacities, True)
+        self._guarded().register(buffer_addresses, capacities, True)
         return 0
 
     def unregister_memory(self, buffer_addr: int) -> int:
@@ -169,7 +169,7 @@ class EngineBase(Owner):
     @on_error(0)
     def allocate_managed_buffer(self, length: int) -> int:
         """The address of new, registered memory, or 0."""
-        return self._running().core.allocate(length)
+        return self._guarded().core.allocate(length)
 
     @on_error(-1)
     def free_managed_buffer(self, buffer_addr: int, length: int) -> int:
@@ -197,6 +197,10 @@ class EngineBase(Owner):
     def read_bytes_from_buffer(self, source_address: int, length: int) -> bytes:
         """Copies bytes out of this engine's registered memory. Having no code, it raises."""
         return self._running().core.read_bytes(source_address, length)
+
+    def _guarded(self) -> Running:
+        self._engine_check.repeat()
+        return self._running()
 
     def _running(self) -> Running:
         if self._state is None:

@@ -82,7 +82,7 @@ class BatchCalls(EngineBase):
         opcode: int,
         notify: TransferNotify | None = None,
     ) -> int:
-        core = self._running().core
+        core = self._guarded().core
         call = _begin(core, name, spans, opcode)
         if notify is not None:
             call.set_notification(*pack(expect(TransferNotify, notify)))
@@ -93,7 +93,7 @@ class BatchCalls(EngineBase):
         return self._submit_spans(name, lambda: _core.Spans(*ranges), opcode)
 
     def _submit_spans(self, name: str, spans: Callable[[], _core.Spans], opcode: int) -> LastStep:
-        running = self._running()
+        running = self._guarded()
         call = _begin(running.core, name, spans, opcode)
         running.core.prepare(call, _PROMPT_S)
         transfer, batch_id = call.transfer(), next(self._batch_ids)

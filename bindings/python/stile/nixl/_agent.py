@@ -12,7 +12,7 @@ from .._config import Config, to_core
 from .._errors import Closed, NotFound
 from .._node import Node
 from .._services import Monitoring
-from ..compat._versions import refuse_unguarded_caller
+from ..compat._versions import EngineCheck
 from . import _descriptors
 from ._backends import nixl_agent_config
 from ._descriptors import DRAM_SEG, Descriptors, nixlRegDList, nixlXferDList
@@ -93,7 +93,7 @@ class nixl_agent(Metadata, Closing):
         nixl_conf: nixl_agent_config | None = None,
         instantiate_all: bool = False,
     ):
-        refuse_unguarded_caller()
+        self._engine_check = EngineCheck()
         super().__init__(nixl_conf, instantiate_all)
         self.name = agent_name
         self.notifs: Notifications = {}
@@ -162,6 +162,7 @@ class nixl_agent(Metadata, Closing):
         Tensors are kept alive, and so is an `mmap` that they lie in. Memory that is given by
         address must last until it is deregistered.
         """
+        self._engine_check.repeat()
         self._check_backends(backends)
         descs = nixlRegDList._of(reg_list, mem_type)
         with translated:
@@ -273,6 +274,7 @@ class nixl_agent(Metadata, Closing):
         trace: object = None,
     ) -> str:
         """Starts it, and says "PROC". Its notification is sent once every byte has landed."""
+        self._engine_check.repeat()
         message = notif_msg or handle._message
         if trace:
             _cannot_trace()
