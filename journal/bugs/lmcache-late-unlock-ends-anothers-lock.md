@@ -17,6 +17,9 @@ With whole servers of 70319cd, a TTL of 12 s and an outage of 13.5 s, the late u
 
 **Cost.** One more key in an unlock. If its oldest lock has expired, its other locks wait for their TTL.
 
-**What is left.** Both servers need this guard. The owner's check and LMCache's unlock are two steps, with 1% of the TTL to spare, so an owner that is paused just between them is not covered.
+**An owner that was paused** between its check and LMCache's unlock still ended another's. Now each key is judged again as the manager comes to it, under the manager's own lock, which every new read lock needs too. That loop is the same in 0.5.9, 0.6.0 and 70319cd, by reading; this part has run only on the stand-in.
+A second lock around the manager's calls was not built: `ShadowL1Manager` would take the two in both orders.
 
-**Test.** `test_a_lock_that_has_expired_is_not_ended_again` and the two after it, on stand-ins, in bindings/python/tests/lmcache_locks_test.py.
+**What is left.** Both servers need this guard.
+
+**Test.** `test_a_lock_that_has_expired_is_not_ended_again` and the three after it, on stand-ins, in bindings/python/tests/lmcache_locks_test.py.

@@ -1,5 +1,6 @@
 """An LMCache load and its unlock count only within the owner's read lock, on stand-ins."""
 
+from collections.abc import Callable
 from threading import Lock
 from types import SimpleNamespace as Record
 from typing import Any, NamedTuple
@@ -22,17 +23,26 @@ def keys_of(letters: str) -> list[Key]:
 
 
 def start_owner(*, is_guarded: bool = True) -> Any:
+    class Manager:
+        def finish_read(self, keys: list[Key], take_lock: Callable[[], None]) -> str:
+            take_lock()
+            return "".join(key.chunk_hash.decode() for key in keys)
+
     class Owner:
-        _next_task_id, _job_lock, unlocked = 0, Lock(), ""
+        _next_task_id, _job_lock, unlocked, manager = 0, Lock(), "", Manager()
+
+        def take_managers_lock(self) -> None:
+            pass
 
         def p2p_lookup_and_lock(self) -> int:
             self._next_task_id += 1
             return self._next_task_id - 1
 
         def p2p_unlock_objects(self, keys: list[Key]) -> None:
-            self.unlocked += "".join(key.chunk_hash.decode() for key in keys)
+            self.unlocked += self.manager.finish_read(keys, self.take_managers_lock)
 
     if is_guarded:
+        _lmcache_locks.guard_manager(Record(BaseL1Manager=Manager))
         _lmcache_locks.guard_owner(Record(P2PController=Owner))
     return Owner()
 
@@ -132,6 +142,13 @@ def test_nor_one_that_expires_while_its_unlock_is_on_the_way(adapter: Unguarded)
     assert adapter.unlock("a", arrives_at=TTL_S - 10) == "a"
     assert adapter.unlock("cb", arrives_at=TTL_S) == "a"
     assert adapter.unlock("d", arrives_at=TTL_S) == "ad"
+
+
+def test_nor_one_that_expires_while_its_owner_is_paused_in_the_unlock(adapter: Unguarded) -> None:
+    adapter.look_up("a", [HIT], 0)
+    adapter.owner.take_managers_lock = lambda: setattr(adapter, "now", TTL_S)
+    assert adapter.unlock("a", arrives_at=1) == ""
+    assert adapter.owner.manager.finish_read(keys_of("b"), print) == "b"  # A reader of its own.
 
 
 def test_nor_one_that_the_owners_predecessor_gave(adapter: Unguarded) -> None:

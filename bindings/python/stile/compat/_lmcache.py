@@ -238,7 +238,13 @@ _guard_in(
 )
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.mooncake_te_impl", guard_mooncake)
 _guard_in(_SERVERS, "distributed.transfer_channel.impl.nixl_impl", guard_nixl)
-_guard_in(_SERVERS, "distributed.l1_manager.base", guard_reservations, guard_read_lock_times)
+_guard_in(
+    _SERVERS,
+    "distributed.l1_manager.base",
+    guard_reservations,
+    guard_read_lock_times,
+    _lmcache_locks.guard_manager,
+)
 _guard_in(_SERVERS, "distributed.p2p", _lmcache_reservations.guard_writer)
 _guard_in(
     _SERVERS,

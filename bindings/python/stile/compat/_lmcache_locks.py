@@ -10,7 +10,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from ._patching import around
@@ -20,6 +20,7 @@ _TERMS_MODEL = "stile-lock"
 _TERM = struct.Struct("<2q16x")  # As long as a chunk's hash.
 _LEAST_READING = 1 << 62  # An owner without this guard counts its lookups from 0.
 _Call = Callable[..., Any]
+_unlock = threading.local()  # `counts` says whether the one that this thread handles still does.
 
 
 class _Lock(NamedTuple):
@@ -95,4 +96,28 @@ def guard_owner(module: Any) -> None:
             since, until = _TERM.unpack(term.chunk_hash)
             if not since <= reading() < until:
                 return
-        old(keys)
+            _unlock.counts = lambda: reading() < until
+        try:
+            old(keys)
+        finally:
+            vars(_unlock).clear()
+
+
+class _KeysInTerm(list[Any]):
+    """The manager goes through them under its lock, so nobody locks one anew once it has passed."""
+
+    def __init__(self, keys: Iterable[Any], counts: Callable[[], bool]):
+        super().__init__(keys)
+        self._counts = counts
+
+    def __iter__(self) -> Iterator[Any]:
+        return (key for key in super().__iter__() if self._counts())
+
+
+def guard_manager(module: Any) -> None:
+    """The owner may be paused for any time between its own check and this."""
+
+    @around(module.BaseL1Manager)
+    def finish_read(self: Any, old: _Call, keys: list[Any], *rest: Any, **more: Any) -> Any:
+        counts = vars(_unlock).get("counts")
+        return old(_KeysInTerm(keys, counts) if counts else keys, *rest, **more)
