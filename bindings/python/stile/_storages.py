@@ -11,7 +11,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from types import FrameType
+from types import FrameType, MethodType
 from typing import Any
 
 from . import _core, _work
@@ -72,24 +72,43 @@ def _guard_sharing() -> None:
 def _guard_views() -> None:
     """`numpy()` turns `resizable` off for good, which a lock must not undo, and cannot see."""
     kind, offset = sys.modules["torch"].Tensor, _offset_of_resizable()
-    if offset is None or hasattr(to_numpy := kind.numpy, "_heeds_stile"):
-        return
-    compiler = getattr(sys.modules["torch"], "compiler", None)
-    is_traced = getattr(compiler, "is_dynamo_compiling", bool)
+    if offset is not None and not hasattr(kind.numpy, "_heeds_stile"):
+        kind.numpy = _Numpy(kind, offset)
 
-    def numpy(tensor: Any, *arguments: Any, **keywords: Any) -> Any:
-        if is_traced() and type(tensor) is kind:  # torch.compile knows the method by its name.
+
+class _Numpy:
+    """It passes for torch's own method, which is a key in the tables of subclasses and modes."""
+
+    _heeds_stile = True
+
+    def __init__(self, kind: Any, offset: int):
+        self._kind, self._offset, self._own = kind, offset, kind.numpy
+        self._is_traced = getattr(
+            getattr(sys.modules["torch"], "compiler", None), "is_dynamo_compiling", bool
+        )
+        functools.update_wrapper(self, self._own)
+        self.__objclass__ = getattr(self._own, "__objclass__", kind)
+
+    def __call__(self, tensor: Any, *arguments: Any, **keywords: Any) -> Any:
+        if self._is_traced() and type(tensor) is self._kind:  # It knows the method by its name.
             return tensor.numpy(*arguments, **keywords)
-        view = to_numpy(tensor, *arguments, **keywords)
-        if isinstance(base := getattr(view, "base", None), kind):
+        view = self._own(tensor, *arguments, **keywords)
+        if isinstance(base := getattr(view, "base", None), self._kind):
             key = base.untyped_storage()._cdata
-            _core.fix_storage(key, key + offset)
+            _core.fix_storage(key, key + self._offset)
         return view
 
-    functools.update_wrapper(numpy, to_numpy)
-    numpy.__module__, numpy.__qualname__ = "torch", "Tensor.numpy"  # Where pickle finds it.
-    setattr(numpy, "_heeds_stile", True)
-    kind.numpy = numpy
+    def __get__(self, tensor: Any, _kind: object = None) -> Any:
+        return self if tensor is None else MethodType(self, tensor)
+
+    def __eq__(self, other: object) -> bool:
+        return other is self or other is self._own
+
+    def __hash__(self) -> int:
+        return hash(self._own)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return getattr, (self._kind, "numpy")
 
 
 def _calls_that_share() -> set[FrameType]:

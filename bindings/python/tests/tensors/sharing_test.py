@@ -82,6 +82,32 @@ def test_a_call_of_numpy_still_compiles_after_a_loan() -> None:
     assert torch.compile(double, backend="eager", fullgraph=True)(torch.ones(2)).tolist() == [2, 2]
 
 
+def test_so_it_does_for_a_subclass() -> None:
+    pytest.importorskip("torch", minversion="2.3")
+    with stile.Node() as node:
+        node.register(torch.ones(1024)).revoke()
+    tensor = torch.ones(2).as_subclass(type("Subclass", (torch.Tensor,), {}))
+    double = torch.compile(lambda it: torch.from_numpy(it.numpy() * 2), backend="eager")
+    assert double(tensor).tolist() == [2, 2]
+
+
+def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_first_loan() -> None:
+    source = """
+        import stile, torch
+        def make():
+            table = {torch.Tensor.numpy: "its own"}
+            class Subclass(torch.Tensor):
+                @classmethod
+                def __torch_function__(cls, function, *arguments, **keywords):
+                    return table.get(function)
+            return torch.ones(2).as_subclass(Subclass)
+        older = make()
+        stile.Node().register(torch.ones(1024)).revoke()
+        assert older.numpy() == make().numpy() == "its own"
+    """
+    run_program(source)
+
+
 def test_a_queue_delivers_a_tensor_that_a_put_had_borrowed_first(pair: Any) -> None:
     tensor, queue = torch.full((MIB,), 7, dtype=torch.uint8), torch.multiprocessing.Queue()
     pair.origin.inject(stile.Fault.STALL)
