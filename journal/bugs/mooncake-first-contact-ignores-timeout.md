@@ -1,6 +1,6 @@
 # A first write did not wait for the sender's own cable
 
-**Status:** fixed in part: a host that has no route to the peer still gives up after two seconds.
+**Status:** fixed.
 
 **Found by** an independent model that tested the clients and connectors.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The lanes' error for a port that is down was not among those that count as silence.
 
-**Fix.** It is now. A host with no route to the peer at all still gives up after two seconds, [as before](vllm-mooncake-short-outage-hangs-request.md).
+**Fix.** It is now. So is the lack of a route, as while a card is taken down or renumbered, if no lane has one. One lane alone does not count, since a peer may have a rail that this host never reaches, and its death would then take 30 s to tell.
+A claimant of a name goes by the same word, so it no longer takes a holder that it has no route to for one that has gone.
 
-**Test.** `test_a_first_write_waits_for_the_senders_own_cable` in bindings/python/tests/mooncake_network_test.py.
+**Cost.** A first contact with an address that is mistaken, and has no route, takes `MC_TRANSFER_TIMEOUT` to fail.
+
+**Test.** `test_a_first_write_waits_for_the_senders`, of its cable and its route, in bindings/python/tests/mooncake_network_test.py.

@@ -4,6 +4,7 @@ import ctypes
 import os
 import threading
 
+import pytest
 import stile
 from engines import PAGE, Far, Near, Worker
 from support import eventually, ip
@@ -51,18 +52,23 @@ class Elsewhere(Worker):
         ip(f"link set other {state}")
 
 
-def test_a_first_write_waits_for_the_senders_own_cable(isolated, spawn, monkeypatch, tmp_path):
+@pytest.mark.parametrize("own", ["cable", "route"])
+def test_a_first_write_waits_for_the_senders(own, isolated, spawn, monkeypatch, tmp_path):
     if not isolated:
         return
     monkeypatch.delenv("MC_TRANSFER_TIMEOUT")
     stile.ClusterKey.generate().save(tmp_path / "key")
     monkeypatch.setenv("STILE_KEY_FILE", str(tmp_path / "key"))
     far = Far(spawn, kind=Elsewhere).register()
-    far.process.set_cable("down")
-    ip("addr add 10.9.0.1/24 dev card")
+    if own == "cable":
+        far.process.set_cable("down")
+        mend = far.process.set_cable, ["up"]
+    else:
+        mend = ip, ["route add 10.9.0.0/24 dev card"]
+    ip(f"addr add 10.9.0.1/{24 if own == 'cable' else 32} dev card")
     ip("link set card up")
     near = Near("10.9.0.1")
-    (repair := threading.Timer(OUTAGE_S, far.process.set_cable, ["up"])).start()
+    (repair := threading.Timer(OUTAGE_S, *mend)).start()
     assert near.write(far) == 0
     repair.join()
     assert far.read(0, PAGE) == near.read(0, PAGE)

@@ -110,7 +110,8 @@ bool OutboundConnection::dial() {
                                     /*speaks_first=*/true, context_.dscp.of(marked_));
   if (!socket) {
     if (channel_.is_extra()) return false;
-    const LaneReply reply = errno == EHOSTUNREACH ? LaneReply::none : LaneReply::refusal;
+    LaneReply reply = errno == EHOSTUNREACH ? LaneReply::none : LaneReply::refusal;
+    if (errno == ENETUNREACH) reply = LaneReply::no_route;
     access().note_lane_error(channel_.lane, socket.error().message(), reply);
     context_.cap->socket_failed();
     return false;

@@ -107,12 +107,16 @@ Error Outbound::explain(const protocol::Origin::Failure& failure) const noexcept
     message += "; no region on a GPU takes atomics";
   bool was_silence = false;
   if (failure.code == Errc::peer_failed) {
+    bool had_no_route = true;  // That says nothing of the peer. One such lane may never have any.
     for (unsigned lane = 0; lane < lanes_.address().lanes.size(); ++lane) {
       const std::string_view error =
           lane_error(raw(lanes_.lane(lane)), origin_.silent_since_unexcused());
       message += fmt::format("; lane {}: {}", lane, error.empty() ? "no answer" : error);
-      was_silence |= was_silent(raw(lanes_.lane(lane)));
+      const std::size_t at = raw(lanes_.lane(lane));
+      was_silence |= was_silent(at);
+      had_no_route &= at < lane_errors_.size() && lane_errors_[at].reply == LaneReply::no_route;
     }
+    was_silence |= had_no_route;
   }
   Error error(failure.code, std::move(message));
   error.set_silence(was_silence);
