@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 30 are open, 101 fixed in part and 772 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 29 are open, 99 fixed in part and 781 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -14,7 +14,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a cut, a machine at two thirds of its link never catches up](cut-off-machine-never-catches-up.md)
 - [A busy sender's push gives `peer_failed`, though every lane came back before its deadline](busy-senders-push-misses-a-returned-peer.md)
 - [One burst of gets jams a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
-- [A worker behind a relay times out while the relay fetches the new offer](worker-behind-a-relay-misses-the-new-offer.md)
 - [Three mistakes of a caller's that Stile cannot see](callers-mistakes.md)
 - [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
 - [On a slow link, the admission of trains begins late](admission-of-trains-begins-late.md)
@@ -38,14 +37,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A dead sender's write lands on a later one that came through another mapping](two-mappings-of-one-file.md)
 - [Dropping `Transfers` with pushes in flight starved the node's other endpoints](dropped-transfers-debts-starve-siblings.md)
 - [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
 - [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
-- [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
 - [One host with several ranks and a poor link holds up, or fails, the sound receivers behind it](slow-host-with-several-ranks-holds-up-weights.md)
 - [A put gave its sender a copy of the pages that it shared by a fork](same-host-put-copies-pages-shared-by-fork.md)
 - [A NumPy view that was taken while Stile had the tensor later pointed to freed memory](numpy-view-taken-under-a-region-dangles.md)
-- [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
 - [A seccomp filter that came later killed a receiver](later-seccomp-filter-kills-same-host-receiver.md)
 - [A forked child kept a dead sender's card answering](dead-senders-card-serves-the-next-users-bytes.md)
 - [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
@@ -114,7 +112,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
 - [After `faulthandler.disable()`, a peer could kill the process by `SIGBUS`](faulthandler-removes-the-fault-handler.md)
-- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [A Mooncake engine that chose its port got a dead one's name, and was locked out](mooncake-chosen-port-repeats-a-name.md)
 - [A path that had become long was not found again after an outage of 1.3 s](lane-that-got-longer-is-missed.md)
 - [Another user could keep an agent from starting](squatter-keeps-the-agent-from-starting.md)
@@ -144,6 +141,15 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A drain waited for good for a sender that had ended](drain-waits-for-a-dead-sender.md)
+- [A drain succeeded under accepted work, if its sender had hung up or begun to drain](drain-takes-a-hang-up-for-an-end.md)
+- [`stile drain` did not wait for a NIXL agent's notifications](drain-ignores-nixl-notifications.md)
+- [Pings, resets and other drains' calls kept a drain from ending](drain-counts-questions-as-work.md)
+- [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
+- [A worker behind a relay timed out while the relay fetched the new offer](worker-behind-a-relay-misses-the-new-offer.md)
+- [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
+- [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
+- [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [No metric counts the bytes that peers read from a node](served-gets-count-no-bytes.md)
 - [To await a release slows a backlogged outbox thirty times](released-flush-is-quadratic-in-its-backlog.md)
 - [An outbox whose blocks are rejected fires no alert](outbox-rejection-fires-no-alert.md)

@@ -22,8 +22,20 @@ std::size_t cost_bytes(const Messages::value_type& message) {
 
 }  // namespace
 
+Mailbox::Mailbox(Backend& backend) : backend_(backend), tally_(node::Tally::of(backend.node())) {
+  tally_->watch_mailbox([this] { return untaken(); });
+}
+
+std::size_t Mailbox::untaken() {
+  const std::lock_guard lock(mutex_);
+  std::size_t count = unsorted_.size() - sorted_ + (has_reader_ ? unclaimed_.size() : 0);
+  for (const auto& [prefix, monitor] : subscriptions_) count += monitor->size();
+  return count;
+}
+
 void Mailbox::receive(Messages& messages) {
   const std::lock_guard lock(mutex_);
+  has_reader_ = true;
   if (subscriptions_.empty() && unsorted_.empty() && unclaimed_.empty()) {
     if (backend_.has_messages()) backend_.receive(messages);
     return;
@@ -85,6 +97,7 @@ bool Mailbox::unsubscribe(std::string_view prefix, const NotificationMonitor& mo
 }
 
 void Mailbox::close() {
+  tally_->watch_mailbox(nullptr);
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;

@@ -10,13 +10,14 @@
 
 #include "nixl/backend.hpp"
 #include "nixl/notification_monitor.hpp"
+#include "node/tally.hpp"
 
 namespace stile::nixl {
 
 /// Any thread may use it. It has one of its own from the first subscription on.
 class Mailbox {
  public:
-  explicit Mailbox(Backend& backend) : backend_(backend) {}
+  explicit Mailbox(Backend& backend);
   ~Mailbox() { close(); }
 
   /// Appends those that no monitor wants.
@@ -38,6 +39,8 @@ class Mailbox {
  private:
   using Subscriptions = std::map<std::string, std::shared_ptr<NotificationMonitor>, std::less<>>;
 
+  /// Those that have left the node's queue, and that the program can be expected to take.
+  [[nodiscard]] std::size_t untaken();
   [[nodiscard]] Status open_descriptors();
   void drop_closed_monitors();
   [[nodiscard]] bool has_room() const;
@@ -46,6 +49,7 @@ class Mailbox {
   void run();
 
   Backend& backend_;
+  const std::shared_ptr<node::Tally> tally_;
 
   std::mutex mutex_;
   Subscriptions subscriptions_;
@@ -53,6 +57,7 @@ class Mailbox {
   std::size_t sorted_ = 0;
   Messages unclaimed_;
   std::size_t unclaimed_bytes_ = 0;
+  bool has_reader_ = false;  // Of the unclaimed.
 
   // All or none.
   int arrivals_ = -1;  // The backend's.

@@ -22,6 +22,11 @@ bool NotificationMonitor::deliver(const std::string& receiver, const std::string
   return true;
 }
 
+std::size_t NotificationMonitor::size() const {
+  const std::lock_guard lock(mutex_);
+  return messages_.size();
+}
+
 bool NotificationMonitor::is_full() const {
   const std::lock_guard lock(mutex_);
   return cost_bytes_ >= kMostUnreadBytes;

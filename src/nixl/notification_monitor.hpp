@@ -30,6 +30,7 @@ class NotificationMonitor {
   /// False if it is closed.
   [[nodiscard]] bool deliver(const std::string& receiver, const std::string& sender,
                              const std::string& text);
+  [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool is_closed() const;
 

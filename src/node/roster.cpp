@@ -118,8 +118,19 @@ std::shared_ptr<Session> Roster::forget_if_gone(OriginId endpoint, Instant befor
   // If nobody else refers to it, nobody has its lock.
   if (session.use_count() > 1 || session->last_hangup() >= before || session->has_hung_put())
     return session;
+  if (cut_offs_ && session->was_cut_off()) cut_offs_->insert(endpoint.node);
   add_up(*session, departed_);
   return std::move(sessions_.extract(found).mapped());
+}
+
+void Roster::remember_cut_offs() {
+  const std::lock_guard lock(mutex_);
+  if (!cut_offs_) cut_offs_.emplace();
+}
+
+bool Roster::take_cut_off(const lanes::PublicKey& node) {
+  const std::lock_guard lock(mutex_);
+  return cut_offs_ && cut_offs_->erase(node) > 0;
 }
 
 void Roster::clear() {

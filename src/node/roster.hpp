@@ -7,6 +7,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -70,6 +72,10 @@ class Roster {
   /// way, so that freeing it, which can take milliseconds, is not done under the lock.
   [[nodiscard]] std::shared_ptr<Session> forget_if_gone(OriginId endpoint, Instant before);
   void clear();
+  /// From now on it remembers which nodes had a session that was cut off when it was forgotten.
+  void remember_cut_offs();
+  /// True once for each such time.
+  [[nodiscard]] bool take_cut_off(const lanes::PublicKey& node);
 
   /// What the sessions that have no connection remember, together. They keep it up to date.
   [[nodiscard]] std::atomic<std::size_t>& departed_bytes() { return departed_bytes_; }
@@ -90,6 +96,7 @@ class Roster {
   std::uint64_t last_endpoint_ = 0;
   // Peers choose the ids, and could choose ones that collide in a hash table.
   std::map<OriginId, std::shared_ptr<Session>> sessions_;
+  std::optional<std::set<lanes::PublicKey>> cut_offs_;
   protocol::SessionId last_session_ = protocol::SessionId::unknown;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
   std::uint64_t departed_fallback_bytes_ = 0;

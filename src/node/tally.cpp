@@ -54,6 +54,16 @@ std::uint64_t Tally::blocks_that_die_with_the_process() {
   return inbox_status_ && !inbox_outlives_the_process_ ? inbox_status_().ready : 0;
 }
 
+void Tally::watch_mailbox(std::function<std::size_t()> size) {
+  const std::lock_guard lock(mutex_);
+  mailbox_size_ = std::move(size);
+}
+
+std::size_t Tally::notifications_in_mailbox() {
+  const std::lock_guard lock(mutex_);
+  return mailbox_size_ ? mailbox_size_() : 0;
+}
+
 std::shared_ptr<void> Tally::release_book(const std::function<std::shared_ptr<void>()>& make) {
   const std::lock_guard lock(making_);
   if (!release_book_) release_book_ = make();

@@ -55,6 +55,10 @@ class Tally {
   [[nodiscard]] InboxStatus inbox_with_predecessors();
   /// Those that wait in its inbox, unless a file keeps them.
   [[nodiscard]] std::uint64_t blocks_that_die_with_the_process();
+  /// For a layer that takes notifications before its program does, and says how many it holds. The
+  /// last is not called again once this has been given nothing.
+  void watch_mailbox(std::function<std::size_t()> size);
+  [[nodiscard]] std::size_t notifications_in_mailbox();
   /// Keeps what the node's first inbox has made, for its successors and until the node has gone.
   [[nodiscard]] std::shared_ptr<void> release_book(
       const std::function<std::shared_ptr<void>()>& make);
@@ -75,6 +79,7 @@ class Tally {
   std::function<InboxStatus()> inbox_status_;
   bool inbox_outlives_the_process_ = false;
   InboxStatus earlier_inboxes_;  // Only the totals.
+  std::function<std::size_t()> mailbox_size_;
   std::mutex making_;
   std::shared_ptr<void> release_book_;
 };

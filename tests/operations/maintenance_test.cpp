@@ -2,6 +2,7 @@
 // load, between processes.
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <future>
 #include <memory>
 #include <thread>
@@ -48,6 +49,19 @@ class Maintenance : public testing::Test {
   std::vector<std::uint64_t> departed(Duration after) {
     return node::Farewells::departed_endpoints(*node::NodeCore::of(origin).context,
                                                Instant::clock::now() + after);
+  }
+  /// It falls silent, and the target closes its connections.
+  void cut_off(Node& sender) {
+    must(sender.inject({.action = FaultAction::stall}));
+    for (unsigned lane = 0; lane < 4; ++lane) {
+      must(target.set_lane_enabled(lane, false));
+      await("that lane's connections have gone", [&] {
+        return std::ranges::none_of(target.snapshot().origins, [&](const OriginSnapshot& each) {
+          return lane < each.lanes.size() && each.lanes[lane].state == LaneState::up;
+        });
+      });
+      must(target.set_lane_enabled(lane, true));
+    }
   }
   void take_notifications() {
     while (target.notifications().poll()) continue;
@@ -183,19 +197,36 @@ TEST_F(Maintenance, ADrainDoesNotWaitForAPeerThatHasStopped) {
 
 TEST_F(Maintenance, NorOneWhoseConnectionsItHasClosedItself) {
   must(must(push()).wait());
-  must(origin.inject({.action = FaultAction::stall}));
-  for (unsigned lane = 0; lane < 4; ++lane) {
-    must(target.set_lane_enabled(lane, false));
-    await("that lane's connections have gone", [&] {
-      return std::ranges::none_of(target.snapshot().origins, [&](const OriginSnapshot& each) {
-        return lane < each.lanes.size() && each.lanes[lane].state == LaneState::up;
-      });
-    });
-    must(target.set_lane_enabled(lane, true));
-  }
+  cut_off(origin);
   EXPECT_THAT(target.drain(4s), FailsWith(Errc::try_again, "has not answered"));
   origin.clear_faults();
   must(target.drain(kPatience));
+}
+
+TEST_F(Maintenance, NorOneThatHasBegunToDrainWithWorkLeft) {
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  Outbox outbox = must(Outbox::open(origin, target.address(), {.deadline = kPatience}));
+  must(must(outbox.send(note)).wait());
+  must(outbox.send(note));
+  must(target.published(origin.address()));
+  await("the target has heard of that drain", [&] {
+    EXPECT_EQ(code_of(origin.drain(10ms)), Errc::try_again);
+    return node::NodeCore::of(target).context->leaving.has(origin.incarnation());
+  });
+  cut_off(origin);
+  EXPECT_THAT(target.drain(1s), FailsWith(Errc::try_again, "has not answered"));
+}
+
+TEST_F(Maintenance, ButOneThatHasDrainedAndStoppedIsNotAsked) {
+  {
+    Node gone = must(Node::start({}));
+    must(gone.published(target.address()));
+    must(target.published(gone.address()));
+    must(gone.drain(kPatience));
+  }
+  const std::uint64_t failures = target.snapshot().counters.peer_failures;
+  must(target.drain(kPatience));
+  EXPECT_EQ(target.snapshot().counters.peer_failures, failures);
 }
 
 TEST_F(Maintenance, ADrainDoesNotWaitForAPeerThatHasBeenRestartedOnItsPorts) {
@@ -225,6 +256,27 @@ TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
   EXPECT_THAT(target.drain(kPatience), Succeeds());
 }
 
+TEST_F(Maintenance, AndThoughItsOwnPingsAndResetsHaveNoAnswer) {
+  must(target.inject({.action = FaultAction::stall}));
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    // The second is issued before the first has failed, so there is always one.
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
+      std::ignore = endpoint.reset();
+      std::ignore = endpoint.ping(Tag{});
+    }
+  });
+  await("the first is issued",
+        [&] { return origin.snapshot().endpoints.at(0).queued_operations > 0; });
+  EXPECT_THAT(origin.drain(10s), Succeeds());
+}
+
+TEST_F(Maintenance, ButNotBeforeAPutThatIsAheadOfAPing) {
+  must(target.inject({.action = FaultAction::stall}));
+  must(endpoint.put(source, at));
+  must(endpoint.ping(Tag{}));
+  EXPECT_THAT(origin.drain(3 * node::Farewells::kSettling), FailsWith(Errc::try_again, "own work"));
+}
+
 TEST_F(Maintenance, AndThoughNothingAnswersAtTheirPorts) {
   const auto mute = must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
   const Config hidden{
@@ -232,6 +284,70 @@ TEST_F(Maintenance, AndThoughNothingAnswersAtTheirPorts) {
   EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
   must(must(Node::start(hidden)).published(target.address()));
   EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+/// Its sender advertises a port at which nothing answers.
+class AMuteSender : public Maintenance {
+ protected:
+  void hang_up_after(const std::function<Status(Endpoint&)>& issue) {
+    Endpoint line = sender->connect(target.address());
+    must(issue(line));
+    ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
+    EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+    line.close();
+    await("it has hung up", [&] {
+      return std::ranges::all_of(target.snapshot().origins,
+                                 [](const OriginSnapshot& each) { return each.connections == 0; });
+    });
+  }
+  void forget_its_sessions() {
+    node::Roster& roster = node::NodeCore::of(target).context->roster;
+    await("they are forgotten", [&] {
+      for (const node::OriginId& id : roster.origins())
+        std::ignore = roster.forget_if_gone(id, kNever);
+      return roster.origins().empty();
+    });
+  }
+
+  const lanes::Socket mute = must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
+  std::optional<Node> sender = must(Node::start(
+      {.lanes = {{.listen = "127.0.0.1:0", .advertise = mute.local_address().to_string()}}}));
+  std::array<std::byte, 8> word{};
+};
+
+// It may have given that connection up, with more work waiting.
+TEST_F(AMuteSender, ThatCameLateWithAPutIsAwaitedThoughItHangsUp) {
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  hang_up_after([&](Endpoint& line) { return line.put(word, at, Tag{}); });
+  EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
+}
+
+TEST_F(AMuteSender, OrWithAGet) {
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  hang_up_after([&](Endpoint& line) { return line.get(word, at, Tag{}); });
+  EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
+}
+
+TEST_F(AMuteSender, OrWithANotification) {
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  hang_up_after([&](Endpoint& line) { return line.notify(word, Tag{}); });
+  EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
+}
+
+TEST_F(AMuteSender, IsGoneIfItHungUpAndWasForgottenBetweenTwoCalls) {
+  hang_up_after([&](Endpoint& line) { return line.put(word, at, Tag{}); });
+  forget_its_sessions();
+  EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+TEST_F(AMuteSender, ButNotIfItWasCutOff) {
+  Endpoint line = sender->connect(target.address());
+  must(line.put(word, at, Tag{}));
+  ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  cut_off(*sender);
+  forget_its_sessions();
+  EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
 }
 
 TEST_F(Maintenance, AnEndpointThatKnowsADrainedNodeByItsPortRefusesNotifications) {

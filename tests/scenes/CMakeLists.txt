@@ -1,4 +1,4 @@
-# Each folder is a scene of hundreds of endpoints, which must hold (README.md).
+# Each folder is a scene on real processes, which must hold (README.md).
 if(STILE_SANITIZE)
   return()
 endif()

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import pytest
 import stile
+from stile import nixl
 from support import MIB, PATIENCE_S, ROOT, Remote, eventually, private_host
 
 COMMAND = str(Path(stile.__file__).parents[2] / "stile")
@@ -179,6 +180,41 @@ def test_a_drain_that_runs_out_of_time_says_for_what_it_waits(pair: Any) -> None
     pair.target.clear_faults()
     pair.origin.drain(None)
     assert transfer.done()
+
+
+@pytest.mark.parametrize("reader", ["agent", "monitor", "agent beside a monitor"])
+def test_a_drain_waits_until_a_nixl_agents_notifications_are_taken(
+    reader: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sender = nixl.nixl_agent("sender")
+    monkeypatch.setenv("STILE_CONTROL_DIR", str(tmp_path))
+    receiver, monitor = nixl.nixl_agent("receiver"), nixl.nixl_notification_monitor()
+    if reader != "agent":
+        receiver.add_notif_monitor(monitor, b"note" if reader == "monitor" else b"other")
+    peer, taken = sender.add_remote_agent(receiver.get_agent_metadata()), []
+
+    def has_taken(count: int) -> bool:
+        if reader == "monitor":
+            taken.extend(monitor.wait_any(10))
+        else:
+            taken.extend(receiver.get_new_notifs().get("sender", []))
+        return len(taken) == count
+
+    sender.send_notif(peer, b"note")
+    eventually(lambda: has_taken(1))
+    for number in range(10):
+        sender.send_notif(peer, b"note %d" % number)
+    (socket,) = tmp_path.iterdir()
+    drain = [COMMAND, "drain", "--for", "1s", "-s", str(socket)]
+
+    def waits_for_them() -> bool:
+        done = subprocess.run(drain, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 1
+        return "program to take 0 blocks and" in done.stderr
+
+    eventually(waits_for_them)
+    eventually(lambda: has_taken(11))
+    command(*drain[1:])
 
 
 def test_labels_stay_text_and_do_nothing_to_a_terminal(pair: Any, tmp_path: Path) -> None:

@@ -74,6 +74,17 @@ std::size_t NotificationQueue::total_size() {
   return size() + (aside_ ? aside_->size() : 0);
 }
 
+std::size_t NotificationQueue::awaiting_a_reader() {
+  const auto awaiting = [](NotificationQueue& queue) {
+    const std::size_t size = queue.size();
+    return queue.has_reader_ ? size : 0;
+  };
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<NotificationQueue> aside = aside_;
+  lock.unlock();
+  return awaiting(*this) + (aside ? awaiting(*aside) : 0);
+}
+
 void NotificationQueue::close() {
   for (NotificationQueue* next = this; next != nullptr;) {
     NotificationQueue& queue = *next;
@@ -91,6 +102,7 @@ std::optional<Notification> NotificationQueue::poll() {
   if (size() == 0) return std::nullopt;
   const std::lock_guard lock(mutex_);
   if (entries_.empty()) return std::nullopt;
+  has_reader_ = true;
   Entry& oldest = entries_.front();
   if (oldest.repeats > 0) {
     Notification repeat{oldest.sender->address, oldest.data};

@@ -57,6 +57,8 @@ class NotificationQueue {
 
   /// With those that are set aside.
   [[nodiscard]] std::size_t total_size();
+  /// The same, but for a queue from which none has ever been taken: it may have no reader.
+  [[nodiscard]] std::size_t awaiting_a_reader();
 
   [[nodiscard]] std::shared_ptr<NotificationQueue> set_aside(std::string_view prefix);
 
@@ -86,6 +88,7 @@ class NotificationQueue {
   // These change under the lock, and are read without it.
   std::atomic<bool> is_adding_{false};
   std::atomic<bool> closed_{false};
+  std::atomic<bool> has_reader_{false};
   std::atomic<std::size_t> size_{0};
   std::atomic<std::uint64_t> taken_{0};
   // With those that are set aside.

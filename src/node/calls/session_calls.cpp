@@ -3,10 +3,15 @@
 #include <cstring>
 #include <new>
 
+#include "node/calls/version_handler.hpp"
+#include "node/drain/farewells.hpp"
+
 namespace stile::node {
 
 CallResult SessionCalls::handle(Service service, Bytes request,
                                 protocol::LeaseEnd expiry) noexcept {
+  if (service != kVersionService && service != kFarewellService)
+    has_brought_work_.store(true, std::memory_order_relaxed);
   try {
     if (service == Service::notifications) return {.status = try_notify(request, expiry)};
     if (service == Service::transfers) return {.status = notify_once(request, expiry)};
@@ -34,6 +39,7 @@ Errc SessionCalls::notify_once(Bytes request, protocol::LeaseEnd expiry) {
 }
 
 bool SessionCalls::notify(Bytes data, protocol::LeaseEnd expiry) {
+  has_brought_work_.store(true, std::memory_order_relaxed);
   if (!sender_) sender_ = std::make_shared<NotificationQueue::Sender>(caller_);
   if (!notifications_.push(sender_, data, expiry)) return false;
   news_ = true;

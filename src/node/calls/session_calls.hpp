@@ -1,6 +1,7 @@
 // One session's way to the node's handlers and notifications. It adds who is calling.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <utility>
 
@@ -24,6 +25,8 @@ class SessionCalls final : public protocol::Calls {
     sender_.reset();
   }
   [[nodiscard]] const Address& caller() const { return caller_; }
+  /// Whether it has made any call but those that only ask after the node.
+  [[nodiscard]] bool has_brought_work() const { return has_brought_work_; }
   /// Whether there are notifications to announce, once the lock is free.
   [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
   /// Likewise.
@@ -49,6 +52,7 @@ class SessionCalls final : public protocol::Calls {
   std::shared_ptr<NotificationQueue::Sender> sender_;  // From its first notification on.
   Services::DueRing ring_;
   bool news_ = false;
+  std::atomic<bool> has_brought_work_{false};
 };
 
 }  // namespace stile::node

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "node/drain/leaving.hpp"
 #include "stile/address.hpp"
 #include "stile/error.hpp"
 #include "stile/process_local.hpp"
@@ -18,8 +19,6 @@ class Node;
 }
 
 namespace stile::node {
-
-class Leaving;
 
 /// While one exists, what its thread issues is a step of accepted work, which no drain refuses.
 class AcceptedStep {
@@ -71,6 +70,8 @@ class Commitments : public std::enable_shared_from_this<Commitments> {
 
   /// From now on no new work is accepted for it.
   void hear_farewell(std::uint64_t process);
+  /// Those that have also said that they have no work left.
+  Leaving finished;
 
  private:
   friend struct Committed;

@@ -27,8 +27,8 @@ bool has_own_work(const NodeCore& core) {
   }
   // A lookup is never refused, so one that is repeated at a dead peer would never let it end.
   return std::ranges::any_of(core.context->roster.endpoints(), [](const auto& endpoint) {
-    return !endpoint->is_question() && !endpoint->is_unreported() &&
-           !endpoint->submissions().is_idle();
+    return !endpoint->is_question() && !endpoint->is_unreported() && !endpoint->is_farewell() &&
+           endpoint->submissions().has_work();
   });
 }
 
@@ -40,17 +40,23 @@ bool can_be_dialled(const Address& address, const Session& session) {
          });
 }
 
+// A process that has ended while a lane was down has left a connection here, until TCP asks.
+void check_on(Session& session) try {
+  Session::Access(session).watch_origin(clock_now());
+} catch (const HeldUp&) {
+  // The next look will do it.
+}
+
 }  // namespace
 
 bool Drainer::Sender::is_done() const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
   if (is_replaced) return true;
-  // It cannot be told, but it hangs up once it has been idle.
-  if (answer == Answer::unable || !can_be_dialled)
-    return !presence.was_cut_off || presence.sessions == 0;
-  // If each newcomer were waited for, a health check that comes often would never let it end.
-  if (came_late && !has_been_busy && !presence.was_cut_off) return true;
+  const bool can_be_told = answer != Answer::unable && can_be_dialled;
+  // If each of these were waited for, a health check that comes often would never let it end.
+  if ((came_late || !can_be_told) && !has_had_work && !presence.was_cut_off) return true;
+  if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
   return has_failed;  // A firewall may refuse for a moment.
@@ -58,13 +64,16 @@ bool Drainer::Sender::is_done() const {
 
 const char* Drainer::Sender::why_awaited() const {
   if (answer == Answer::busy) return "has work for this node";
-  if (presence.is_connected && (answer == Answer::unable || !can_be_dialled || is_absent))
+  const bool can_be_told = answer != Answer::unable && can_be_dialled;
+  if (presence.is_connected && (!can_be_told || is_absent))
     return "cannot be told, and is still connected";
+  if (!can_be_told) return "cannot be told, and has sent work in the last minute";
   return "has not answered";
 }
 
 Status Drainer::drain(Node& node, Duration timeout) {
   NodeCore::of(node).context->leaving.add_self();
+  NodeCore::of(node).context->roster.remember_cut_offs();
   for (const Instant start = clock_now();;) {
     commitments->drop_chores();
     const std::string awaited = step(node);
@@ -80,9 +89,9 @@ Status Drainer::drain_from_outside(Node& node) {
   if (Status drained = drain(node, {}); !drained) return drained;
   const NodeCore& core = NodeCore::of(node);
   const std::uint64_t blocks = core.tally->blocks_that_die_with_the_process();
-  // A program that has never taken one may have no use for them, as an agent has none.
-  NotificationQueue& queue = *core.context->notifications;
-  const std::size_t notifications = queue.taken() > 0 ? queue.size() : 0;
+  // In the order in which they move, so that none is missed.
+  std::size_t notifications = core.context->notifications->awaiting_a_reader();
+  notifications += core.tally->notifications_in_mailbox();
   if (blocks + notifications == 0) return {};
   return fail(Errc::try_again,
               fmt::format("the drain still waits for the node's program to take {} blocks and {} "
@@ -104,10 +113,12 @@ std::string Drainer::step(Node& node) {
 
 std::string Drainer::awaited_work(Node& node) {
   const Instant now = clock_now();
-  if (!completions_) completions_.emplace();
+  if (!completions_) completions_ = std::make_shared<Completions>(nullptr);
   take_answers();
   const bool knows_all = survey(node);
   began_at_ = std::min(began_at_, now);
+  const bool has_finished =
+      now - began_at_ >= Farewells::kSettling && !has_own_work(NodeCore::of(node));
 
   std::size_t awaited = 0;
   std::string first;
@@ -118,10 +129,10 @@ std::string Drainer::awaited_work(Node& node) {
       sender.is_replaced |= met != 0 && met != process;
     }
     if (sender.is_done()) {
-      if (sender.is_asked) sender.endpoint.reset();  // Or its call would be this node's own work.
+      if (sender.is_asked) sender.endpoint.reset();
       continue;
     }
-    ask(node, sender);
+    ask(node, sender, has_finished);
     if (awaited++ > 0) continue;
     first = fmt::format("peer {}, which {}", sender.address.lanes.front().socket.to_string(),
                         sender.why_awaited());
@@ -129,27 +140,30 @@ std::string Drainer::awaited_work(Node& node) {
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
   if (!knows_all) return kSlowPage;
-  if (now - began_at_ < Farewells::kSettling || has_own_work(NodeCore::of(node)))
-    return "this node's own work";
-  return {};
+  return has_finished ? "" : "this node's own work";
 }
 
 /// False if a session could not be looked at.
 bool Drainer::survey(Node& node) {
-  const Context& context = *NodeCore::of(node).context;
+  Context& context = *NodeCore::of(node).context;
   std::map<std::uint64_t, Presence> found;
   bool knows_all = true;
-  for (const auto& session : context.roster.sessions()) {
+  for (const auto& [id, session] : context.roster.entries()) {
     const std::optional<Address> address = session->caller();
     knows_all &= address.has_value();
     if (!address || address->lanes.empty()) continue;
     const std::uint64_t process = address->incarnation;
     const OriginSnapshot origin = session->describe().snapshot;
+    Sender newcomer{.address = *address,
+                    .node = id.node,
+                    .can_be_dialled = can_be_dialled(*address, *session),
+                    .came_late = began_at_ != kNever};
+    Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
+    sender.has_had_work |= session->has_brought_work();
+    if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
     // It has drained and hung up, so to ask it would only take two seconds.
-    if (origin.connections == 0 && context.leaving.has(process)) continue;
-    senders_.try_emplace(process, Sender{.address = *address,
-                                         .can_be_dialled = can_be_dialled(*address, *session),
-                                         .came_late = began_at_ != kNever});
+    if (origin.connections == 0 && commitments->finished.has(process))
+      sender.answer = Answer::clear;
     Presence& presence = found[process];
     ++presence.sessions;
     presence.is_connected |= origin.connections > 0;
@@ -157,8 +171,9 @@ bool Drainer::survey(Node& node) {
   }
   for (auto& [process, sender] : senders_) {
     Presence& presence = found[process];
-    if (presence.sessions == 0)
-      presence.was_cut_off = sender.presence.was_cut_off || sender.presence.is_connected;
+    sender.has_lost_a_session |= context.roster.take_cut_off(sender.node);
+    sender.has_lost_a_session &= !presence.is_connected;
+    presence.was_cut_off |= sender.has_lost_a_session;
     sender.presence = presence;
   }
   return knows_all;
@@ -175,15 +190,21 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
-    sender.has_been_busy |= sender.answer == Answer::busy;
   }
 }
 
-void Drainer::ask(Node& node, Sender& sender) {
+void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
   if (sender.is_asked || sender.answer == Answer::unable || !sender.can_be_dialled) return;
-  if (!sender.endpoint) sender.endpoint = node.connect_to_process(sender.address, *completions_);
+  if (!sender.endpoint) {
+    auto outbound =
+        Outbound::open(NodeCore::of(node).context,
+                       PeerLanes(sender.address, PeerLanes::Purpose::farewell), completions_);
+    outbound->make_soft();
+    sender.endpoint.emplace(std::move(outbound));
+  }
   if (sender.endpoint->error() && !sender.endpoint->reset()) return;
-  const Call call{.service = kFarewellService};
+  static constexpr std::byte kFinished{1};
+  const Call call{.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
   sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();
 }
 

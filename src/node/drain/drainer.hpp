@@ -8,6 +8,8 @@
 #include <optional>
 #include <string>
 
+#include "lanes/key_pair.hpp"
+#include "node/completions.hpp"
 #include "node/drain/commitments.hpp"
 #include "stile/node.hpp"
 #include "values/time.hpp"
@@ -44,9 +46,11 @@ class Drainer {
   };
 
   /// It is taken for gone only on evidence. Silence is none, and nor is a connection's end: it may
-  /// be paused or cut off, with work that it has accepted.
+  /// be paused or cut off, with work that it has accepted. That holds even if it has hung up
+  /// itself, which it also does to a connection that has fallen silent.
   struct Sender {
     Address address;
+    lanes::PublicKey node{};
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
     Presence presence{};
@@ -55,9 +59,10 @@ class Drainer {
     Answer answer = Answer::none;
     bool is_asked = false;
     bool has_failed = false;
-    bool has_been_busy = false;
-    bool is_absent = false;    ///< Its lanes refuse, or lead to another process.
-    bool is_replaced = false;  ///< A reset has gone on to its successor.
+    bool has_had_work = false;        ///< More than lookups and pings.
+    bool has_lost_a_session = false;  ///< One was cut off and forgotten, since it was last here.
+    bool is_absent = false;           ///< Its lanes refuse, or lead to another process.
+    bool is_replaced = false;         ///< A reset has gone on to its successor.
 
     [[nodiscard]] bool is_done() const;
     [[nodiscard]] const char* why_awaited() const;
@@ -68,11 +73,11 @@ class Drainer {
   [[nodiscard]] std::string awaited_work(Node& node);
   [[nodiscard]] bool survey(Node& node);
   void take_answers();
-  void ask(Node& node, Sender& sender);
+  void ask(Node& node, Sender& sender, bool has_finished);
 
   std::mutex mutex_;
   Instant began_at_ = kNever;
-  std::optional<CompletionQueue> completions_;
+  std::shared_ptr<Completions> completions_;
   std::map<std::uint64_t, Sender> senders_;  // By process.
 };
 

@@ -27,7 +27,7 @@ std::uint64_t process_of(const Outbound& endpoint, const Outbound::Access& origi
 std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
   std::set<std::uint64_t> processes;
   for (const auto& endpoint : roster.endpoints()) {
-    if (endpoint->submissions().is_idle()) continue;
+    if (endpoint->is_farewell() || !endpoint->submissions().has_work()) continue;
     processes.insert(process_of(*endpoint, endpoint->visit()));
   }
   return processes;
@@ -35,9 +35,10 @@ std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
 
 }  // namespace
 
-CallResult Farewells::handle(const Caller& caller, Bytes /*request*/) noexcept try {
+CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   const std::uint64_t process = caller.address.incarnation;
   commitments_->hear_farewell(process);
+  if (!request.empty()) commitments_->finished.add(process);
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
   Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;

@@ -14,8 +14,8 @@
 
 namespace stile::node {
 
-/// The request is empty. The status is try_again while the callee may have work for the caller, and
-/// then ok. Nodes before 0.4 lack it.
+/// The request is empty, or one byte once the caller has no work of its own left. The status is
+/// try_again while the callee may have work for the caller, and then ok.
 inline constexpr Service kFarewellService{68};
 
 /// A handler may not take endpoints' locks, so each call is answered from what this chore has found

@@ -81,6 +81,10 @@ class Session final : public std::enable_shared_from_this<Session>,
   [[nodiscard]] bool may_be_trusted() const { return may_be_trusted_; }
   /// The latest of its connections to end was not ended by its origin.
   [[nodiscard]] bool was_cut_off() const { return was_cut_off_; }
+  /// More than lookups and pings.
+  [[nodiscard]] bool has_brought_work() const {
+    return regions_.has_brought_work() || calls_.has_brought_work();
+  }
   [[nodiscard]] bool is_watched(Instant now) const {
     return now < watched_until_.load(std::memory_order_relaxed);
   }

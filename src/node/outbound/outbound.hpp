@@ -161,6 +161,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] const Address& peer() const { return lanes_.original(); }
   [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
   [[nodiscard]] bool is_unreported() const { return lanes_.is_unreported(); }
+  [[nodiscard]] bool is_farewell() const { return lanes_.is_farewell(); }
   [[nodiscard]] bool is_question() const { return lanes_.is_question(); }
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;

@@ -121,6 +121,13 @@ class SubmissionQueue {
     return accepted_ == retired_.load(std::memory_order_acquire);
   }
 
+  /// Whether any of that is work. What no drain refuses is none, or a ping that is repeated would
+  /// never let one end. But soft endpoints refuse nothing, and all their requests count.
+  [[nodiscard]] bool has_work() const {
+    const std::lock_guard lock(mutex_);
+    return accepted_ - since_work_ > retired_.load(std::memory_order_acquire);
+  }
+
   /// Whether a reset has been accepted, and has no outcome yet.
   [[nodiscard]] bool is_resetting() const {
     const std::lock_guard lock(mutex_);
@@ -284,6 +291,10 @@ class SubmissionQueue {
     }
     if (count > depth_) oversized_ = {accepted_, accepted_ + count};
     accepted_ += count;
+    const bool is_work = first.kind == Command::Kind::request &&
+                         (soft_ || count > 1 || luggage.recipient == nullptr ||
+                          luggage.recipient->leaving != nullptr);
+    since_work_ = static_cast<std::uint16_t>(is_work ? 0 : std::min(since_work_ + 1, UINT16_MAX));
     if (luggage.copy != nullptr) copies_->keep(*luggage.copy, accepted_);
     if (luggage.lists != nullptr)
       copies_->keep(luggage.lists->table(), accepted_, retired_.load(std::memory_order_acquire));
@@ -321,6 +332,7 @@ class SubmissionQueue {
   bool attended_ = false;
   Pace pace_ = Pace::prompt;
   std::atomic<bool> fenced_{false};
+  std::uint16_t since_work_ = 0;  // At least so many of the latest are no work.
   alignas(64) std::atomic<std::uint64_t> retired_{0};
   std::unique_ptr<RequestCopies> copies_;  // Under the lock. Whoever uses it reads that too.
   std::atomic<std::uint64_t> repay_at_{UINT64_MAX};  // So many retired may free a share.

@@ -52,6 +52,7 @@ class PeerLanes {
     question,  ///< Any node could answer, so it must be clear that the right one has.
     address,   ///< The question of what its lanes are. They are not followed.
     notice,    ///< Work for a process that is probably dead. Logs and metrics leave it out.
+    farewell,  ///< A drain's call. It is pinned as a transfer is, and no drain waits for it.
   };
 
   /// With a `claim`, only a node that has claimed that name will do.
@@ -69,7 +70,8 @@ class PeerLanes {
 
   /// The process that it wants even across resets, if there is one.
   [[nodiscard]] protocol::Incarnation sole_owner() const {
-    return purpose_ == Purpose::transfer ? named() : protocol::Incarnation::unknown;
+    const bool is_pinned = purpose_ == Purpose::transfer || is_farewell();
+    return is_pinned ? named() : protocol::Incarnation::unknown;
   }
 
   /// For the same purpose and claim, with nothing learnt.
@@ -86,6 +88,7 @@ class PeerLanes {
   [[nodiscard]] const Address& original() const { return original_; }
   [[nodiscard]] const lanes::NameDigest& claim() const { return claim_; }
   [[nodiscard]] bool is_unreported() const { return purpose_ == Purpose::notice; }
+  [[nodiscard]] bool is_farewell() const { return purpose_ == Purpose::farewell; }
   [[nodiscard]] bool is_question() const {
     return purpose_ == Purpose::question || purpose_ == Purpose::address;
   }

@@ -233,6 +233,8 @@ protocol::RegionView* SessionRegions::pin(RegionKey key) {
   const auto is_plain = [key](const Registration& region) { return region.key == key; };
   const auto is_ticketed = [key](const Registration& region) { return region.is_ticketed_as(key); };
   if (protocol::RegionView* const view = pin_recent(key, is_plain)) return view;
+  if (protocol::raw(key) >= RegionTable::kReservedKeys)
+    has_brought_work_.store(true, std::memory_order_relaxed);
   if (protocol::RegionView* const view = pin_grant(key)) return view;
   if (protocol::RegionView* const view = pin_recent(key, is_ticketed)) return view;
   const std::uint64_t sender = session_ != nullptr ? session_->origin_process() : 0;

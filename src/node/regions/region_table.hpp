@@ -215,6 +215,8 @@ class SessionRegions final : public protocol::Regions {
   /// A region whose doorbell is to be rung, still pinned, or null. Waking the application takes
   /// so long that the caller does it once the other lanes are on their way, unless pin() has.
   [[nodiscard]] Registration* take_signalled() { return std::exchange(signalled_, nullptr); }
+  /// Whether it has asked for any but the node's own. This needs no lock.
+  [[nodiscard]] bool has_brought_work() const { return has_brought_work_; }
 
  private:
   template <typename Test>
@@ -227,6 +229,7 @@ class SessionRegions final : public protocol::Regions {
   std::array<std::shared_ptr<Registration>, 4> recent_;
   std::shared_ptr<GrantedRanges> recent_grant_;
   Registration* signalled_ = nullptr;
+  std::atomic<bool> has_brought_work_{false};
 };
 
 }  // namespace stile::node
