@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 29 are open, 99 fixed in part and 781 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 30 are open, 100 fixed in part and 782 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A small put from a slow page holds up snapshots and other calls](slow-source-page-blocks-other-calls.md)
 - [A put is rejected if its region is protected by the program's own write barrier](write-barriers-reject-puts.md)
 - [`Outbox::unreleased()` lags by more than 64 MiB or 256 blocks](unreleased-lags-beyond-its-bound.md)
 - [One block for an inbox on a frozen disk makes the agent fail its other peers](frozen-inbox-disk-stalls-every-peer.md)
@@ -37,6 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [An abandoned push in a slow page failed its node's other endpoints to that peer](debt-behind-a-slow-page-fails-siblings.md)
 - [A dead sender's write lands on a later one that came through another mapping](two-mappings-of-one-file.md)
 - [Dropping `Transfers` with pushes in flight starved the node's other endpoints](dropped-transfers-debts-starve-siblings.md)
 - [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
@@ -141,6 +143,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A push with no pages missed a restart, if the earlier ones had pages](pageless-push-misses-a-restart.md)
 - [A drain waited for good for a sender that had ended](drain-waits-for-a-dead-sender.md)
 - [A drain succeeded under accepted work, if its sender had hung up or begun to drain](drain-takes-a-hang-up-for-an-end.md)
 - [`stile drain` did not wait for a NIXL agent's notifications](drain-ignores-nixl-notifications.md)

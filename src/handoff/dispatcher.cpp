@@ -58,7 +58,10 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   if (const auto leaving = leaving_.lock()) {
     if (Status open = leaving->admit(process, peer); !open) return open;
   }
-  Feeder& first = feeder_for(peer, {process, false});
+  const std::uint64_t expected = process == 0 ? last_answerer_at(peer) : 0;
+  if (owner != 0 && peer.incarnation == 0 && !last_answerers_.note(peer, owner))
+    throw std::bad_alloc();
+  Feeder& first = feeder_for(peer, {process, false}, expected);
   if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {
     job->tickets = first.tickets_for(*job);
@@ -68,7 +71,7 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
     }
   }
   const bool goes_round = extras.urgent && first.has_transfers();
-  Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
+  Feeder& feeder = goes_round ? feeder_for(peer, {process, true}, expected) : first;
   const Instant now = clock_now();
   job->state.trace.begin(tally_->history, now);
   if (extras.after != nullptr) {
@@ -83,6 +86,8 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   }
   job->state.count_in(tally_->transfers);
   feeder.add(job, now);
+  if (expected != 0 && feeder.last_answerer() == 0) job->process = expected;
+  if (process == 0) last_answerers_.forget(peer);  // The feeder knows better from now on.
   feed_from_caller(feeder, now);
   return {};
 }
@@ -201,14 +206,24 @@ void Dispatcher::close() {
   if (thread_.joinable()) thread_.join();
 }
 
-Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key) {
+std::uint64_t Dispatcher::last_answerer_at(const Address& peer) const {
+  const std::uint64_t process = last_answerers_.at(peer);
+  if (process == 0) return 0;
+  const auto [first, end] = feeders_.equal_range({process, false});
+  const auto has_failed = [&](const auto& each) {
+    return each.second.peer() == peer && each.second.last_answerer() == 0;
+  };
+  return std::any_of(first, end, has_failed) ? 0 : process;
+}
+
+Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key,
+                               std::uint64_t last_answerer) {
   const std::uint64_t process = key.first;
   for (auto [at, end] = feeders_.equal_range(key); at != end; ++at) {
     if (at->second.peer() == peer) return at->second;
   }
   Address pinned = peer;
   pinned.incarnation = process;
-  const std::uint64_t last_answerer = key == kTyped ? last_answerers_.at(peer) : 0;
   return feeders_
       .emplace(std::piecewise_construct, std::forward_as_tuple(key),
                std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process,
@@ -265,7 +280,8 @@ Dispatcher::Feeders Dispatcher::handle_timeouts() {
     const auto place = next++;
     Feeder& feeder = place->second;
     if (feeder.has_lapsed(now)) {
-      if (place->first != kTyped || last_answerers_.note(feeder.peer(), feeder.last_answerer())) {
+      if (place->first != kTyped ||
+          last_answerers_.note_if_unknown(feeder.peer(), feeder.last_answerer())) {
         lapsed.insert(feeders_.extract(place));
         continue;
       }

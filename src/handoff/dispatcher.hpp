@@ -63,7 +63,10 @@ class Dispatcher final : public node::Worker {
   [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
   [[nodiscard]] static std::weak_ptr<const node::Leaving> leaving_of(const Node& node);
   [[nodiscard]] static node::FailedWrites* failed_writes_of(const Node& node);
-  [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
+  [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key,
+                                   std::uint64_t last_answerer = 0);
+  /// At an address that names no process, as far as the sender has heard. Or 0.
+  [[nodiscard]] std::uint64_t last_answerer_at(const Address& peer) const;
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
   [[nodiscard]] bool handle_completions();

@@ -20,7 +20,24 @@ bool LastAnswerers::note(const Address& address, std::uint64_t process) noexcept
   return false;
 }
 
+bool LastAnswerers::note_if_unknown(const Address& address, std::uint64_t process) noexcept try {
+  return process == 0 || at(address) != 0 || note(address, process);
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+void LastAnswerers::forget(const Address& address) noexcept try {
+  if (entries_.empty()) return;
+  const auto entry = entries_.find(address.to_string());
+  if (entry == entries_.end()) return;
+  by_age_.erase(entry->second.age);
+  entries_.erase(entry);
+} catch (const std::bad_alloc&) {
+  // The sender may hear of a restart twice.
+}
+
 std::uint64_t LastAnswerers::at(const Address& address) const {
+  if (entries_.empty()) return 0;
   const auto entry = entries_.find(address.to_string());
   return entry != entries_.end() ? entry->second.process : 0;
 }

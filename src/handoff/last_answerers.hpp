@@ -1,5 +1,6 @@
-// Who last answered at each address that names no process, once its idle feeder has gone. Without
-// this, whether a sender hears of a restart would depend on how long it had rested.
+// Who is expected at each address that names no process, where no feeder of that address knows: one
+// that has gone, or handles, said so. Without this, whether a sender hears of a restart would
+// depend on how long it had rested, and on whether its last transfer had pages.
 #pragma once
 
 #include <cstdint>
@@ -16,8 +17,10 @@ class LastAnswerers {
   /// Beyond so many addresses, the oldest are forgotten.
   static constexpr std::size_t kMost = 1 << 16;
 
-  /// `process` is 0 if the sender has heard of a failure there since. False if memory has run out.
+  /// These give false if memory has run out.
   [[nodiscard]] bool note(const Address& address, std::uint64_t process) noexcept;
+  [[nodiscard]] bool note_if_unknown(const Address& address, std::uint64_t process) noexcept;
+  void forget(const Address& address) noexcept;
   /// Or 0.
   [[nodiscard]] std::uint64_t at(const Address& address) const;
 

@@ -79,6 +79,29 @@ TEST_F(ASlowPage, FailsNoPeerNotEvenOneWhoseResetItHoldsUp) {
   EXPECT_EQ(next_completion(unlucky_.completions()).code, Errc::ok);
 }
 
+// The next transfer has every connection of its node say that the first must land no more.
+TEST_F(ASlowPage, NorTheSiblingsOfAnAbandonedPushThatItHoldsUp) {
+  Transfers first(others_);
+  Transfers second(others_);
+  const auto push = [&](Transfers& by, RemoteAddress to) {
+    return must(by.push(target_.address(), Pages(word_), {to, 8}));
+  };
+  Endpoint sibling = others_.connect(target_.address());
+  ASSERT_EQ(hand_off(sibling), Errc::ok);
+  page_.close();
+  const Transfer stuck = push(first, slow_.handle().at(0));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  stuck.abandon();
+  EXPECT_FALSE(stuck.wait(kPatience));
+  const Transfer next = push(second, quick_.handle().at(kSlot + 8));
+  std::ignore = next.wait(100ms);
+  auto handed_off = std::async(std::launch::async, [&] { return hand_off(sibling); });
+  std::ignore = next.wait(3s);
+  page_.open();
+  EXPECT_EQ(handed_off.get(), Errc::ok);
+  EXPECT_TRUE(next.wait(kPatience));
+}
+
 // If its lane were called quiet, the get would be sent again by each of the others.
 TEST_F(ASlowPage, ThatIsReadTakesOneThreadAndFailsNobody) {
   Endpoint established = others_.connect(target_.address());
@@ -183,6 +206,18 @@ TEST_F(ASlowPage, ThatIsTheSourceOfASmallPutDoesNotKeepIdleConnectionsOpen) {
   }
   EXPECT_TRUE(is_swept());
   page_.open();
+}
+
+// Expected to fail.
+TEST_F(ASlowPage, KnownIssueThatIsTheSourceOfASmallPutHoldsUpASnapshot) {
+  Endpoint stuck = unlucky_.connect(target_.address());
+  page_.close();
+  must(stuck.put(page_.bytes().first(8), quick_.handle().at(kSlot)));
+  await("a thread waits for the page", SlowPage::is_awaited);
+  const auto snapshot = std::async(std::launch::async, [&] { return unlucky_.snapshot(); });
+  const bool has_ended = snapshot.wait_for(2s) == std::future_status::ready;
+  page_.open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
 }
 
 // ThreadSanitizer would hold a lock of its own while the doorbell is rung.

@@ -130,5 +130,44 @@ TEST_F(AnIdleSender, HearsOnceThatAnotherProcessHasItsPeersAddress) {
   EXPECT_EQ(notify(), Errc::ok);
 }
 
+struct ASenderOfPages : AnIdleSender {
+  [[nodiscard]] Errc push() {
+    return outcome_of(push_to(typed, part(0, 8), region.handle().at(0)));
+  }
+  void restart() {
+    peer.reset();
+    peer = must(Node::start(config_for(typed)));
+  }
+
+  std::vector<std::byte> memory = std::vector<std::byte>(8);
+  Region region = must(peer->register_region(memory));
+};
+
+TEST_F(ASenderOfPages, HearsOfARestartByAPushThatHasNone) {
+  for (int round = 0; round < 2; ++round) {  // In the second, its feeder for those has failed.
+    ASSERT_EQ(push(), Errc::ok);
+    restart();
+    EXPECT_EQ(notify(), Errc::peer_restarted);
+    EXPECT_EQ(peer->notifications().size(), 0U);
+    region = must(peer->register_region(memory));
+  }
+  EXPECT_EQ(notify(), Errc::ok);
+}
+
+TEST_F(ASenderOfPages, ButNotAgainIfOneWithPagesHasToldIt) {
+  ASSERT_EQ(push(), Errc::ok);
+  restart();
+  EXPECT_EQ(push(), Errc::peer_restarted);
+  EXPECT_EQ(notify(), Errc::ok);
+}
+
+TEST_F(ASenderOfPages, NorIfItHasTheSuccessorsHandles) {
+  ASSERT_EQ(push(), Errc::ok);
+  restart();
+  region = must(peer->register_region(memory));
+  ASSERT_EQ(push(), Errc::ok);
+  EXPECT_EQ(notify(), Errc::ok);
+}
+
 }  // namespace
 }  // namespace stile::test

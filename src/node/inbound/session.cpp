@@ -165,12 +165,14 @@ void Session::collect_debt(const lanes::PublicKey& node, const protocol::wire::H
   if (has_collected(this)) return;
   const auto sessions = context_.roster.sessions_of(node);
   if (std::ranges::none_of(sessions, has_collected)) {
+    if (debt_waits_since_.load() == kNever) debt_waits_since_ = clock_now();
     for (const auto& each : sessions) {
       if (!Access(*each)->shut_out(hello.cutoff)) throw HeldUp();
     }
   }
   for (const auto& each : sessions) {
     if (!has_collected(each)) each->collected_ = hello.cutoff;
+    each->debt_waits_since_ = kNever;
   }
 }
 
@@ -185,7 +187,9 @@ std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire:
                       (is_ours || hello.incarnation == protocol::Incarnation::unknown);
   if (hello.stream != 0 || !(was_welcomed || is_new)) return std::nullopt;
   const bool would_wait = is_new && welcome_waits_since_.load() <= clock_now() - kPleadAfter;
-  if (!would_wait && !(was_held_up && has_long_been_stuck())) return std::nullopt;
+  const bool is_stuck =
+      has_long_been_stuck() || debt_waits_since_.load() <= clock_now() - kPleadAfter;
+  if (!would_wait && !(was_held_up && is_stuck)) return std::nullopt;
   return protocol::wire::Welcome{
       .incarnation = context_.incarnation,
       .session = id_,

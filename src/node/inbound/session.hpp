@@ -145,6 +145,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   mutable std::atomic<std::uint32_t> turn_{1};  // Tells one holder of the lock from the next.
   mutable std::atomic<Instant> stuck_since_{kNever};
   std::atomic<Instant> welcome_waits_since_{kNever};  // For an earlier era's copy.
+  std::atomic<Instant> debt_waits_since_{kNever};     // For a slow page of the same node's.
   mutable std::unique_ptr<Described> described_;      // Under Roster::described_mutex().
   SessionRegions regions_;
   StagingArea::Share staging_;
