@@ -71,7 +71,7 @@ Status Agent::deregister_one(ByteRange range) {
   if (--local.times > 0) return {};
   ++edition_;
   coverage_.reset();
-  if (local.pool && is_registered(*local.pool) && outliving_ < kMostOutliving) {
+  if (local.pool && is_registered(*local.pool) && (local.has_bond || outliving_ < kMostOutliving)) {
     ++outliving_;
     return {};
   }
@@ -140,6 +140,14 @@ std::vector<FileWindow> Agent::windows() const {
   return all;
 }
 
+std::vector<std::uint64_t> Agent::bonds() const {
+  std::vector<std::uint64_t> all;
+  for (const auto& [place, local] : local_) {
+    if (const auto bond = local.bond()) all.push_back(*bond);
+  }
+  return all;
+}
+
 bool Agent::is_registered(const Registration& registration) const {
   const auto found = local_.find({registration.address, registration.size_bytes});
   return found != local_.end() && found->second.registration.key == registration.key;
@@ -148,14 +156,16 @@ bool Agent::is_registered(const Registration& registration) const {
 // Whoever gives keys out calls this first.
 const std::shared_ptr<const Coverage>& Agent::publish() {
   if (coverage_) return coverage_;
-  coverage_ = std::make_shared<const Coverage>(registrations(), windows());
+  const Coverage all(registrations());
   for (auto& [place, local] : local_) {
     if (local.published_at != 0) continue;
     local.published_at = edition_;
-    const Registration* const outermost = coverage_->find_outermost(place.first, place.second);
-    if (outermost->key != local.registration.key) local.pool = *outermost;
+    const Registration* const outermost = all.find_outermost(place.first, place.second);
+    if (outermost->key == local.registration.key) continue;
+    local.pool = *outermost;
+    local.has_bond = local_.size() <= kMostOutliving;
   }
-  return coverage_;
+  return coverage_ = std::make_shared<const Coverage>(registrations(), windows(), bonds());
 }
 
 std::uint64_t Agent::edition() const {
@@ -170,6 +180,7 @@ Result<std::string> Agent::metadata() {
     metadata.edition = edition_;
     metadata.registrations = registrations();
     metadata.windows = windows();
+    metadata.bonds = bonds();
     return metadata.encode();
   });
 }
@@ -179,21 +190,26 @@ Result<std::string> Agent::partial_metadata(std::span<const ByteRange> ranges) {
   if (!metadata) return tl::unexpected(metadata.error());
   const std::lock_guard lock(mutex_);
   std::unordered_set<RegionKey> keys;
+  std::vector<const Local*> chosen;
   for (const ByteRange range : ranges) {
     if (range.size_bytes == 0) continue;
     const auto found = local_.find({range.offset, range.size_bytes});
     if (found == local_.end() || found->second.times == 0) return not_a_registration(range);
     const Local& local = found->second;
     if (!keys.insert(local.registration.key).second) continue;
+    chosen.push_back(&local);
     metadata->registrations.push_back(local.registration);
     metadata->windows.insert(metadata->windows.end(), local.windows.begin(), local.windows.end());
+  }
+  std::ignore = publish();
+  for (const Local* const each : chosen) {
+    if (const auto bond = each->bond()) metadata->bonds.push_back(*bond);
   }
   const Coverage listed(metadata->registrations);
   for (const Registration& each : registrations()) {
     if (listed.meets(each) && !keys.contains(each.key))
       metadata->others.push_back(digest_of(each.key));
   }
-  std::ignore = publish();
   metadata->edition = edition_;
   metadata->is_partial = true;
   return metadata->encode();

@@ -48,7 +48,7 @@ class Agent {
                                                          const Selection& remote) const;
 
  private:
-  /// A descriptor that is exactly a view gets the view's key, though it may be meant for the pool
+  /// A descriptor that is within a view gets the view's key, though it may be meant for the pool
   /// around it. So that key outlives the view's registration, for as long as that pool's lasts.
   struct Local {
     Registration registration;
@@ -58,6 +58,12 @@ class Agent {
     /// One around it, whose key has been given out whenever its own has.
     std::optional<Registration> pool{};
     std::vector<FileWindow> windows{};
+    bool has_bond = false;  ///< Peers are told that it outlives, so no limit may prevent that.
+
+    [[nodiscard]] std::optional<std::uint64_t> bond() const {
+      if (times == 0 || !has_bond || !pool) return std::nullopt;
+      return bond_of(registration.key, pool->key);
+    }
   };
 
   [[nodiscard]] Status register_one(ByteRange range);
@@ -65,6 +71,7 @@ class Agent {
   void pass_on_views(const Registration& pool);
   [[nodiscard]] std::vector<Registration> registrations() const;
   [[nodiscard]] std::vector<FileWindow> windows() const;
+  [[nodiscard]] std::vector<std::uint64_t> bonds() const;
   [[nodiscard]] const std::shared_ptr<const Coverage>& publish();
   [[nodiscard]] bool is_registered(const Registration& registration) const;
 

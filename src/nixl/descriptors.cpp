@@ -16,13 +16,31 @@ std::pair<std::uint64_t, std::uint64_t> place_of(const Registration& registratio
   return {registration.address, ~registration.end()};
 }
 
+/// Among some of which none is inside another.
+template <typename Memory>
+const Memory* find_in(const std::vector<Memory>& sorted, std::uint64_t address,
+                      std::uint64_t size_bytes) {
+  const auto after = std::ranges::upper_bound(sorted, address, {}, &Registration::address);
+  if (after == sorted.begin() || !std::prev(after)->covers(address, size_bytes)) return nullptr;
+  return &*std::prev(after);
+}
+
 }  // namespace
 
-Coverage::Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows)
+Coverage::Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows,
+                   std::vector<std::uint64_t> bonds)
     : windows_(std::move(windows)) {
   std::ranges::sort(registrations, {}, place_of);
   for (const Registration& each : registrations) {
     (sorted_.empty() || each.end() > sorted_.back().end() ? sorted_ : nested_).push_back(each);
+  }
+  std::ranges::sort(bonds);
+  for (const Registration& each : nested_) {
+    if (!views_.empty() && each.end() <= views_.back().end()) continue;
+    const RegionKey pool = find_outermost(each.address, each.size_bytes)->key;
+    const bool has_bond =
+        !bonds.empty() && std::ranges::binary_search(bonds, bond_of(each.key, pool));
+    views_.push_back({each, has_bond ? pool : RegionKey{}});
   }
 }
 
@@ -44,16 +62,19 @@ const Registration* Coverage::find(std::uint64_t address, std::uint64_t size_byt
 
 const Registration* Coverage::find_outermost(std::uint64_t address,
                                              std::uint64_t size_bytes) const {
-  const auto after = std::ranges::upper_bound(sorted_, address, {}, &Registration::address);
-  if (after == sorted_.begin() || !std::prev(after)->covers(address, size_bytes)) return nullptr;
-  return &*std::prev(after);
+  return find_in(sorted_, address, size_bytes);
 }
 
-// A descriptor that is exactly a view works while either that or its pool is registered.
+const Coverage::View* Coverage::find_view(ByteRange bytes) const {
+  return find_in(views_, bytes.offset, bytes.size_bytes);
+}
+
+// A descriptor that is within a view works while either that or its pool is registered.
 Stamp Coverage::stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const {
   const Registration* const outer = find_outermost(bytes.offset, bytes.size_bytes);
   if (outer == nullptr || bytes.size_bytes == 0) return device;
-  const Registration* const inner = find_nested(bytes.offset, bytes.size_bytes);
+  const Registration* inner = find_nested(bytes.offset, bytes.size_bytes);
+  if (inner == nullptr) inner = find_view(bytes);
   return device.with(owner_tag, *outer, inner != nullptr ? *inner : *outer);
 }
 
@@ -93,9 +114,9 @@ Status PreparedList::append(const Strided& more, Stamp stamp) {
                             "metadata is stale",
                             size_, extent_bytes, more.address, values::quote(owner_->name)));
   }
-  if (!extend_last_run(more)) {
+  if (!extend_last_run(more, stamp)) {
     const Registration* const memory =
-        more.size_bytes == 0 ? &kNowhere : coverage_->find(more.address, extent_bytes);
+        more.size_bytes == 0 ? &kNowhere : choose(stamp, {more.address, extent_bytes});
     if (memory == nullptr) {
       return fail(Errc::not_found,
                   fmt::format("descriptor {}, {} bytes at {:#x}, is not inside any memory that "
@@ -108,13 +129,25 @@ Status PreparedList::append(const Strided& more, Stamp stamp) {
   return {};
 }
 
-bool PreparedList::extend_last_run(const Strided& more) {
+// A serialized list keeps to what it knew, since its owner may end a request by deregistering that.
+const Registration* PreparedList::choose(Stamp stamp, ByteRange bytes) const {
+  const Registration* const found = coverage_->find(bytes.offset, bytes.size_bytes);
+  const Coverage::View* const view = coverage_->find_view(bytes);
+  if (view == nullptr) return found;
+  const bool lasts_as_long = view->pool == found->key;
+  if (!stamp.is_by(owner_tag_)) return lasts_as_long ? view : found;
+  return stamp.names(*view) && (lasts_as_long || !stamp.names(*found)) ? view : found;
+}
+
+bool PreparedList::extend_last_run(const Strided& more, Stamp stamp) {
   if (runs_.empty() || more.count != 1) return false;
   Run& run = runs_.back();
   if (more.size_bytes != run.size_bytes || !run.memory->covers(more.address, more.size_bytes) ||
       coverage_->find_nested(more.address, more.size_bytes) != nullptr) {
     return false;
   }
+  if (coverage_->has_views() && choose(stamp, {more.address, more.size_bytes}) != run.memory)
+    return false;
   if (run.count == 1) run.stride_bytes = more.address - run.address;  // It wraps if they descend.
   if (more.address != run.address + run.count * run.stride_bytes) return false;
   ++run.count;

@@ -14,7 +14,8 @@ namespace stile::nixl {
 /// One agent's registrations, which may overlap, at one moment.
 class Coverage {
  public:
-  explicit Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows = {});
+  explicit Coverage(std::vector<Registration> registrations, std::vector<FileWindow> windows = {},
+                    std::vector<std::uint64_t> bonds = {});
 
   [[nodiscard]] std::span<const FileWindow> windows() const { return windows_; }
 
@@ -29,6 +30,14 @@ class Coverage {
   /// The first of those two that there is.
   [[nodiscard]] const Registration* find(std::uint64_t address, std::uint64_t size_bytes) const;
 
+  /// One that lies inside another, but inside none that does.
+  struct View : Registration {
+    RegionKey pool{};  ///< Its key works for as long as this one does. Zero if nobody has said so.
+  };
+  /// One that covers all these bytes, or null.
+  [[nodiscard]] const View* find_view(ByteRange bytes) const;
+  [[nodiscard]] bool has_views() const { return !views_.empty(); }
+
   /// That of a descriptor of these bytes, if any registration covers them.
   [[nodiscard]] Stamp stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const;
   /// One that the stamp names and that covers these bytes, or null. It looks at them all.
@@ -37,6 +46,7 @@ class Coverage {
  private:
   std::vector<Registration> sorted_;  // None is inside another, so their ends are sorted too.
   std::vector<Registration> nested_;  // The rest, in the same order.
+  std::vector<View> views_;
   std::vector<FileWindow> windows_;
 };
 
@@ -72,7 +82,8 @@ class PreparedList {
   };
 
   [[nodiscard]] bool is_current(Stamp stamp, ByteRange bytes);
-  [[nodiscard]] bool extend_last_run(const Strided& more);
+  [[nodiscard]] const Registration* choose(Stamp stamp, ByteRange bytes) const;
+  [[nodiscard]] bool extend_last_run(const Strided& more, Stamp stamp);
 
   std::shared_ptr<const Peer> owner_;
   std::shared_ptr<const Coverage> coverage_;

@@ -37,9 +37,10 @@ tl::unexpected<Error> refuse(std::string_view why) {
 
 /// Each word of a window goes as the key of one byte at this address, which no memory has.
 constexpr std::uint64_t kWindowAddress = UINT64_MAX - 1;
-/// Likewise the mark of partial metadata, and its digests.
+/// Likewise the mark of partial metadata, its digests, and bonds.
 constexpr std::uint64_t kPartialAddress = UINT64_MAX - 2;
 constexpr std::uint64_t kDigestAddress = UINT64_MAX - 3;
+constexpr std::uint64_t kBondAddress = UINT64_MAX - 4;
 
 std::optional<Metadata> parse(std::string_view bytes) {
   Header header;
@@ -62,6 +63,8 @@ std::optional<Metadata> parse(std::string_view bytes) {
       metadata.is_partial = true;
     } else if (each.address == kDigestAddress && each.size_bytes == 1) {
       metadata.others.push_back(static_cast<std::uint64_t>(each.key));
+    } else if (each.address == kBondAddress && each.size_bytes == 1) {
+      metadata.bonds.push_back(static_cast<std::uint64_t>(each.key));
     } else {
       metadata.registrations.push_back(each);
     }
@@ -89,6 +92,8 @@ std::string Metadata::encode() const {
   if (is_partial) pack(bytes, Registration{kPartialAddress, 1});
   for (const std::uint64_t each : others)
     pack(bytes, Registration{kDigestAddress, 1, RegionKey{each}});
+  for (const std::uint64_t each : bonds)
+    pack(bytes, Registration{kBondAddress, 1, RegionKey{each}});
   for (const Registration& each : registrations) pack(bytes, each);
   return with_checksum(std::move(bytes));
 }
@@ -113,6 +118,10 @@ std::uint64_t digest_of(RegionKey key) {
   std::uint64_t digest = 0;
   std::memcpy(&digest, KeyDigest::of(key, 0).bytes.data(), sizeof digest);
   return digest;
+}
+
+std::uint64_t bond_of(RegionKey view, RegionKey pool) {
+  return digest_of(RegionKey{static_cast<std::uint64_t>(view) ^ static_cast<std::uint64_t>(pool)});
 }
 
 std::uint64_t this_host() {

@@ -30,6 +30,9 @@ struct Registration {
 /// Tells registrations apart, and opens none.
 [[nodiscard]] std::uint64_t digest_of(RegionKey key);
 
+/// An owner's promise that the key of a view works for as long as that of a pool around it.
+[[nodiscard]] std::uint64_t bond_of(RegionKey view, RegionKey pool);
+
 /// Registered addresses that are a shared mapping of a file, from `offset` on.
 struct FileWindow {
   std::uint64_t begin = 0;
@@ -55,6 +58,7 @@ struct Metadata {
   bool is_partial = false;  ///< It speaks only of the addresses that it registers.
   /// Digests of the registrations that it leaves out, and that share bytes with one that it has.
   std::vector<std::uint64_t> others{};
+  std::vector<std::uint64_t> bonds{};
 
   /// The same for agents whose addresses mean the same bytes. Rarely, for others on their host too.
   [[nodiscard]] std::uint64_t address_space() const {

@@ -9,8 +9,11 @@ bool PeerMemory::add(const Metadata& metadata) {
   // Some programs add it again before each transfer. It may be stale once a later part has come.
   if (whole_ && whole_->edition == metadata.edition && metadata.edition == newest_edition_)
     return true;
-  const auto source = std::make_shared<Source>(
-      Source{metadata.edition, {metadata.others.begin(), metadata.others.end()}, metadata.windows});
+  const auto source =
+      std::make_shared<Source>(Source{metadata.edition,
+                                      {metadata.others.begin(), metadata.others.end()},
+                                      metadata.windows,
+                                      metadata.bonds});
   for (const Registration& each : metadata.registrations)
     source->living.insert(digest_of(each.key));
   const Coverage listed(metadata.registrations);
@@ -61,14 +64,17 @@ bool PeerMemory::add(const Metadata& metadata) {
 void PeerMemory::take(std::vector<Entry> entries) {
   std::vector<Registration> registrations;
   std::vector<FileWindow> windows;
+  std::vector<std::uint64_t> bonds;
   std::unordered_set<const Source*> sources;
   registrations.reserve(entries.size());
   for (const auto& [registration, source] : entries) {
     registrations.push_back(registration);
-    if (sources.insert(source.get()).second)
-      windows.insert(windows.end(), source->windows.begin(), source->windows.end());
+    if (!sources.insert(source.get()).second) continue;
+    windows.insert(windows.end(), source->windows.begin(), source->windows.end());
+    bonds.insert(bonds.end(), source->bonds.begin(), source->bonds.end());
   }
-  coverage_ = std::make_shared<const Coverage>(std::move(registrations), std::move(windows));
+  coverage_ = std::make_shared<const Coverage>(std::move(registrations), std::move(windows),
+                                               std::move(bonds));
   entries_ = std::move(entries);
 }
 

@@ -25,6 +25,7 @@ class PeerMemory {
     std::uint64_t edition = 0;
     std::unordered_set<std::uint64_t> living;  ///< Digests of all that it knew at its addresses.
     std::vector<FileWindow> windows;
+    std::vector<std::uint64_t> bonds;
 
     [[nodiscard]] bool knows(const Registration& each) const {
       return living.contains(digest_of(each.key));

@@ -84,9 +84,12 @@ def test_an_abandoned_requests_descriptors_do_not_read_the_next_buffer(ranks) ->
 
 
 @known_issue("nixl-outer-deregistration-breaks-inner", raises=nixl.nixlBackendError)
-def test_a_part_of_a_registered_view_outlasts_the_pool_around_it(ranks) -> None:
+def test_a_part_of_a_view_whose_key_was_given_out_first_outlasts_the_pool(ranks) -> None:
     sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
     receiver.agent.register_memory([(receiver.base, receiver.pool[:2].nbytes, 0)], "DRAM")
+    receiver.agent.get_agent_metadata()
+    receiver.agent.register_memory(receiver.registered)
     sender.meet(receiver)
     receiver.agent.deregister_memory(receiver.registered)
     sender.move("WRITE", [1], [1])

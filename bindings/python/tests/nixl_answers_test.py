@@ -103,6 +103,70 @@ def test_a_registered_view_outlasts_the_registration_around_it(ranks):
     assert (receiver.pool[1] == sender.pool[1]).all()
 
 
+def register_pages_1_and_2(owner):
+    return owner.agent.register_memory([(owner.pages[1][0], owner.pool[1:3].nbytes, 0)], "DRAM")
+
+
+@pytest.mark.parametrize("is_partial", [False, True])
+@pytest.mark.parametrize("first", ["pool", "view"])
+def test_a_part_of_a_view_works_while_either_is_registered(ranks, first, is_partial):
+    sender, receiver = ranks
+    registered = {"pool": receiver.registered, "view": register_pages_1_and_2(receiver)}
+    if is_partial:
+        metadata = receiver.agent.get_partial_agent_metadata(registered["view"])
+        name = sender.agent.add_remote_agent(metadata)
+        sender.there = sender.agent.prep_xfer_dlist(name, receiver.pages, "DRAM")
+    else:
+        sender.meet(receiver)
+    receiver.agent.deregister_memory(registered.pop(first))
+    sender.move("WRITE", [1, 2], [1, 2])
+    assert (receiver.pool[1:3] == sender.pool[1:3]).all()
+    for beside in (0, 3) if first == "pool" else ():
+        with pytest.raises(nixl.nixlBackendError, match="revoked"):
+            sender.move("WRITE", [beside], [beside])
+    receiver.agent.deregister_memory(*registered.values())
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])
+
+
+def test_a_part_of_a_view_outlasts_it_in_a_pool_that_has_replaced_its_own(ranks):
+    sender, receiver = ranks
+    view = register_pages_1_and_2(receiver)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(receiver.registered)
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(view)
+    sender.move("WRITE", [1], [1])
+    assert (receiver.pool[1] == sender.pool[1]).all()
+
+
+def test_a_serialized_list_outlasts_its_pool_only_by_a_view_that_it_knew(ranks):
+    sender, receiver = ranks
+    page = receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM")
+    older = receiver.agent.get_serialized_descs(page)
+    view = register_pages_1_and_2(receiver)
+    newer = receiver.agent.get_serialized_descs(page)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(receiver.registered)
+
+    def write_by(serialized):
+        descs = sender.agent.deserialize_descs(serialized)
+        sender.there = sender.agent.prep_xfer_dlist("receiver", descs, "DRAM")
+        sender.move("WRITE", [1], [0])
+
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        write_by(older)
+    assert not receiver.pool.any()
+    write_by(newer)
+    assert (receiver.pool[1] == sender.pool[1]).all()
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(view)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        write_by(newer)
+
+
 def test_a_pools_page_outlasts_the_view_that_was_registered_there(ranks):
     sender, receiver = ranks
     view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
