@@ -43,8 +43,8 @@ class Tickets {
   ~Tickets() = default;
 
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
-  /// A put's key has its ticket in it. So that a guess costs a request for each key that it tries, a
-  /// ticket counts only for the node that asked for it, and until that sends a wrong key.
+  /// A put's key has its ticket in it. So that a guess costs a request for each key that it tries,
+  /// a ticket counts only for the node that asked for it, and until that sends a wrong key.
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory) const;
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory,
                                                const RegionOptions& options) const;

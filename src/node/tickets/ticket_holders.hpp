@@ -1,8 +1,8 @@
 // Which process has asked for each recent ticket.
 //
-// A put's key has a ticket in it, so one guess at a key tries as many keys as there are tickets that
-// count for its sender. Only a process's own count, and only until its next wrong guess. So each
-// key that it tries costs it a request, however it arranges them.
+// A put's key has a ticket in it, so one guess at a key tries as many keys as there are tickets
+// that count for its sender. Only a process's own count, and only until its next wrong guess. So
+// each key that it tries costs it a request, however it arranges them.
 #pragma once
 
 #include <cstdint>
