@@ -2,9 +2,13 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstdlib>
+#include <cstring>
+#include <memory>
+#include <span>
 #include <string_view>
 
 namespace stile::fabric {
@@ -44,6 +48,47 @@ std::optional<std::string_view> host_count() {
   return {};
 }
 
+struct RankName {
+  std::uint32_t job = 0;  ///< Its upper half is the launch, which spawned jobs share.
+  std::uint32_t rank = 0;
+};
+
+/// Of all the ranks that Open MPI has met. None if its records of them are not as expected.
+std::set<std::uint32_t> known_jobs() {
+  const auto* const own = find<const std::byte* const>("ompi_proc_local_proc");
+  auto* const look_up = find<const std::byte*(RankName)>("ompi_proc_lookup");
+  auto* const list_all = find<const std::byte**(std::size_t*)>("ompi_proc_all");
+  if (own == nullptr || look_up == nullptr || list_all == nullptr) return {};
+  // What comes before the name in a record depends on how the library was built.
+  constexpr std::size_t kFurthestName = 96;
+  std::size_t offset = 0;
+  const auto name_in = [&](const std::byte* record) {
+    RankName name;
+    std::memcpy(&name, record + offset, sizeof name);
+    return name;
+  };
+  while (look_up(name_in(*own)) != *own) {
+    offset += sizeof(RankName);
+    if (offset > kFurthestName) return {};
+  }
+  std::size_t count = 0;
+  const std::unique_ptr<const std::byte*, void (*)(void*)> all(list_all(&count), ::free);
+  std::set<std::uint32_t> jobs;
+  for (const std::byte* const record : std::span(all.get(), all ? count : 0))
+    jobs.insert(name_in(record).job);
+  return jobs;
+}
+
+/// A host counts once for each launch that uses it. Only a launch's own ranks know that it has two.
+std::size_t count_hosts(std::size_t machines) {
+  const std::set<std::uint32_t> jobs = known_jobs();
+  if (jobs.empty()) return SIZE_MAX;
+  std::set<std::uint32_t> launches;
+  for (const std::uint32_t job : jobs) launches.insert(job >> 16U);
+  const bool may_have_spread = jobs.size() > launches.size() && machines > 1;
+  return std::max(machines, launches.size() + (host_count() != "1" || may_have_spread ? 1 : 0));
+}
+
 std::string too_many_hosts(std::string_view count) {
   return "Open MPI 4 loses puts on three or more hosts, and this job has " + std::string(count) +
          ". Start it by mpirun on one or two";
@@ -69,29 +114,35 @@ void OpenMpiGrowth::note_domain(const void* domain, const Address& own) {
   if (is_open_mpis) joined_communicators_ = find<const int>("ompi_comm_num_dyncomm");
   {
     const std::lock_guard lock(mutex_);
-    hosts_.erase(domain);  // One that has been closed may have had its address.
-    if (is_open_mpis) hosts_.try_emplace(domain);
+    peers_.erase(domain);  // One that has been closed may have had its address.
+    if (is_open_mpis) peers_.try_emplace(domain);
   }
   note_peer(domain, own);
 }
 
 void OpenMpiGrowth::note_peer(const void* domain, const Address& peer) {
   const std::lock_guard lock(mutex_);
-  const auto known = hosts_.find(domain);
-  if (known == hosts_.end()) return;
+  const auto known = peers_.find(domain);
+  if (known == peers_.end()) return;
   Host host;
   for (const LaneAddress& lane : peer.lanes) host.insert(lane.socket.ip);
-  known->second.insert(std::move(host));
+  known->second.hosts.insert(std::move(host));
+  known->second.counted_for = 0;
 }
 
 std::optional<std::string> OpenMpiGrowth::hazard(const void* domain) {
   const int* const joined = joined_communicators_;
   if (joined == nullptr) return {};
   const std::lock_guard lock(mutex_);
-  const auto known = hosts_.find(domain);
-  if (known == hosts_.end() || *joined <= 0 || known->second.size() <= 2) return {};
-  return too_many_hosts(std::to_string(known->second.size()) +
-                        " with the ranks that it has spawned or joined");
+  const auto known = peers_.find(domain);
+  if (known == peers_.end() || *joined <= 0) return {};
+  auto& [hosts, counted_hosts, counted_for] = known->second;
+  if (counted_for != *joined) counted_hosts = count_hosts(hosts.size());
+  counted_for = *joined;
+  if (counted_hosts <= 2) return {};
+  return too_many_hosts(
+      "more than two with the ranks that it has spawned or joined, since a host counts once for "
+      "each mpirun");
 }
 
 }  // namespace stile::fabric

@@ -17,7 +17,8 @@ namespace stile::fabric {
 [[nodiscard]] std::optional<std::string> open_mpi_hazard();
 
 /// A job that was served as it started can later spawn ranks, or connect to another, on more hosts.
-/// So this is asked as memory is registered, which Open MPI does for each window.
+/// And to Open MPI, ranks of different launches never share a host. So this is asked as memory is
+/// registered, which Open MPI does for each window.
 class OpenMpiGrowth {
  public:
   /// As a domain is opened.
@@ -30,9 +31,15 @@ class OpenMpiGrowth {
   /// The IP addresses of a rank's lanes. If a host's ranks use different ones, it counts for more.
   using Host = std::set<decltype(SocketAddress::ip)>;
 
+  struct Peers {
+    std::set<Host> hosts;
+    std::size_t counted_hosts = 0;  ///< As Open MPI may count them.
+    int counted_for = 0;            ///< So many communicators. Zero if a peer has come since.
+  };
+
   std::atomic<const int*> joined_communicators_{nullptr};  // Open MPI's count of them.
   std::mutex mutex_;
-  std::map<const void*, std::set<Host>> hosts_;  // For each of Open MPI's own domains.
+  std::map<const void*, Peers> peers_;  // For each of Open MPI's own domains.
 };
 
 }  // namespace stile::fabric

@@ -43,4 +43,8 @@ add_dependencies(libfabric_tests mpi_pairs)
 add_test(NAME libfabric.OpenMpisLossyJobsAreRefused
   COMMAND ${PROJECT_SOURCE_DIR}/tests/rig/launch.sh ${CMAKE_CURRENT_SOURCE_DIR}/mpi/refusals
           ${PROJECT_BINARY_DIR})
-set_tests_properties(libfabric.OpenMpisLossyJobsAreRefused PROPERTIES TIMEOUT 420 PROCESSORS 4)
+add_test(NAME libfabric.OpenMpisLaunchesCountAsHosts
+  COMMAND ${PROJECT_SOURCE_DIR}/tests/rig/launch.sh ${CMAKE_CURRENT_SOURCE_DIR}/mpi/launches
+          ${PROJECT_BINARY_DIR})
+set_tests_properties(libfabric.OpenMpisLossyJobsAreRefused libfabric.OpenMpisLaunchesCountAsHosts
+  PROPERTIES TIMEOUT 420 PROCESSORS 4)

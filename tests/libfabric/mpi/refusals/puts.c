@@ -1,10 +1,13 @@
 // puts MASK [threads]: each rank that has a bit in MASK puts one word into the others' windows.
 // puts spawn N: the job spawns N more ranks, and all do so. With `connect`, it disconnects from
 // them first, and they meet again at a port.
+// puts join N COUNT: it is launch N of so many. The first accepts the others in turn, and all do
+// so.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { kWords = 40, kFirstWord = 100 };
 
@@ -58,10 +61,44 @@ static void grow(char** argv) {
   MPI_Comm_disconnect(&others);
 }
 
+static void join(int launch, int launches) {
+  enum { kMostLaunches = 4, kNapUs = 10000 };
+  MPI_Comm others[kMostLaunches];
+  MPI_Comm merged[kMostLaunches];
+  MPI_Comm all = MPI_COMM_WORLD;
+  int count = 0;
+  for (int next = launch > 0 ? launch : 1; next < launches; ++next, ++count) {
+    char port[MPI_MAX_PORT_NAME] = "";
+    const char file[] = {(char)('0' + next), '\0'};
+    int rank = 0;
+    MPI_Comm_rank(all, &rank);
+    if (next == launch) {
+      while (readlink(file, port, sizeof port - 1) < 0) usleep(kNapUs);
+      MPI_Comm_connect(port, MPI_INFO_NULL, 0, all, &others[count]);
+    } else {
+      if (rank == 0) MPI_Open_port(MPI_INFO_NULL, port);
+      if (rank == 0 && symlink(port, file) != 0) abort();
+      MPI_Comm_accept(port, MPI_INFO_NULL, 0, all, &others[count]);
+      if (rank == 0) unlink(file);
+    }
+    MPI_Intercomm_merge(others[count], next == launch, &merged[count]);
+    all = merged[count];
+  }
+  exchange(all);
+  while (count-- > 0) {
+    MPI_Comm_free(&merged[count]);
+    MPI_Comm_disconnect(&others[count]);
+  }
+}
+
 int main(int argc, char** argv) {
   const int has_threads = argc > 2 && strcmp(argv[2], "threads") == 0;
   int level = 0;
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SERIALIZED, &level);
+  if (argc > 3) {
+    join((int)strtol(argv[2], NULL, 0), (int)strtol(argv[3], NULL, 0));
+    return MPI_Finalize();
+  }
   if (argc > 2 && !has_threads) {
     grow(argv);
     return MPI_Finalize();
