@@ -201,6 +201,27 @@ TEST(AFleetKnownIssue, IsHeldBackByPodsThatShareAPoorCard) {
   EXPECT_LT(fleet.have(sound), Fleet::kBytes / 2);
 }
 
+// journal/bugs/weights-relays-follow-each-other-in-a-ring.md
+TEST(AFleetKnownIssue, CanStandStillForSecondsAfterItsMembersHaveBeenLate) {
+  const auto stands_still = [](std::uint64_t seed) {
+    Fleet fleet(seed);
+    fleet.offer();
+    fleet.fetch(7);
+    for (int pauses = 0; pauses < 100; ++pauses) {
+      Instant& until = fleet.hosts[fleet.random() % fleet.hosts.size()].paused_until;
+      if (until <= fleet.now) until = fleet.now + 1ms * (fleet.random() % 500);
+      fleet.run_for(20ms);
+    }
+    fleet.run_for(1s);
+    const std::uint64_t before = fleet.have(1);
+    fleet.run_for(2s);
+    return fleet.have(1) == before && fleet.hosts[1].member->source();
+  };
+  std::uint64_t seed = 0;
+  while (seed < 500 && !stands_still(seed)) ++seed;
+  EXPECT_LT(seed, 500U);
+}
+
 class Fleets : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(, Fleets, testing::Values(0, 1, 2, 3));
 

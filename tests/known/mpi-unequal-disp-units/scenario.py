@@ -11,4 +11,4 @@ print(done.stdout, done.stderr)
 if done.returncode and "stile: " not in done.stderr:
     give_up(f"mpirun gave {done.returncode}")
 wrong, refused = done.stdout.count("wrong"), done.stdout.count("refused")
-verdict(wrong, f"{wrong} entries were wrong after a put that succeeded, and {refused} puts were refused")
+verdict(wrong, f"{wrong} entries were wrong in silence, and {refused} puts were refused")
