@@ -43,8 +43,8 @@ class Tickets {
   ~Tickets() = default;
 
   /// A region of that node which peers may read by its handle, and write only by Ticket::write().
-  /// A put's key has its ticket in it. So that a guess costs a request for each key that it tries,
-  /// a ticket counts only for the node that asked for it, and until that sends a wrong key.
+  /// A put's key has its ticket in it. That leaves 63 bits to guess for a node that has no key to
+  /// this process's ticketed regions, and at least 43 for one that has.
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory) const;
   [[nodiscard]] Result<Region> register_region(Node& node, std::span<std::byte> memory,
                                                const RegionOptions& options) const;
@@ -81,8 +81,8 @@ class Ticket {
 
   /// As Endpoint::put(). The ticket is spent once that succeeds. If the endpoint's error is
   /// `access_denied`, the ticket was overtaken or has lapsed: reset, and ask for another.
-  /// It may give `bad_key` if it lapsed a million tickets ago, or if this node has since sent that
-  /// process a key that no region has or lately had.
+  /// It may give `bad_key` if it lapsed a million tickets ago. Until this node has first written to
+  /// that process, so may one that another node asked for, or one from before a wrong key.
   [[nodiscard]] Status write(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;
   /// The same, for a batch that more will follow. It does not spend the ticket.
   [[nodiscard]] Status write_part(Endpoint& endpoint, std::span<const Put> puts, Tag tag) const;

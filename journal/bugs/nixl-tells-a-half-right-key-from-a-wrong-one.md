@@ -1,6 +1,6 @@
 # A NIXL agent told whether half of a key was right
 
-**Status:** fixed.
+**Status:** fixed in part: not against a node that has another key of that process.
 
 **Found by** an independent model that tested what the documents admit but the known issues do not list.
 
@@ -10,8 +10,10 @@
 
 **The first fix** let a key match only if its ticket was open or among the last 2^20 numbers. With N such tickets one guess tries N keys, and a peer can take tickets itself. That left 43 bits.
 
-**Fix.** A ticket counts only for the process that asked for it, and a wrong key makes the target forget that process's tickets. A guess with N tickets then costs N requests. Nothing on the wire has changed. An independent model suggested it.
-Sound writers are spared in three ways. The keys of the last 32,768 revoked regions are no guesses, and their upper halves are not drawn again. A session keeps the last four regions that it has found. And a writer that gets `bad_key` under a ticket tries once more under a new one.
+**Fix.** For a process that has yet to write, a ticket counts only if it asked for that itself, and a wrong key ends its tickets. A guess with N tickets then costs N requests. Nothing on the wire has changed. An independent model suggested it.
+The keys of the last 32,768 revoked regions are no guesses, and their upper halves are not drawn again. One ticket outlasts wrong keys, which costs a bit: 63 are left.
+
+**What is left.** A process that has one key has as few as 43 bits of the others to guess. To treat it as a stranger [failed sound writers for good](one-stale-key-fails-all-ticketed-writes.md). Mooncake shows its keys to every member, so a process that has such an engine too gains nothing.
 
 | Not chosen | Why |
 |---|---|
@@ -22,8 +24,8 @@ Sound writers are spared in three ways. The keys of the last 32,768 revoked regi
 | To know revoked keys by the filters behind `Service::keys` | A peer can search those for false positives, and each would be a free guess with all its tickets |
 
 **Cost.** A process that gives tickets keeps up to 4 MiB for who has asked, and about 2 MiB for revoked keys. A put to a region that its session has not lately used takes the ledger's lock once more: two senders that each wrote 4 KiB to 64 regions at a time took 376 to 467 µs, against 372 to 418, in three alternating runs on three cores.
-A node that sends such a process a wrong key, or a revoked grant's, may get `bad_key` for a ticketed write that is under way. If it is of 0.4.0, that write fails. NIXL and Mooncake send no such keys, but for a region that was revoked over 32,768 revocations ago.
+A node that sends such a process a wrong key, or a revoked grant's, before its first write has landed, may get `bad_key` for the writes of its first few round trips.
 
 With 0.4.0 at either end, two senders raced for the same pages of 64 regions, and wrote to a revoked one each time. None of 4,300 sound writes failed.
 
-**Test.** `TicketedWrites.AGuessGainsNothing…` and the three after it, `TicketedWrites.AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne`, `LedgersNumbers` and `TwoWriters.APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne`.
+**Test.** `TicketedWrites.AGuessGainsNothing…` and the four after it, `TicketedWrites.AKeyThatIsHalfRightGetsTheAnswerOfAWrongOne`, `LedgersNumbers`, `AStrangersTickets` and `TwoWriters.APushWhoseTicketHasBeenForgottenGoesOnUnderANewOne`.

@@ -64,33 +64,43 @@ TEST(LedgersNumbers, AreKnownOnlyIfTheyHaveBeenGivenAndAreOpenOrRecent) {
   EXPECT_FALSE(knows(closed) || knows(newest + 1));
 }
 
-TEST(LedgersNumbers, AreHeldByTheProcessThatAskedWhileTheyAreKnownAndItIsNotForgotten) {
-  Ledger ledger(UINT32_MAX - 100);
-  const auto give = [&](std::uint64_t process) {
-    const TicketCall call{.subject = process};
-    const Address address{{}, process};
-    return ledger.handle({address}, std::as_bytes(std::span(&call, 1))).as<std::uint64_t>().value();
-  };
-  const auto holds = [&](std::uint64_t process, std::uint64_t ticket) {
-    return ledger.is_held_by(static_cast<std::uint32_t>(ticket), process);
-  };
-  const std::uint64_t kept = give(kAlice);
-  const std::uint64_t closed = give(kAlice);
-  ledger.close(closed);
-  EXPECT_TRUE(holds(kAlice, kept) && holds(kAlice, closed));
-  EXPECT_FALSE(holds(kAlice, kept - 1) || holds(kAlice, closed + 1) || holds(kBob, kept));
-  std::uint64_t newest = 0;
-  while (newest < closed + Ledger::kRememberedNumbers) ledger.close(newest = give(kBob));
-  EXPECT_TRUE(holds(kAlice, kept) && holds(kBob, closed + 1) && holds(kBob, newest));
-  EXPECT_FALSE(holds(kAlice, closed) || holds(kBob, closed) || holds(kBob, kept));
-  ledger.forget_holder(kAlice);
-  newest = give(kAlice);
-  EXPECT_FALSE(holds(kAlice, kept));
-  for (std::uint64_t other = 0; other < 2 * TicketHolders::kRememberedProcesses; ++other) {
-    EXPECT_TRUE(other > TicketHolders::kRememberedProcesses || holds(kAlice, newest));
-    ledger.close(give(100 + other));
+TEST(AStrangersTickets, CountOnlyUntilItsNextWrongKeyButForOne) {
+  TicketHolders holders;
+  const auto counts = [&](std::uint64_t it) { return TicketHolders(holders).admit(it, kAlice); };
+  for (std::uint64_t ticket = 1; ticket <= 200; ++ticket)
+    holders.note(ticket, ticket % 2 == 0 ? kAlice : kBob);
+  EXPECT_EQ(std::ranges::count_if(std::array{0, 1, 2, 199, 200, 202}, counts), 2);
+  holders.note_wrong_key(kAlice);
+  holders.note(201, kAlice);
+  std::size_t left = 0;
+  for (std::uint64_t ticket = 0; ticket <= 200; ++ticket) left += counts(ticket) ? 1 : 0;
+  EXPECT_EQ(left, 1U);
+  EXPECT_TRUE(counts(201) && holders.admit(1, kBob));
+}
+
+TEST(AStrangersTickets, SoonServeThoughEachOfItsPutsHasEndedThoseOnTheirWay) {
+  for (const std::uint64_t in_flight : {1, 16, 5000}) {
+    TicketHolders holders;
+    std::uint64_t ticket = 1;
+    for (; ticket <= 4 * in_flight; ++ticket) {
+      holders.note(ticket, kAlice);
+      if (ticket > in_flight && holders.admit(ticket - in_flight, kAlice)) break;
+      holders.note_wrong_key(kAlice);
+    }
+    EXPECT_LE(ticket, 4 * in_flight);
   }
-  EXPECT_FALSE(holds(kAlice, newest));
+}
+
+TEST(AHoldersTickets, OutlastItsWrongKeysButNotACrowdOfOtherHolders) {
+  TicketHolders holders;
+  for (const std::uint64_t ticket : {1, 2, 3}) holders.note(ticket, kAlice);
+  ASSERT_TRUE(holders.admit(1, kAlice));
+  holders.note_wrong_key(kAlice);
+  for (std::uint64_t other = 0; other < 2 * TicketHolders::kRememberedProcesses; ++other) {
+    ASSERT_TRUE(other > TicketHolders::kRememberedProcesses || holders.admit(3, kAlice));
+    holders.note(4 + other, 100 + other);
+  }
+  EXPECT_FALSE(holders.admit(3, kAlice));
 }
 
 TEST_F(Ledgers, AnOlderTicketIsRefusedJustWhereAnotherWritersNewerOneHasWritten) {

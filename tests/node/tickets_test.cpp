@@ -85,6 +85,7 @@ TEST_F(TicketedWrites, AGuessGainsNothingByOthersTicketsNorByThoseFromBeforeTheL
   const Put put{blocks_[0], start()};
   const Ticket honest = second_.ticket();
   EXPECT_EQ(first_.write(honest, put), Errc::bad_key);
+  for (int anchors = 0; anchors < 2; ++anchors) std::ignore = first_.ticket();
   for (const std::uint64_t mistake : {0x5A5A'5A5AULL, 0x5A5A'5A5A'0000'0000ULL}) {
     const Ticket spare = first_.ticket();
     Put guess = put;
@@ -98,7 +99,18 @@ TEST_F(TicketedWrites, AGuessGainsNothingByOthersTicketsNorByThoseFromBeforeTheL
   EXPECT_EQ(first_.write(first_.ticket(), put), Errc::ok);
 }
 
+TEST_F(TicketedWrites, AWriterThatHasAKeyLosesNoTicketByAWrongOne) {
+  EXPECT_EQ(first_.write(first_.ticket(), {blocks_[0], start()}), Errc::ok);
+  const Region other = must(tickets_.register_region(target_, blocks_[1]));
+  RemoteAddress nowhere = start();
+  nowhere.key = RegionKey{~static_cast<std::uint64_t>(nowhere.key)};
+  const std::array tickets{first_.ticket(), first_.ticket()};
+  EXPECT_EQ(first_.write(tickets[0], {blocks_[0], nowhere}), Errc::bad_key);
+  EXPECT_EQ(first_.write(tickets[1], {blocks_[0], other.handle().at(0)}), Errc::ok);
+}
+
 TEST_F(TicketedWrites, NeitherARevokedKeyNorTheClocksCostsAWriterItsOtherTickets) {
+  for (int anchors = 0; anchors < 2; ++anchors) std::ignore = first_.ticket();
   const Ticket spare = first_.ticket();
   Region other = must(tickets_.register_region(target_, blocks_[1]));
   const RemoteAddress revoked = other.handle().at(0);

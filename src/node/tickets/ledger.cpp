@@ -154,28 +154,23 @@ bool Ledger::knows(std::uint32_t low_bits) const {
 void Ledger::note_holder(std::uint64_t ticket, std::uint64_t process) {
   const std::lock_guard lock(mutex_);
   try {
-    const TicketHolders::Term term = holders_.note(ticket - began_after_, process);
-    if (const auto found = open_.find(ticket); found != open_.end()) found->second.holder = term;
+    holders_.note(ticket - began_after_, process);
   } catch (const std::bad_alloc&) {  // Nobody is told of it, so nobody would close it.
     close(open_.lower_bound(ticket), open_.upper_bound(ticket));
     throw;
   }
 }
 
-bool Ledger::is_held_by(std::uint32_t low_bits, std::uint64_t process) const {
+bool Ledger::is_held_by(std::uint32_t low_bits, std::uint64_t process) {
+  if (!knows(low_bits)) return false;
   const std::lock_guard lock(mutex_);
-  const TicketHolders::Term term = holders_.term_of_process(process);
   const std::uint32_t age = static_cast<std::uint32_t>(newest_given_) - low_bits;
-  if (term == 0 || age >= newest_given_ - began_after_) return false;
-  const std::uint64_t number = newest_given_ - age;
-  if (age < kRememberedNumbers) return holders_.term_of_number(number - began_after_) == term;
-  const auto found = open_.find(number);
-  return found != open_.end() && found->second.holder == term;
+  return holders_.admit(newest_given_ - age - began_after_, process);
 }
 
 void Ledger::forget_holder(std::uint64_t process) {
   const std::lock_guard lock(mutex_);
-  holders_.forget(process);
+  holders_.note_wrong_key(process);
 }
 
 void Ledger::begin(Copy& copy, std::uint32_t low_bits, Instant now) {

@@ -117,8 +117,9 @@ class Ledger final : public CallHandler {
   /// one that is open or recent, its key is as wrong as any other. Otherwise a peer could try the
   /// two halves of a key apart.
   [[nodiscard]] bool knows(std::uint32_t low_bits) const;
-  /// Whether it knows that ticket, and gave it to that process since it last forgot the process.
-  [[nodiscard]] bool is_held_by(std::uint32_t low_bits, std::uint64_t process) const;
+  /// Whether it knows that ticket, and that counts for a process which has sent it in a right key.
+  [[nodiscard]] bool is_held_by(std::uint32_t low_bits, std::uint64_t process);
+  /// It has sent a wrong key. See TicketHolders.
   void forget_holder(std::uint64_t process);
   void begin(Copy& copy, std::uint32_t low_bits, Instant now);
   /// For bytes that this process is about to write itself. No ticket given so far writes on what
@@ -140,7 +141,6 @@ class Ledger final : public CallHandler {
     std::uint64_t writer = 0;
     Instant used_at;
     std::uint64_t stamp = 0;  ///< Only a standing one has any. At first it is its own number.
-    TicketHolders::Term holder = 0;
   };
 
   struct Generation {
