@@ -1,6 +1,7 @@
 #include "nixl/backend.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -50,6 +51,16 @@ void log_unheard(const Postings& postings) {
   const std::string line = fmt::format(
       "stile: {} NIXL transfer(s) did not succeed, and nobody checked: {}\n", count, first);
   std::fputs(line.c_str(), stderr);
+}
+
+/// Among whom its numbers mean the same bytes. A false match would let a paused peer hold up
+/// writes to its neighbour.
+std::uint64_t scope_of(const os::SharedFile& file, std::uint64_t host, std::uint64_t process) {
+  if (host == 0 || file.device == os::SharedFile::kOfDevices) return process;
+  if (file.device != os::SharedFile::kOfSegments) return host;
+  struct stat ipc_namespace {};
+  return ::stat("/proc/thread-self/ns/ipc", &ipc_namespace) == 0 ? host + ipc_namespace.st_ino
+                                                                 : process;
 }
 
 }  // namespace
@@ -129,7 +140,7 @@ std::vector<FileWindow> Backend::windows_in(ByteRange memory) const {
   const std::lock_guard lock(mutex_);
   if (!memory_map_) return windows;
   for (const auto& each : memory_map_->shared_files(memory_at(memory.offset, memory.size_bytes))) {
-    const std::array file{host_ != 0 ? host_ : self_->address_space, each.device, each.inode};
+    const std::array file{scope_of(each, host_, self_->address_space), each.device, each.inode};
     windows.push_back({each.start, each.end, XXH3_64bits(&file, sizeof file) | 1U, each.offset});
   }
   return windows;

@@ -43,12 +43,10 @@ struct Mapping {
   /// Its `device` and `inode`. A segment's number may also be the inode of a memfd, on one mount.
   /// A device may have several nodes.
   [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> identity() const {
-    constexpr std::uint64_t kOfSegments = UINT64_MAX;
-    constexpr std::uint64_t kOfDevices = UINT64_MAX - 1;
-    if (is_of_a_segment()) return {kOfSegments, inode};
+    if (is_of_a_segment()) return {SharedFile::kOfSegments, inode};
     struct stat node {};
     const bool is_a_device = ::stat(path.c_str(), &node) == 0 && S_ISCHR(node.st_mode);
-    return is_a_device ? std::pair(kOfDevices, node.st_rdev) : std::pair(device, inode);
+    return is_a_device ? std::pair(SharedFile::kOfDevices, node.st_rdev) : std::pair(device, inode);
   }
 
   // The kernel's own files are on mounts that have no name. One that was deleted has its folder.

@@ -16,6 +16,10 @@ enum class Protection : std::uint8_t { unmapped, unreadable, read_only, writable
 
 /// Addresses at which stores go to a file, from `offset` on. Shared anonymous memory has one too.
 struct SharedFile {
+  /// Values of `device`, with which `inode` is the number of a System V segment, or of a device.
+  static constexpr std::uint64_t kOfSegments = UINT64_MAX;
+  static constexpr std::uint64_t kOfDevices = UINT64_MAX - 1;
+
   std::uint64_t start = 0;
   std::uint64_t end = 0;
   std::uint64_t device = 0;

@@ -1,5 +1,6 @@
 """NIXL's transfers into the same bytes of a file keep their order, through whichever mappings."""
 
+import ctypes
 import mmap
 import os
 import struct
@@ -8,9 +9,11 @@ import numpy as np
 import pytest
 import stile
 from agents import PAGE, Rank
+from nixl_senders_test import attach_a_segment_twice
 from support import eventually
 
 STEP = mmap.ALLOCATIONGRANULARITY
+CLONE_NEWIPC = 0x08000000
 
 
 def use_one_file(ranks: list[Rank], steps: list[int]) -> list[np.ndarray]:
@@ -83,6 +86,22 @@ def test_a_write_to_other_bytes_of_the_file_does_not_wait(rank) -> None:
     start_behind_a_stall(sender, receivers, writes := prepare_writes(sender, receivers, views))
     eventually(views[1].all)
     assert sender.agent.check_xfer_state(writes[0]) == "PROC"
+    sender.agent.node.clear_faults()
+    for write in writes:
+        sender.finish(write)
+
+
+def test_segments_of_two_namespaces_do_not_wait_for_each_other(isolated, rank) -> None:
+    if not isolated:
+        return
+    sender, receivers, views = rank("sender"), [rank("first"), rank("second")], []
+    for each in receivers:
+        assert ctypes.CDLL(None).unshare(CLONE_NEWIPC) == 0
+        each.namespace = open("/proc/thread-self/ns/ipc")  # Or the next could get its number.
+        views.append(attach_a_segment_twice()[0])
+        each.agent.register_memory(described(views[-1]), "DRAM")
+    start_behind_a_stall(sender, receivers, writes := prepare_writes(sender, receivers, views))
+    eventually(views[1].all)
     sender.agent.node.clear_faults()
     for write in writes:
         sender.finish(write)
