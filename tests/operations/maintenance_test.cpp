@@ -256,6 +256,19 @@ TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
   EXPECT_THAT(target.drain(kPatience), Succeeds());
 }
 
+TEST_F(Maintenance, AndThoughEachBringsAGet) {
+  const std::jthread clients([&](const std::stop_token& stop) {
+    for (std::array<std::byte, 8> word{}; !stop.stop_requested();
+         std::this_thread::sleep_for(200ms)) {
+      Node client = must(Node::start({}));
+      Endpoint line = client.connect(target.address());
+      if (line.get(word, at, Tag{})) std::ignore = client.completions().wait(kPatience);
+    }
+  });
+  await("the first get", [&] { return !target.snapshot().origins.empty(); });
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
+}
+
 TEST_F(Maintenance, AndThoughItsOwnPingsAndResetsHaveNoAnswer) {
   must(target.inject({.action = FaultAction::stall}));
   const std::jthread watcher([&](const std::stop_token& stop) {

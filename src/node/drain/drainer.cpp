@@ -54,8 +54,9 @@ bool Drainer::Sender::is_done() const {
   if (presence.is_connected) return false;
   if (is_replaced) return true;
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
-  // If each of these were waited for, a health check that comes often would never let it end.
-  if ((came_late || !can_be_told) && !has_had_work && !presence.was_cut_off) return true;
+  // If each of these were waited for, clients that come and go would never let it end.
+  const bool is_a_passer_by = came_too_late || ((came_late || !can_be_told) && !has_had_work);
+  if (is_a_passer_by && !presence.was_cut_off) return true;
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
@@ -121,6 +122,7 @@ std::string Drainer::awaited_work(Node& node) {
       now - began_at_ >= Farewells::kSettling && !has_own_work(NodeCore::of(node));
 
   std::size_t awaited = 0;
+  bool awaits_an_early_one = false;
   std::string first;
   for (auto& [process, sender] : senders_) {
     if (sender.endpoint) {
@@ -133,10 +135,12 @@ std::string Drainer::awaited_work(Node& node) {
       continue;
     }
     ask(node, sender, has_finished);
+    awaits_an_early_one |= !sender.came_late;
     if (awaited++ > 0) continue;
     first = fmt::format("peer {}, which {}", sender.address.lanes.front().socket.to_string(),
                         sender.why_awaited());
   }
+  awaits_only_latecomers_ |= knows_all && has_finished && !awaits_an_early_one;
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
   if (!knows_all) return kSlowPage;
@@ -157,7 +161,8 @@ bool Drainer::survey(Node& node) {
     Sender newcomer{.address = *address,
                     .node = id.node,
                     .can_be_dialled = can_be_dialled(*address, *session),
-                    .came_late = began_at_ != kNever};
+                    .came_late = began_at_ != kNever,
+                    .came_too_late = awaits_only_latecomers_};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
     if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);

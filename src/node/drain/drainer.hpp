@@ -53,6 +53,7 @@ class Drainer {
     lanes::PublicKey node{};
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
+    bool came_too_late = false;  ///< After it would have ended, but for those that came late.
     Presence presence{};
 
     std::optional<Endpoint> endpoint{};
@@ -77,6 +78,7 @@ class Drainer {
 
   std::mutex mutex_;
   Instant began_at_ = kNever;
+  bool awaits_only_latecomers_ = false;
   std::shared_ptr<Completions> completions_;
   std::map<std::uint64_t, Sender> senders_;  // By process.
 };
