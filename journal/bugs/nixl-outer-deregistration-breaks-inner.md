@@ -16,4 +16,4 @@
 
 **What is left.** A view whose key was given out first has no promise. Among three or more that lie in one another, a part goes by the outermost two.
 
-**Test.** `test_a_registered_view_outlasts_the_registration_around_it` and the three after it in bindings/python/tests/nixl_answers_test.py. What is left is an expected failure in bindings/python/tests/known_issues_test.py.
+**Test.** `test_a_registered_view_outlasts_the_registration_around_it` and the four after it in bindings/python/tests/nixl_answers_test.py. What is left is an expected failure in bindings/python/tests/known_issues_test.py.

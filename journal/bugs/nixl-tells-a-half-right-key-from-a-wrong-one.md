@@ -24,7 +24,7 @@ The keys of the last 32,768 revoked regions are no guesses, and their upper halv
 | To know revoked keys by the filters behind `Service::keys` | A peer can search those for false positives, and each would be a free guess with all its tickets |
 
 **Cost.** A process that gives tickets keeps up to 4 MiB for who has asked, and about 2 MiB for revoked keys. A put to a region that its session has not lately used takes the ledger's lock once more: two senders that each wrote 4 KiB to 64 regions at a time took 376 to 467 µs, against 372 to 418, in three alternating runs on three cores.
-A node that sends such a process a wrong key, or a revoked grant's, before its first write has landed, may get `bad_key` for the writes of its first few round trips.
+A node that sends such a process a wrong key, or a revoked grant's, before its first write has landed, may get `bad_key` for sound writes until it has taken as many tickets again as it had, and 32,768 at most. After 3 s of nothing but stale writes, 3,700 sound ones failed in 2.7 s.
 
 With 0.4.0 at either end, two senders raced for the same pages of 64 regions, and wrote to a revoked one each time. None of 4,300 sound writes failed.
 

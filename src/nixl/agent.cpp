@@ -44,19 +44,22 @@ Status Agent::register_one(ByteRange range) {
   if (range.size_bytes == 0) return {};  // Engines list buffers that their model does not use.
   const std::pair place(range.offset, range.size_bytes);
   const std::lock_guard lock(mutex_);
-  if (const auto found = local_.find(place); found != local_.end()) {
-    if (found->second.times++ > 0) return {};
-    --outliving_;
-    found->second.registered_at = ++edition_;
-    coverage_.reset();
+  const auto found = local_.find(place);
+  if (found != local_.end() && found->second.times > 0) {
+    ++found->second.times;
     return {};
   }
-  // The entry is made first, so that no region is left open if there is no memory for it.
+  // The entries are made first, so that no region is left open if there is no memory for them.
   decltype(local_) entry{{place, {}}};
+  decltype(displaced_) displaced;  // That key must end with its pool, and so cannot be used again.
+  if (found != local_.end())
+    displaced.emplace(found->second.pool.value().key, found->second.registration.key);
   std::vector<FileWindow> windows = backend_->windows_in(range);
   return backend_->register_memory(range.offset, range.size_bytes).map([&](Registration made) {
     entry.begin()->second = {made, 1, ++edition_, 0, std::nullopt, std::move(windows)};
+    if (found != local_.end()) local_.erase(found);
     local_.merge(entry);
+    displaced_.merge(displaced);
     coverage_.reset();
   });
 }
@@ -86,12 +89,19 @@ Status Agent::deregister_one(ByteRange range) {
     ended.insert(local_.extract(view));
     --outliving_;
   }
+  decltype(displaced_) displaced;
+  for (const auto& [place, each] : ended) {
+    while (auto view = displaced_.extract(each.registration.key)) displaced.insert(std::move(view));
+  }
+  outliving_ -= displaced.size();
   lock.unlock();
   Status status;
-  for (const auto& [place, each] : ended) {
-    const Status outcome = backend_->deregister_memory(each.registration.key);
+  const auto revoke = [&](RegionKey key) {
+    const Status outcome = backend_->deregister_memory(key);
     if (status) status = outcome;
-  }
+  };
+  for (const auto& [place, each] : ended) revoke(each.registration.key);
+  for (const auto& [pool, view] : displaced) revoke(view);
   return status;
 }
 
@@ -163,7 +173,7 @@ const std::shared_ptr<const Coverage>& Agent::publish() {
     const Registration* const outermost = all.find_outermost(place.first, place.second);
     if (outermost->key == local.registration.key) continue;
     local.pool = *outermost;
-    local.has_bond = local_.size() <= kMostOutliving;
+    local.has_bond = local_.size() + displaced_.size() <= kMostOutliving;
   }
   return coverage_ = std::make_shared<const Coverage>(registrations(), windows(), bonds());
 }

@@ -79,7 +79,9 @@ class Agent {
 
   mutable std::mutex mutex_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Local> local_;  // By address and size.
-  std::size_t outliving_ = 0;
+  /// By their pools': the keys of outliving views whose places have been registered again.
+  std::multimap<RegionKey, RegionKey> displaced_;
+  std::size_t outliving_ = 0;  // With those.
   std::uint64_t edition_ = 0;
   std::shared_ptr<const Coverage> coverage_;  // Of local_, or null if that has changed.
   std::map<std::string, PeerMemory, std::less<>> remote_;

@@ -167,6 +167,27 @@ def test_a_serialized_list_outlasts_its_pool_only_by_a_view_that_it_knew(ranks):
         write_by(newer)
 
 
+@pytest.mark.parametrize("pages", [1, 2])
+def test_a_views_old_key_ends_with_its_pool_though_it_is_registered_again(ranks, pages):
+    sender, receiver = ranks
+    place = [(receiver.pages[1][0], pages * PAGE, 0)]
+    view = receiver.agent.register_memory(place, "DRAM")
+    sender.meet(receiver)
+    for _ in range(2):
+        receiver.agent.deregister_memory(view)
+        receiver.agent.register_memory(place, "DRAM")
+        receiver.agent.get_agent_metadata()
+    sender.move("WRITE", [1], [1])
+    receiver.agent.deregister_memory(receiver.registered)
+    receiver.pool[:], receiver.pages = 0, receiver.pages[1:2]
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])
+    assert not receiver.pool.any()
+    sender.meet(receiver)
+    sender.move("WRITE", [1], [0])
+    assert (receiver.pool[1] == sender.pool[1]).all()
+
+
 def test_a_pools_page_outlasts_the_view_that_was_registered_there(ranks):
     sender, receiver = ranks
     view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
