@@ -8,7 +8,7 @@
 
 **Cause.** A fetch began again only from an offer that a seed had whole, so that two partial offers could not take turns for ever. Its timeout ran on meanwhile.
 
-**Fix.** A report says whether its seed's part is growing. A fetch whose offer is lost, and grows at no seed, takes one that does. It never goes back to a part of an offer that it has left, so such changes end.
+**Fix.** A report says whether its seed's part is growing. A fetch whose offer is lost, and grows at no seed, takes one that does. It does so eight times at most, so such changes end. At first it never went back to a part of an offer that it had left, and an independent model failed it with a trainer that offered one set, another, and the first again.
 Only to put off the timeout was not chosen: each relay in a chain would then wait for the whole of the one before it.
 
 **Cost.** None.

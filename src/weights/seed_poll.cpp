@@ -107,7 +107,7 @@ SeedPoll::Seed* SeedPoll::find_other_offer(std::uint8_t Report::*quality, Instan
     if (!has_version(seed) || has_choice(seed)) return false;
     const Report& theirs = seed.answer->report;
     return theirs.*quality != 0 && now - seed.answered_at < kSourceSilence &&
-           theirs.layout == choice_->report.layout && !is_a_lost_part(theirs);
+           theirs.layout == choice_->report.layout;
   });
   return found == seeds_.end() ? nullptr : &*found;
 }
@@ -119,7 +119,8 @@ bool SeedPoll::is_a_lost_part(const Report& report) const {
 bool SeedPoll::choose_again(Instant now) {
   if (is_choice_reported(&Report::is_whole, now)) return false;
   Seed* other = find_other_offer(&Report::is_whole, now);
-  if (other == nullptr && !is_choice_reported(&Report::is_growing, now))
+  if (other == nullptr && lost_.size() < kMostChanges &&
+      !is_choice_reported(&Report::is_growing, now))
     other = find_other_offer(&Report::is_growing, now);
   if (other == nullptr) return false;
   lost_.push_back(choice_->report.offer);

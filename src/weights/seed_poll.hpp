@@ -19,6 +19,8 @@ namespace stile::weights {
 
 class SeedPoll {
  public:
+  static constexpr std::size_t kMostChanges = 8;
+
   SeedPoll(std::span<const Address> seeds, std::uint64_t version, std::uint64_t random);
 
   /// The seeds to ask now, by index. Once it is settled, only a fetch that `is_stuck` asks any.
@@ -42,7 +44,7 @@ class SeedPoll {
   [[nodiscard]] std::vector<Address> take_holders() { return std::exchange(holders_, {}); }
 
   /// Takes another offer of the same tensors, if a seed has that whole and none has this one so. Or
-  /// else if that is growing at a seed and this one at none, but only once for each offer, so that
+  /// else if that is growing at a seed and this one at none, but only kMostChanges times, so that
   /// parts cannot take turns for ever.
   [[nodiscard]] bool choose_again(Instant now);
 

@@ -115,17 +115,14 @@ TEST_F(ASeedPoll, LeavesAnOfferThatStillGrowsOnlyForAWholeOne) {
   EXPECT_TRUE(poll.choose_again(now));
 }
 
-TEST_F(ASeedPoll, DoesNotLetPartsTakeTurns) {
+TEST_F(ASeedPoll, FollowsItsSeedBackToAnEarlierOfferButDoesNotLetPartsTakeTurnsForEver) {
   settle_on({1});
-  for (const Digest content : {2, 3}) {
-    answer_growing(0, {content});
-    answer(1, {1}, false);
-    ASSERT_TRUE(poll.choose_again(now));
+  answer(1, {});
+  for (Digest change = 0; change <= SeedPoll::kMostChanges; ++change) {
+    answer_growing(0, {2 - change % 2});
+    ASSERT_EQ(poll.choose_again(now), change < SeedPoll::kMostChanges);
   }
-  answer_growing(0, {2});
-  answer_growing(1, {1});
-  EXPECT_FALSE(poll.choose_again(now));
-  answer(1, {1});
+  answer(0, {2});
   EXPECT_TRUE(poll.choose_again(now));
 }
 

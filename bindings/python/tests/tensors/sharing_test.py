@@ -91,6 +91,27 @@ def test_so_it_does_for_a_subclass() -> None:
     assert double(tensor).tolist() == [2, 2]
 
 
+@pytest.mark.xfail(
+    raises=StillOpen, reason="journal/bugs/wrapped-tensor-numpy-hides-a-subclasss-own.md"
+)
+def test_so_it_does_for_a_subclass_in_one_graph() -> None:
+    pytest.importorskip("torch", minversion="2.3")
+    source = """
+        import stile, torch
+        stile.Node().register(torch.ones(1024)).revoke()
+        class Subclass(torch.Tensor):
+            pass
+        double = lambda it: torch.from_numpy(it.numpy() * 2)
+        tensor = torch.ones(2).as_subclass(Subclass)
+        try:
+            torch.compile(double, backend="eager", fullgraph=True)(tensor)
+        except torch._dynamo.exc.Unsupported:
+            print("raised")
+    """
+    if run_program(source, stderr="(?s).*"):
+        raise StillOpen
+
+
 def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_first_loan() -> None:
     source = """
         import stile, torch
