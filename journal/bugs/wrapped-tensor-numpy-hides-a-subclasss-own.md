@@ -12,6 +12,6 @@
 With torch 2.10, 42 checks of seven kinds of tensor, called, compiled, traced and pickled, gave the same with and without a loan.
 
 **What is left.** A subclass that compares by `is`, with a reference from before the first loan, still sees another object.
-An independent model then found three calls that raise, though those checks had passed: `torch.compile` of a subclass's `super().numpy()`, any subclass's `numpy()` with `fullgraph=True`, and a mock of the method with `autospec`. To trace a subclass by `as_subclass`, or by the method of torch's base class, cured none of them.
+An independent model then found two calls that raise, though those checks had passed: `torch.compile` of a subclass's `super().numpy()`, and any subclass's `numpy()` with `fullgraph=True`. To trace a subclass by `as_subclass`, or by the method of torch's base class, cured neither. A mock with `autospec` raised too, until the wrapper took any arguments.
 
 **Test.** `test_so_it_does_for_a_subclass` and the two after it in bindings/python/tests/tensors/sharing_test.py.

@@ -89,10 +89,10 @@ class _Numpy:
         functools.update_wrapper(self, self._own)
         self.__objclass__ = getattr(self._own, "__objclass__", kind)
 
-    def __call__(self, tensor: Any, *arguments: Any, **keywords: Any) -> Any:
-        if self._is_traced() and type(tensor) is self._kind:  # It knows the method by its name.
-            return tensor.numpy(*arguments, **keywords)
-        view = self._own(tensor, *arguments, **keywords)
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        if self._is_traced() and type(arguments[0]) is self._kind:  # It knows the method by name.
+            return arguments[0].numpy(*arguments[1:], **keywords)
+        view = self._own(*arguments, **keywords)
         if isinstance(base := getattr(view, "base", None), self._kind):
             key = base.untyped_storage()._cdata
             _core.fix_storage(key, key + self._offset)

@@ -115,6 +115,7 @@ def test_so_it_does_for_a_subclass_in_one_graph() -> None:
 def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_first_loan() -> None:
     source = """
         import stile, torch
+        from unittest import mock
         def make():
             table = {torch.Tensor.numpy: "its own"}
             class Subclass(torch.Tensor):
@@ -125,6 +126,8 @@ def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_firs
         older = make()
         stile.Node().register(torch.ones(1024)).revoke()
         assert older.numpy() == make().numpy() == "its own"
+        with mock.patch.object(torch.Tensor, "numpy", autospec=True, return_value="a mock"):
+            assert torch.ones(2).numpy() == "a mock"
     """
     run_program(source)
 
