@@ -41,7 +41,7 @@ The history also stood still once on this code, for over 90 s, until it was stop
 
 A later search did not bring it back, in 201 more episodes on three busy cores, and in 4,000 on the virtual clock with random pauses of up to half a second. It did narrow the two.
 
-- **The stragglers** can [follow each other in a ring](bugs/weights-relays-follow-each-other-in-a-ring.md), for up to 27 s in those runs. But at half its timeout, 60 s there, each asks every member directly. So a ring would not last 90 s.
+- **The stragglers** could [follow each other in a ring](bugs/weights-relays-follow-each-other-in-a-ring.md), for up to 27 s in those runs. But at half its timeout, 60 s there, each asks every member directly. So a ring would not last 90 s.
 - **The question** fits better, since an unsettled fetch waits out its whole timeout. When that run was made, `peer_restarted` never settled a seed, and the history's address of the trainer names a process that has been replaced. Two commits of the next minutes changed that: the question goes on by a reset, and a second such answer settles the seed. With both undone, today's transport stalls at once, though earlier in the episode. With only the second undone, 63 episodes passed. So that is the likely cause, and it is not proved.
 
 ## Cost

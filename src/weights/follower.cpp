@@ -106,6 +106,7 @@ void Follower::stop(Stock& stock) {
   leave(stock, trial_);
   leave(stock, parent_);
   stock.bottleneck = {};
+  stock.depth = 0;
   open_asks_.clear();
 }
 
@@ -172,6 +173,14 @@ void Follower::ask(Stock& stock, const Search::Candidate& candidate) {
       candidate.is_referred);
 }
 
+// It has been told of all those that the depth counts, so some have been counted twice.
+bool Follower::is_behind_a_ring(const Stock& stock, Instant now) const {
+  const std::size_t known = stock.roster.members().size();
+  return parent_ && parent_->latest.have_bytes <= stock.have_bytes &&
+         now - progressed_at_ >= kSourceSilence && known < Roster::kMost &&
+         parent_->latest.depth > known;
+}
+
 void Follower::advance(Stock& stock, Instant now) {
   if (const Duration gap = now - std::exchange(advanced_at_, now); gap > 2 * kHeartbeat) {
     moved_at_ = excused(moved_at_, gap, now);
@@ -181,6 +190,13 @@ void Follower::advance(Stock& stock, Instant now) {
     leave(stock, trial_);
   }
   if (trial_) run_trial(stock, now);
+  if (is_behind_a_ring(stock, now)) {
+    leave(stock, parent_);
+    stock.upstream = {};  // They would take it back.
+    search_.stop();
+  }
+  const int depth = is_cut_off(now) ? 0 : parent_->latest.depth + 1;
+  stock.depth = static_cast<std::uint16_t>(std::min(depth, UINT16_MAX));
   if (parent_) {
     stock.upstream = {parent_->address.incarnation};
     std::copy_n(parent_->latest.upstream.begin(), stock.upstream.size() - 1, &stock.upstream[1]);

@@ -68,6 +68,7 @@ class Follower {
   void restart_reads(const Stock& stock);
   Message& ask(Stock& stock, const Address& to, Claim claim, bool is_referred);
   void ask(Stock& stock, const Search::Candidate& candidate);
+  [[nodiscard]] bool is_behind_a_ring(const Stock& stock, Instant now) const;
   void watch_pace(Stock& stock, Instant now);
   void run_trial(Stock& stock, Instant now);
 

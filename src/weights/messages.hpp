@@ -73,7 +73,9 @@ struct Header {
   /// The asker has been passed, or in a referral it now is. It then belongs at the end of the line.
   std::uint8_t is_passed = 0;
   std::uint8_t is_heartbeat = 0;  ///< Of an ask: the sender is being served already.
-  std::uint16_t reserved = 0;
+  /// How many are above the sender, up to one that has no source. In a ring it grows without end.
+  /// It is zero but in a serve to one that has been told the whole roster.
+  std::uint16_t depth = 0;
   std::uint64_t serial = 0;  ///< Of the ask, or of the latest that this answers.
   std::uint64_t version = 0;
   OfferId offer{};

@@ -82,7 +82,9 @@ void Relay::dismiss(Stock& stock) {
 
 void Relay::serve(Stock& stock, Client& client, Instant now) {
   client.served_at = now;
-  stock.roster.tell(stock.post(client.address, Kind::serve, client.serial), client.told);
+  Message& message = stock.post(client.address, Kind::serve, client.serial);
+  stock.roster.tell(message, client.told);
+  if (client.told == stock.roster.members().size()) message.header.depth = stock.depth;
 }
 
 }  // namespace stile::weights

@@ -20,6 +20,7 @@ struct Stock {
   std::uint64_t have_bytes = 0;
 
   Upstream upstream{};
+  std::uint16_t depth = 0;
   std::uint64_t above_host = 0;
   Bottleneck bottleneck{};
   Roster roster{};

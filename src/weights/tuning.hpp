@@ -20,7 +20,7 @@ inline constexpr Duration kFollowerForgotten = 2s;
 /// A source that has more, and answers, has so long to give some.
 inline constexpr Duration kReadStall = 1500ms;
 /// A break starves the whole line behind it, and only the member at the break should act. The
-/// others look around after so long, in case they follow each other in a ring.
+/// others look around after so long, in case a ring is too large to show by its depth.
 inline constexpr Duration kStarvation = 5s;
 /// If a referral has brought nothing for so long, its sender is asked to serve a guest.
 inline constexpr Duration kReferralWait = 1s;

@@ -201,8 +201,7 @@ TEST(AFleetKnownIssue, IsHeldBackByPodsThatShareAPoorCard) {
   EXPECT_LT(fleet.have(sound), Fleet::kBytes / 2);
 }
 
-// journal/bugs/weights-relays-follow-each-other-in-a-ring.md
-TEST(AFleetKnownIssue, CanStandStillForSecondsAfterItsMembersHaveBeenLate) {
+TEST(SmallFleets, SoonBreakTheRingsThatLateMembersForm) {
   const auto stands_still = [](std::uint64_t seed) {
     Fleet fleet(seed);
     fleet.offer();
@@ -217,9 +216,17 @@ TEST(AFleetKnownIssue, CanStandStillForSecondsAfterItsMembersHaveBeenLate) {
     fleet.run_for(2s);
     return fleet.have(1) == before && fleet.hosts[1].member->source();
   };
-  std::uint64_t seed = 0;
-  while (seed < 500 && !stands_still(seed)) ++seed;
-  EXPECT_LT(seed, 500U);
+  for (std::uint64_t seed = 0; seed < 100; ++seed) EXPECT_FALSE(stands_still(seed)) << seed;
+}
+
+TEST(ALongLine, IsNotTakenForARingWhileItsSeedIsPaused) {
+  Fleet fleet;
+  fleet.offer();
+  fleet.fetch(200);
+  fleet.run_for(1s);
+  fleet.hosts[0].paused_until = fleet.now + 3s;
+  EXPECT_LT(fleet.finish(), 1.6);
+  EXPECT_LT(fleet.hosts[0].sent_bytes, 1.1 * Fleet::kBytes);
 }
 
 class Fleets : public testing::TestWithParam<std::uint64_t> {};
