@@ -1,10 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 30 are open, 100 fixed in part and 782 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 783 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [An Open MPI rank's access to its own window goes to the wrong place](fabric-mpi-unequal-disp-units.md)
+- [Open MPI aborts on an accumulate by `MPI_MIN` or `MPI_BXOR`](fabric-mpi-minimum-aborts.md)
 - [A small put from a slow page holds up snapshots and other calls](slow-source-page-blocks-other-calls.md)
 - [A put is rejected if its region is protected by the program's own write barrier](write-barriers-reject-puts.md)
 - [`Outbox::unreleased()` lags by more than 64 MiB or 256 blocks](unreleased-lags-beyond-its-bound.md)
@@ -38,6 +40,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
+- [Receivers of weights followed each other in a ring, and stood still for seconds](weights-relays-follow-each-other-in-a-ring.md)
+- [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
 - [An abandoned push in a slow page failed its node's other endpoints to that peer](debt-behind-a-slow-page-fails-siblings.md)
 - [A dead sender's write lands on a later one that came through another mapping](two-mappings-of-one-file.md)
 - [Dropping `Transfers` with pushes in flight starved the node's other endpoints](dropped-transfers-debts-starve-siblings.md)
@@ -143,15 +148,16 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [One stale key made all of a sender's sound WRITEs fail](one-stale-key-fails-all-ticketed-writes.md)
+- [An old WRITE landed in a view that had been registered again](nixl-old-write-lands-in-a-view-registered-again.md)
+- [Open MPI jobs of three launches were not refused, and lost puts on one machine](fabric-mpi-connected-launches-pass-the-refusal.md)
 - [A push with no pages missed a restart, if the earlier ones had pages](pageless-push-misses-a-restart.md)
 - [A drain waited for good for a sender that had ended](drain-waits-for-a-dead-sender.md)
 - [A drain succeeded under accepted work, if its sender had hung up or begun to drain](drain-takes-a-hang-up-for-an-end.md)
 - [`stile drain` did not wait for a NIXL agent's notifications](drain-ignores-nixl-notifications.md)
 - [Pings, resets and other drains' calls kept a drain from ending](drain-counts-questions-as-work.md)
-- [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
 - [A worker behind a relay timed out while the relay fetched the new offer](worker-behind-a-relay-misses-the-new-offer.md)
 - [An unguarded engine started if it made its agent late, or on another thread](unguarded-engines-pass-the-refusal.md)
-- [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
 - [A first write did not wait for the sender's own cable](mooncake-first-contact-ignores-timeout.md)
 - [No metric counts the bytes that peers read from a node](served-gets-count-no-bytes.md)
 - [To await a release slows a backlogged outbox thirty times](released-flush-is-quadratic-in-its-backlog.md)
