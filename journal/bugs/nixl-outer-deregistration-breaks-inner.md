@@ -10,6 +10,8 @@
 
 **Fix.** A descriptor that is exactly a nested registration gets its key. So does a part of one, if the owner has promised that [this key lasts as long as the pool's](nixl-inner-deregistration-breaks-pool.md). The promise is a row of the metadata, which 0.4.0 takes for a byte at an address that no memory has. A serialized list uses only a view that was there when it was made.
 
+**What failed.** At first all such rows had one address. An independent model showed that 0.4.0 then took one for another's successor, and refused sound metadata as stale. Each now has its own (`NixlAgent.GivesEachBond*` in tests/nixl).
+
 **Not chosen.** To give every part the view's key would make a pool's pages depend on a view for which no such promise can be made. To keep the pool's key alive for the view's bytes would admit a peer that never got the view.
 
 **Cost.** 24 bytes of metadata for each view. A pool's pages that lie in views travel in a list for each view.

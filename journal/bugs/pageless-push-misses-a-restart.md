@@ -8,8 +8,10 @@
 
 **Cause.** Transfers with pages go by a feeder that is pinned to their handles' owner. Only the feeder for those with no pages told the sender's record of who had answered at an address.
 
-**Fix.** A transfer by such an address notes its handles' owner there. The next one with no pages expects that process, unless its own feeder knows one, or a transfer to that process has failed since.
+**Fix.** A transfer that succeeds by such an address notes its process there, and one that finds that process gone takes the note back. The next one with no pages expects it, unless its own feeder knows one.
 
-**Cost.** A transfer with pages by `host:port` formats its address once. A sender that has heard of a restart by such a transfer, and then rests for a minute, hears of it once more.
+**What failed.** At first the note was made as a transfer began. An independent model that tried to break that showed that one push with a stale handle then erased the living process, and the next restart was missed.
+
+**Cost.** A transfer with pages by `host:port` formats its address once.
 
 **Test.** `ASenderOfPages.*` in tests/transfers.

@@ -58,9 +58,8 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   if (const auto leaving = leaving_.lock()) {
     if (Status open = leaving->admit(process, peer); !open) return open;
   }
-  const std::uint64_t expected = process == 0 ? last_answerer_at(peer) : 0;
-  if (owner != 0 && peer.incarnation == 0 && !last_answerers_.note(peer, owner))
-    throw std::bad_alloc();
+  const std::uint64_t expected = process == 0 ? shared_.last_answerers.at(peer) : 0;
+  job->is_by_port = peer.incarnation == 0;
   Feeder& first = feeder_for(peer, {process, false}, expected);
   if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {
@@ -87,7 +86,8 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   job->state.count_in(tally_->transfers);
   feeder.add(job, now);
   if (expected != 0 && feeder.last_answerer() == 0) job->process = expected;
-  if (process == 0) last_answerers_.forget(peer);  // The feeder knows better from now on.
+  if (expected != 0)
+    shared_.last_answerers.forget(peer, expected);  // The feeder knows from now on.
   feed_from_caller(feeder, now);
   return {};
 }
@@ -206,16 +206,6 @@ void Dispatcher::close() {
   if (thread_.joinable()) thread_.join();
 }
 
-std::uint64_t Dispatcher::last_answerer_at(const Address& peer) const {
-  const std::uint64_t process = last_answerers_.at(peer);
-  if (process == 0) return 0;
-  const auto [first, end] = feeders_.equal_range({process, false});
-  const auto has_failed = [&](const auto& each) {
-    return each.second.peer() == peer && each.second.last_answerer() == 0;
-  };
-  return std::any_of(first, end, has_failed) ? 0 : process;
-}
-
 Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key,
                                std::uint64_t last_answerer) {
   const std::uint64_t process = key.first;
@@ -281,7 +271,7 @@ Dispatcher::Feeders Dispatcher::handle_timeouts() {
     Feeder& feeder = place->second;
     if (feeder.has_lapsed(now)) {
       if (place->first != kTyped ||
-          last_answerers_.note_if_unknown(feeder.peer(), feeder.last_answerer())) {
+          shared_.last_answerers.note_if_unknown(feeder.peer(), feeder.last_answerer())) {
         lapsed.insert(feeders_.extract(place));
         continue;
       }

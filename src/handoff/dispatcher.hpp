@@ -8,7 +8,6 @@
 
 #include "handoff/event_waits.hpp"
 #include "handoff/feeder.hpp"
-#include "handoff/last_answerers.hpp"
 #include "node/drain/leaving.hpp"
 #include "stile/node.hpp"
 
@@ -65,8 +64,6 @@ class Dispatcher final : public node::Worker {
   [[nodiscard]] static node::FailedWrites* failed_writes_of(const Node& node);
   [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key,
                                    std::uint64_t last_answerer = 0);
-  /// At an address that names no process, as far as the sender has heard. Or 0.
-  [[nodiscard]] std::uint64_t last_answerer_at(const Address& peer) const;
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
   [[nodiscard]] bool handle_completions();
@@ -84,7 +81,6 @@ class Dispatcher final : public node::Worker {
   std::mutex mutex_;
   Feeder::Shared shared_;
   Feeders feeders_;
-  LastAnswerers last_answerers_;
   EventWaits events_{doorbell_};
   Instant wake_at_ = kNever;  // No feeder's deadline is earlier.
   bool closed_ = false;

@@ -236,6 +236,12 @@ void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
   if (job.error && job.is_push() && (job.in_doubt || job.in_flight > 0) && job.process != 0)
     failed_writes_.handle_failure(protocol::Incarnation{job.process}, state_ == State::resetting);
+  if (pinned_ && job.is_by_port) {
+    const Errc outcome = job.error ? job.error->code() : Errc::ok;
+    if (outcome == Errc::ok) std::ignore = shared_.last_answerers.note(peer(), process_);
+    if (outcome == Errc::peer_failed || outcome == Errc::peer_restarted)
+      shared_.last_answerers.forget(peer(), process_);
+  }
   // Any other outcome would let the caller take the pages for free.
   if (job.device_failed) job.error = explain(Errc::device_failed);
   job.MemberHook::unlink();

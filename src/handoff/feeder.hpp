@@ -10,6 +10,7 @@
 #include "handoff/announcer.hpp"
 #include "handoff/backlog.hpp"
 #include "handoff/job.hpp"
+#include "handoff/last_answerers.hpp"
 #include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
 #include "node/peers/failed_writes.hpp"
@@ -45,6 +46,7 @@ class Feeder {
     node::FailedWrites* failed_writes = nullptr;  ///< The node's, which any endpoint keeps alive.
     bool failures_are_final = false;
     bool gives_up_on_absent_peers = false;
+    LastAnswerers last_answerers{};
     std::vector<Put> puts{};
     std::vector<Get> gets{};
     std::vector<StridedCopy> strided{};

@@ -55,6 +55,7 @@ struct Job : MemberHook, QueueHook, SizeHook, ExpiryHook {
   bool device_failed = false;  ///< A copy of its pages may yet land.
   bool has_a_gap = false;      ///< A device failed a batch, so those behind that do not count.
   Priority priority = Priority::normal;
+  bool is_by_port = false;  ///< Its address names no process.
   bool cancelled = false;
   bool abandoned = false;
   Doorbell* also_rung = nullptr;  ///< When it is done.

@@ -3,10 +3,17 @@
 #include <new>
 
 namespace stile::handoff {
+namespace {
+
+std::string key_of(const Address& address) {
+  return Address{address.lanes}.to_string();
+}
+
+}  // namespace
 
 bool LastAnswerers::note(const Address& address, std::uint64_t process) noexcept try {
   std::list<const std::string*> newest(1);
-  const auto [entry, is_new] = entries_.try_emplace(address.to_string());
+  const auto [entry, is_new] = entries_.try_emplace(key_of(address));
   if (!is_new) by_age_.erase(entry->second.age);
   newest.front() = &entry->first;
   entry->second = {process, newest.begin()};
@@ -26,10 +33,10 @@ bool LastAnswerers::note_if_unknown(const Address& address, std::uint64_t proces
   return false;
 }
 
-void LastAnswerers::forget(const Address& address) noexcept try {
+void LastAnswerers::forget(const Address& address, std::uint64_t process) noexcept try {
   if (entries_.empty()) return;
-  const auto entry = entries_.find(address.to_string());
-  if (entry == entries_.end()) return;
+  const auto entry = entries_.find(key_of(address));
+  if (entry == entries_.end() || entry->second.process != process) return;
   by_age_.erase(entry->second.age);
   entries_.erase(entry);
 } catch (const std::bad_alloc&) {
@@ -38,7 +45,7 @@ void LastAnswerers::forget(const Address& address) noexcept try {
 
 std::uint64_t LastAnswerers::at(const Address& address) const {
   if (entries_.empty()) return 0;
-  const auto entry = entries_.find(address.to_string());
+  const auto entry = entries_.find(key_of(address));
   return entry != entries_.end() ? entry->second.process : 0;
 }
 

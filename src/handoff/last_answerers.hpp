@@ -20,7 +20,8 @@ class LastAnswerers {
   /// These give false if memory has run out.
   [[nodiscard]] bool note(const Address& address, std::uint64_t process) noexcept;
   [[nodiscard]] bool note_if_unknown(const Address& address, std::uint64_t process) noexcept;
-  void forget(const Address& address) noexcept;
+  /// If it is that process.
+  void forget(const Address& address, std::uint64_t process) noexcept;
   /// Or 0.
   [[nodiscard]] std::uint64_t at(const Address& address) const;
 

@@ -130,13 +130,15 @@ Status PreparedList::append(const Strided& more, Stamp stamp) {
 }
 
 // A serialized list keeps to what it knew, since its owner may end a request by deregistering that.
+// is_current() has then just found one that it knew.
 const Registration* PreparedList::choose(Stamp stamp, ByteRange bytes) const {
   const Registration* const found = coverage_->find(bytes.offset, bytes.size_bytes);
   const Coverage::View* const view = coverage_->find_view(bytes);
-  if (view == nullptr) return found;
-  const bool lasts_as_long = view->pool == found->key;
+  const bool lasts_as_long = view != nullptr && view->pool == found->key;
   if (!stamp.is_by(owner_tag_)) return lasts_as_long ? view : found;
-  return stamp.names(*view) && (lasts_as_long || !stamp.names(*found)) ? view : found;
+  if (lasts_as_long && stamp.names(*view)) return view;
+  if (stamp.names(*found)) return found;
+  return view != nullptr && stamp.names(*view) ? view : last_stamped_;
 }
 
 bool PreparedList::extend_last_run(const Strided& more, Stamp stamp) {
@@ -146,8 +148,9 @@ bool PreparedList::extend_last_run(const Strided& more, Stamp stamp) {
       coverage_->find_nested(more.address, more.size_bytes) != nullptr) {
     return false;
   }
-  if (coverage_->has_views() && choose(stamp, {more.address, more.size_bytes}) != run.memory)
-    return false;
+  const bool may_differ =
+      coverage_->has_views() || (stamp.is_by(owner_tag_) && last_stamped_ != run.memory);
+  if (may_differ && choose(stamp, {more.address, more.size_bytes}) != run.memory) return false;
   if (run.count == 1) run.stride_bytes = more.address - run.address;  // It wraps if they descend.
   if (more.address != run.address + run.count * run.stride_bytes) return false;
   ++run.count;

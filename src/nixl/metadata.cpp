@@ -37,10 +37,14 @@ tl::unexpected<Error> refuse(std::string_view why) {
 
 /// Each word of a window goes as the key of one byte at this address, which no memory has.
 constexpr std::uint64_t kWindowAddress = UINT64_MAX - 1;
-/// Likewise the mark of partial metadata, its digests, and bonds.
+/// Likewise the mark of partial metadata, and its digests.
 constexpr std::uint64_t kPartialAddress = UINT64_MAX - 2;
 constexpr std::uint64_t kDigestAddress = UINT64_MAX - 3;
-constexpr std::uint64_t kBondAddress = UINT64_MAX - 4;
+
+/// Each has a place of its own there, or an agent of 0.4.0 would take one for another's successor.
+std::uint64_t address_of_bond(std::uint64_t bond) {
+  return std::uint64_t{0xf} << 60U | bond >> 5U;
+}
 
 std::optional<Metadata> parse(std::string_view bytes) {
   Header header;
@@ -63,7 +67,8 @@ std::optional<Metadata> parse(std::string_view bytes) {
       metadata.is_partial = true;
     } else if (each.address == kDigestAddress && each.size_bytes == 1) {
       metadata.others.push_back(static_cast<std::uint64_t>(each.key));
-    } else if (each.address == kBondAddress && each.size_bytes == 1) {
+    } else if (each.address == address_of_bond(static_cast<std::uint64_t>(each.key)) &&
+               each.size_bytes == 1) {
       metadata.bonds.push_back(static_cast<std::uint64_t>(each.key));
     } else {
       metadata.registrations.push_back(each);
@@ -93,7 +98,7 @@ std::string Metadata::encode() const {
   for (const std::uint64_t each : others)
     pack(bytes, Registration{kDigestAddress, 1, RegionKey{each}});
   for (const std::uint64_t each : bonds)
-    pack(bytes, Registration{kBondAddress, 1, RegionKey{each}});
+    pack(bytes, Registration{address_of_bond(each), 1, RegionKey{each}});
   for (const Registration& each : registrations) pack(bytes, each);
   return with_checksum(std::move(bytes));
 }

@@ -99,6 +99,18 @@ TEST_F(NixlAgent, RefusesMetadataThatNamesNoProcess) {
   EXPECT_FALSE(Metadata::decode(metadata.encode()));
 }
 
+// An agent of 0.4.0 takes them for registrations, and two at one address for successors.
+TEST_F(NixlAgent, GivesEachBondInItsMetadataAnAddressOfItsOwn) {
+  Metadata metadata = receiver.agent.backend().metadata().value();
+  metadata.bonds = {bond_of(RegionKey{16}, RegionKey{32}), bond_of(RegionKey{17}, RegionKey{32})};
+  const std::string bytes = metadata.encode();
+  std::array<Registration, 2> rows;
+  std::memcpy(rows.data(), &bytes[bytes.size() - sizeof rows - sizeof(std::uint64_t)], sizeof rows);
+  EXPECT_EQ(rows[0].key, RegionKey{metadata.bonds[0]});
+  EXPECT_NE(rows[0].address, rows[1].address);
+  EXPECT_EQ(Metadata::decode(bytes).value().bonds, metadata.bonds);
+}
+
 TEST_F(NixlAgent, RefusesMessagesForAPeerThatTakesNoneAndStillReachesOthers) {
   const std::string text(kMaxMessageBytes, 'm');
   std::size_t accepted = 0;

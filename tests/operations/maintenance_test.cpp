@@ -302,8 +302,10 @@ TEST_F(Maintenance, AndThoughNothingAnswersAtTheirPorts) {
 /// Its sender advertises a port at which nothing answers.
 class AMuteSender : public Maintenance {
  protected:
+  /// By one lane, or a spare dial could arrive after the test has seen the connections end.
+  Endpoint connect() { return sender->connect(Address{{target.address().lanes.front()}}); }
   void hang_up_after(const std::function<Status(Endpoint&)>& issue) {
-    Endpoint line = sender->connect(target.address());
+    Endpoint line = connect();
     must(issue(line));
     ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
     EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
@@ -354,7 +356,7 @@ TEST_F(AMuteSender, IsGoneIfItHungUpAndWasForgottenBetweenTwoCalls) {
 }
 
 TEST_F(AMuteSender, ButNotIfItWasCutOff) {
-  Endpoint line = sender->connect(target.address());
+  Endpoint line = connect();
   must(line.put(word, at, Tag{}));
   ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
   EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);

@@ -161,7 +161,18 @@ TEST_F(ASenderOfPages, ButNotAgainIfOneWithPagesHasToldIt) {
   EXPECT_EQ(notify(), Errc::ok);
 }
 
-TEST_F(ASenderOfPages, NorIfItHasTheSuccessorsHandles) {
+TEST_F(ASenderOfPages, AndOfTheNextThoughAStaleHandleHasFailedMeanwhile) {
+  ASSERT_EQ(push(), Errc::ok);
+  const RemoteAddress stale = region.handle().at(0);
+  restart();
+  region = must(peer->register_region(memory));
+  ASSERT_EQ(push(), Errc::ok);
+  EXPECT_EQ(outcome_of(push_to(typed, part(0, 8), stale)), Errc::peer_restarted);
+  restart();
+  EXPECT_EQ(notify(), Errc::peer_restarted);
+}
+
+TEST_F(ASenderOfPages, HearsOfNoneIfItHasTheSuccessorsHandles) {
   ASSERT_EQ(push(), Errc::ok);
   restart();
   region = must(peer->register_region(memory));

@@ -141,6 +141,20 @@ def test_a_part_of_a_view_outlasts_it_in_a_pool_that_has_replaced_its_own(ranks)
     assert (receiver.pool[1] == sender.pool[1]).all()
 
 
+def test_a_serialized_list_does_not_take_a_later_view_of_exactly_its_page(ranks):
+    sender, receiver = ranks
+    page = receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM")
+    serialized = receiver.agent.get_serialized_descs(page)
+    receiver.agent.register_memory([(*receiver.pages[1], "")], "DRAM")
+    sender.meet(receiver)
+    descs = sender.agent.deserialize_descs(serialized)
+    sender.there = sender.agent.prep_xfer_dlist("receiver", descs, "DRAM")
+    receiver.agent.deregister_memory(receiver.registered)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [0])
+    assert not receiver.pool.any()
+
+
 def test_a_serialized_list_outlasts_its_pool_only_by_a_view_that_it_knew(ranks):
     sender, receiver = ranks
     page = receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM")
