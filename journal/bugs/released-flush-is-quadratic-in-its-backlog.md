@@ -12,4 +12,4 @@
 To await the blocks' arrival first would have been simpler. But a dead peer would then have taken two deadlines to fail the flush: one for the pending blocks, and one for the held ones.
 A caller in C++ or C that polls with a short timeout still pays for the list each time.
 
-**Test.** `test_to_await_a_release_does_not_list_the_backlog_at_each_ring` in bindings/python/tests/releases_test.py.
+**Test.** `test_to_await_a_release_does_not_list_the_backlog_at_each_ring` in bindings/python/tests/releases_test.py, and tests/scenes/released-flush-keeps-its-pace.

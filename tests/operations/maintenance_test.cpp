@@ -129,6 +129,29 @@ TEST_F(Maintenance, AndForALatecomersThoughItHangsUp) {
   EXPECT_EQ(code_of(held->wait(0s)), Errc::ok);
 }
 
+TEST_F(Maintenance, EvenIfItCameWhenOnlyOtherLatecomersWereAwaited) {
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  Node other = must(Node::start({}));
+  Outbox earlier = must(Outbox::open(other, target.address(), {.deadline = kPatience}));
+  must(must(earlier.send(note)).wait());
+  must(earlier.send(note));
+  EXPECT_EQ(code_of(target.drain(500ms)), Errc::try_again);
+
+  Outbox outbox = must(Outbox::open(origin, target.address(), {.deadline = kPatience}));
+  must(outbox.send(note));
+  await("it has no slot", [&] { return outbox.state() == TransferState::held; });
+  earlier.close();
+  await("only it is awaited, and has answered", [&] {
+    const std::string awaited(target.drain(1s).error().message());
+    return awaited.ends_with(origin.address().lanes[0].socket.to_string() +
+                             ", which has work for this node");
+  });
+  EXPECT_EQ(code_of(target.drain(1s)), Errc::try_again);
+  must(origin.inject({.action = FaultAction::kill}));
+  EXPECT_EQ(code_of(target.drain(500ms)), Errc::try_again);
+}
+
 TEST_F(Maintenance, ADrainWaitsForAPeersOperations) {
   while (origin.snapshot().endpoints.at(0).held != Held::by_target) {
     for (int count = 0; count < 64; ++count) std::ignore = endpoint.notify(note);

@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenSteps = 20ms;
+/// A call is answered from a look that an earlier one has asked for, so the first prove nothing.
+constexpr unsigned kTimesOfABusySender = 3;
 constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
 
 // In the order in which work moves, so that none is missed.
@@ -56,7 +58,7 @@ bool Drainer::Sender::is_done() const {
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
   // If each of these were waited for, clients that come and go would never let it end.
   const bool is_a_passer_by = came_too_late || ((came_late || !can_be_told) && !has_had_work);
-  if (is_a_passer_by && !presence.was_cut_off) return true;
+  if (is_a_passer_by && times_busy < kTimesOfABusySender && !presence.was_cut_off) return true;
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
@@ -195,6 +197,9 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
+    if (sender.answer != Answer::busy) continue;
+    sender.first_answered_at = std::min(sender.first_answered_at, clock_now());
+    sender.times_busy += sender.had_settled ? 1 : 0;
   }
 }
 
@@ -208,6 +213,7 @@ void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
     sender.endpoint.emplace(std::move(outbound));
   }
   if (sender.endpoint->error() && !sender.endpoint->reset()) return;
+  sender.had_settled = sender.first_answered_at <= clock_now() - Farewells::kSettling;
   static constexpr std::byte kFinished{1};
   const Call call{.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
   sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();

@@ -58,7 +58,10 @@ class Drainer {
 
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
+    Instant first_answered_at = kNever;
+    unsigned times_busy = 0;  ///< In answer to calls that left once it had settled.
     bool is_asked = false;
+    bool had_settled = false;  ///< When it was last asked.
     bool has_failed = false;
     bool has_had_work = false;        ///< More than lookups and pings.
     bool has_lost_a_session = false;  ///< One was cut off and forgotten, since it was last here.
