@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 784 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 785 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -148,6 +148,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [The history took two damaged connections for one](history-took-two-connections-for-one.md)
 - [A serialized list landed in a view that was registered after it](nixl-serialized-list-takes-a-later-exact-view.md)
 - [One stale key made all of a sender's sound WRITEs fail](one-stale-key-fails-all-ticketed-writes.md)
 - [An old WRITE landed in a view that had been registered again](nixl-old-write-lands-in-a-view-registered-again.md)

@@ -18,6 +18,8 @@ SMALL_BYTES, LARGE_BYTES = 4096, 65535 - HEADERS_BYTES
 PLACES = 128
 
 _REQUEST, _ANSWER = f"tcp dport {PORT}", f"tcp sport {PORT}"
+_WAY = "ip saddr . tcp sport . ip daddr . tcp dport"
+_SETS = "hit", "reopened"
 # What a packet is like, and from how many to how many bytes it carries.
 PACKETS = {
     "small_requests": (_REQUEST, 1, SMALL_BYTES),
@@ -36,7 +38,7 @@ def _flips(random, most_bytes):
         yield (
             f"ip length > {HEADERS_BYTES + offset} numgen random mod 16 0"
             f" {byte} set {byte} ^ {1 << random.randrange(8)}"
-            " update @hit { ip saddr . tcp sport . ip daddr . tcp dport counter } accept"
+            f" update @hit {{ {_WAY} counter }} accept"
         )
 
 
@@ -54,20 +56,31 @@ def begin(random, paths, packets, per_second):
             f" limit rate {per_second}/second burst 2 packets jump {name}"
         )
     connection = "ipv4_addr . inet_service . ipv4_addr . inet_service"
-    hit = f"set hit {{ type {connection}; flags dynamic; size 65535; }}"
+    sets = [f"set {name} {{ type {connection}; flags dynamic; size 65535; }}" for name in _SETS]
+    # A port can be drawn again within an episode, and that is another connection.
+    choices.insert(0, f"tcp flags & syn == syn {_WAY} @hit update @reopened {{ {_WAY} counter }}")
     # After the faults that drop, so that what is counted here is delivered.
     hook = ["chain choose { type filter hook forward priority 1;", *choices, "}"]
-    run("nft", "-f", "-", script="\n".join(["table bridge damage {", hit, *chains, *hook, "}"]))
+    run("nft", "-f", "-", script="\n".join(["table bridge damage {", *sets, *chains, *hook, "}"]))
 
 
 def end():
     """For each connection and way that was hit: the node that received the flips, and how many."""
     run("nft", "flush chain bridge damage choose")
-    listing = json.loads(run("nft", "-j", "list set bridge damage hit"))["nftables"][1]["set"]
+    hit, reopened = map(_packets_in, _SETS)
     run("nft", "delete table bridge damage")
     receivers = {host(node, lane): node for node in NODES for lane in LANES}
-    hits = [each["elem"] for each in listing.get("elem", [])]
-    return [[receivers[hit["val"]["concat"][2]], hit["counter"]["packets"]] for hit in hits]
+    hits = []
+    for way, flips in hit.items():
+        later = min(flips - 1, reopened.get(way, 0))
+        hits += [[receivers[way[2]], flips - later]] + [[receivers[way[2]], 1]] * later
+    return hits
+
+
+def _packets_in(name):
+    listing = json.loads(run("nft", "-j", f"list set bridge damage {name}"))["nftables"][1]["set"]
+    elements = (each["elem"] for each in listing.get("elem", []))
+    return {tuple(each["val"]["concat"]): each["counter"]["packets"] for each in elements}
 
 
 def rehearse(random):
