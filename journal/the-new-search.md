@@ -1,7 +1,7 @@
 # The new search: one watch for each peer, and a datagram
 
 **Status:** built, and not fit to land. It ends the jams that were reproduced on real processes, but it makes others, and breaks promise 6 in new ways. [What fails](#what-fails) has them, and [what is next](#what-is-next) the order to take them in.
-It is [a patch](variants/the-new-search.patch) on 4b20d637.
+This is the first attempt. [A second](landing-the-new-search.md) builds on it, and has taken its place in [the patch](variants/the-new-search.patch).
 
 The old search dialled to learn whether a peer lived. A dial costs eight packets and a silence took some 25, so the backlog of an outage could keep a link full for good. Each remedy had added an exception to promise 6.
 The aim was to have neither. The patch's docs/internals/watch.md describes the design.
